@@ -17,28 +17,34 @@
   </licenses>
 
   <modules>
-    <module>model</module>
-    <module>data</module>
-    <module>transport</module>
-    <module>replication</module>
-    <module>cluster</module>
-    <module>admission</module>
+    <module>base/model</module>
+    <module>base/runtime</module>
+    <module>base/transport</module>
+    <module>base/admission</module>
+    <module>cluster/replication</module>
+    <module>cluster/membership</module>
     <module>catalog</module>
-    <module>store</module>
-    <module>iceberg</module>
-    <module>gateway</module>
-    <module>client</module>
-    <module>worker</module>
-    <module>query</module>
-    <module>simulation</module>
-    <module>node</module>
-    <module>bench</module>
-    <module>tests</module>
-    <module>engines</module>
-    <module>engines/shell</module>
-    <module>engines/spark</module>
-    <module>engines/kit</module>
-    <module>engines/scenarios</module>
+    <module>storage/store</module>
+    <module>storage/s3</module>
+    <module>tables/data</module>
+    <module>tables/iceberg</module>
+    <module>tables/ingest</module>
+    <module>tables/maintenance</module>
+    <module>tables/query</module>
+    <module>apps/gateway</module>
+    <module>apps/server</module>
+    <module>apps/client</module>
+    <module>apps/cli</module>
+    <module>testing/harness</module>
+    <module>testing/bench</module>
+    <module>testing/torture</module>
+    <module>testing/simulation</module>
+    <module>testing/tests</module>
+    <module>testing/engines</module>
+    <module>testing/engines/shell</module>
+    <module>testing/engines/spark</module>
+    <module>testing/engines/kit</module>
+    <module>testing/engines/scenarios</module>
   </modules>
 
   <properties>
@@ -224,8 +230,8 @@
     <profile>
       <id>all-engines</id>
       <modules>
-        <module>engines/flink</module>
-        <module>engines/trino</module>
+        <module>testing/engines/flink</module>
+        <module>testing/engines/trino</module>
       </modules>
     </profile>
     <profile>

@@ -50,7 +50,7 @@
         <artifactId>protobuf-maven-plugin</artifactId>
         <configuration>
           <importPaths>
-            <importPath>${project.basedir}/../model/src/main/protobuf</importPath>
+            <importPath>${maven.multiModuleProjectDirectory}/base/model/src/main/protobuf</importPath>
           </importPaths>
         </configuration>
       </plugin>

@@ -8,7 +8,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} does not answer. Another failure could stop its shards."
-          runbook: runbook.md#a-node-is-down
+          runbook: guides/runbook.md#a-node-is-down
 
       - alert: TallyhousePartsStopped
         expr: tallyhouse_parts_stopped{job="tallyhouse"} > 0
@@ -16,7 +16,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has stopped shards or a stopped store. `tallyhouse status` says why."
-          runbook: runbook.md#a-part-is-stopped
+          runbook: guides/runbook.md#a-part-is-stopped
 
       - alert: TallyhouseReplicasWaiting
         expr: replication_groups_waiting{job="tallyhouse"} > 0 or store_recovering{job="tallyhouse"} > 0
@@ -24,7 +24,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has replicas that are not serving."
-          runbook: runbook.md#a-disk-is-lost-or-restored-from-a-copy
+          runbook: guides/runbook.md#a-disk-is-lost-or-restored-from-a-copy
 
       - alert: TallyhouseLeadersUnstable
         expr: sum(rate(replication_elections_total{job="tallyhouse"}[5m])) > 0.05
@@ -32,7 +32,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Shards keep changing their leaders.
-          runbook: runbook.md#the-network-is-split
+          runbook: guides/runbook.md#the-network-is-split
 
       - alert: TallyhouseDiskFull
         expr: replication_disk_full{job="tallyhouse"} > 0 or store_disk_full{job="tallyhouse"} > 0
@@ -40,14 +40,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has no room for new data."
-          runbook: runbook.md#a-disk-is-full
+          runbook: guides/runbook.md#a-disk-is-full
 
       - alert: TallyhouseDiskFailing
         expr: store_disk_failing{job="tallyhouse"} > 0 or increase(store_copies_damaged_total{job="tallyhouse"}[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has failed writes or damaged copies."
-          runbook: runbook.md#a-disk-is-damaged-or-slow
+          runbook: guides/runbook.md#a-disk-is-damaged-or-slow
 
       - alert: TallyhouseFlushStuck
         expr: disk_flush_stuck{job="tallyhouse"} > 0
@@ -55,7 +55,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot write its buffers to disk."
-          runbook: runbook.md#a-disk-is-damaged-or-slow
+          runbook: guides/runbook.md#a-disk-is-damaged-or-slow
 
       - alert: TallyhouseObjectUnreadable
         expr: increase(store_copies_unreadable_total{job="tallyhouse"}[5m]) > 0
@@ -63,7 +63,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} lacks an object that no other node can serve."
-          runbook: runbook.md#a-disk-is-damaged-or-slow
+          runbook: guides/runbook.md#a-disk-is-damaged-or-slow
 
       - alert: TallyhouseRepairBehind
         expr: max by (partner) (store_repair_backlog_age_seconds{job="tallyhouse"}) > 600
@@ -71,7 +71,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.partner }} lacks objects that were written over ten minutes ago."
-          runbook: object-store.md#background-work
+          runbook: internals/object-store.md#background-work
 
       - alert: TallyhouseMaintenanceBehind
         expr: max by (chore) (tallyhouse_backlog_age_seconds{job="tallyhouse"}) > 300
@@ -79,7 +79,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Tables have waited over five minutes for the chore {{ $labels.chore }}."
-          runbook: runbook.md#maintenance-is-behind
+          runbook: guides/runbook.md#maintenance-is-behind
 
       - alert: TallyhouseUnknownOutcomes
         expr: >-
@@ -89,7 +89,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Over 1% of requests end with a 500.
-          runbook: runbook.md#two-of-three-are-gone
+          runbook: guides/runbook.md#two-of-three-are-gone
 
       - alert: TallyhouseCommitsSlow
         expr: >-
@@ -100,4 +100,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The p99 of commits is over 100 ms.
-          runbook: runbook.md#a-disk-is-damaged-or-slow
+          runbook: guides/runbook.md#a-disk-is-damaged-or-slow

@@ -6,6 +6,8 @@ import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.ChoreId;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.names.NameRows;
+import io.tallyhouse.catalog.names.RenameRows;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
@@ -13,27 +15,27 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A home shard's unfinished work, in the order that it falls due, so that the sweeper never scans anything else. */
-final class ChoreRows {
+public final class ChoreRows {
     /** How long a chore is left to whoever has it before it is offered again. */
-    static final long LEASE_MS = 5000;
+    public static final long LEASE_MS = 5000;
 
     private static final int MAX_CLAIMED = 128;
 
     private ChoreRows() {}
 
-    static ChoreId id(long delayMs, LogPosition position) {
+    public static ChoreId id(long delayMs, LogPosition position) {
         return ChoreId.newBuilder()
                 .setDueMs(position.logTimeMs() + delayMs)
                 .setLogIndex(position.index())
                 .build();
     }
 
-    static void add(Chore.Builder chore, long delayMs, LogPosition position, WritableRows rows) {
+    public static void add(Chore.Builder chore, long delayMs, LogPosition position, WritableRows rows) {
         put(identified(chore, id(delayMs, position)), rows);
     }
 
     /** Takes back a chore that was added under this id. One that has been leased out since is left to the next claim. */
-    static void cancel(Chore.Builder chore, ChoreId added, WritableRows rows) {
+    public static void cancel(Chore.Builder chore, ChoreId added, WritableRows rows) {
         finish(identified(chore, added).getId(), rows);
     }
 

@@ -1,12 +1,13 @@
 package io.tallyhouse.catalog.home;
 
 import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.names.NameChanges;
 
 /**
  * What this node owes the registry after a start that may have been from a backup. Its shards may then be of different
  * times, though none was rebuilt.
  */
-final class Doubts {
+public final class Doubts {
     private final HomeShards shards;
     private volatile boolean ofTenantIds;
     private volatile boolean ofNames;
@@ -21,7 +22,7 @@ final class Doubts {
     }
 
     /** A home shard may have tenants whose ids the registry has forgotten. */
-    void skipTenantIdsOnce() {
+    public void skipTenantIdsOnce() {
         if (ofTenantIds) {
             NameChanges.changingNothing(() ->
                     shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setSkipTenantIds(true)));

@@ -1,10 +1,21 @@
 package io.tallyhouse.catalog.home;
 
+import io.tallyhouse.catalog.names.HomeNames;
+import io.tallyhouse.catalog.names.NameCache;
+import io.tallyhouse.catalog.names.NameRepairs;
+import io.tallyhouse.catalog.names.Names;
+import io.tallyhouse.catalog.names.Namespaces;
+import io.tallyhouse.catalog.names.Settler;
+import io.tallyhouse.catalog.names.TableLifecycle;
 import io.tallyhouse.catalog.table.ShardCount;
-import io.tallyhouse.catalog.table.TableLifecycle;
 import io.tallyhouse.catalog.table.TableSettings;
-import io.tallyhouse.model.Settings;
+import io.tallyhouse.catalog.tenants.AuditLog;
+import io.tallyhouse.catalog.tenants.Credentials;
+import io.tallyhouse.catalog.tenants.LimitRegistry;
+import io.tallyhouse.catalog.tenants.TenantChores;
+import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.replication.Groups;
+import io.tallyhouse.runtime.Settings;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.Executors;
@@ -27,7 +38,7 @@ public final class Home implements AutoCloseable {
     private final AuditLog auditLog;
     private final Namespaces namespaces;
     private final Names names;
-    private final Sweeper sweeper;
+    private final HomeSweeper sweeper;
     private final Review review;
     private final Doubts doubts;
     private final Duration requestKeyLifetime;
@@ -58,7 +69,7 @@ public final class Home implements AutoCloseable {
                 shardCount::knownShards,
                 new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES), new ShardEras(lifecycle, nanoTime)),
                 maxTables);
-        sweeper = new Sweeper(shards, settler, chores);
+        sweeper = new HomeSweeper(shards, settler, chores);
         review = new Review(tenants, new NameRepairs(shards, lifecycle, settler), shardCount::allShards, doubts);
     }
 
@@ -126,7 +137,7 @@ public final class Home implements AutoCloseable {
         return review;
     }
 
-    Sweeper sweeper() {
+    HomeSweeper sweeper() {
         return sweeper;
     }
 

@@ -14,7 +14,7 @@ import java.util.List;
  * The layout of a home shard's rows: tenant id, one byte for the kind, then the rest. A shard's own rows are those of
  * tenant zero. Names hold no zero byte, so one ends each level, and the children of a namespace are one range.
  */
-final class HomeKeys {
+public final class HomeKeys {
     private static final int SHARD_WIDE = 0;
 
     private static final int ACCOUNT = 0x80;
@@ -38,79 +38,79 @@ final class HomeKeys {
 
     private HomeKeys() {}
 
-    static byte[] account(int tenant) {
+    public static byte[] account(int tenant) {
         return start(tenant, ACCOUNT);
     }
 
     /** With {@link #contentsEnd}, bounds all of a tenant's rows but its account. */
-    static byte[] contentsStart(int tenant) {
+    public static byte[] contentsStart(int tenant) {
         return start(tenant, ACCOUNT + 1);
     }
 
-    static byte[] contentsEnd(int tenant) {
+    public static byte[] contentsEnd(int tenant) {
         return start(tenant, LAST_TENANT);
     }
 
     /** Above its rows in every section of the shard. */
-    static byte[] endOfTenant(int tenant) {
+    public static byte[] endOfTenant(int tenant) {
         return start(tenant, 0xFF);
     }
 
-    static byte[] namespacesIn(int tenant, List<String> parent) {
+    public static byte[] namespacesIn(int tenant, List<String> parent) {
         return within(start(tenant, NAMESPACE), parent);
     }
 
-    static byte[] namespace(int tenant, List<String> levels) {
+    public static byte[] namespace(int tenant, List<String> levels) {
         return append(namespacesIn(tenant, levels.subList(0, levels.size() - 1)), levels.getLast());
     }
 
-    static byte[] namesIn(int tenant, boolean views, List<String> namespace) {
+    public static byte[] namesIn(int tenant, boolean views, List<String> namespace) {
         return within(start(tenant, views ? VIEW_NAME : TABLE_NAME), namespace);
     }
 
-    static byte[] name(int tenant, boolean view, TableName name) {
+    public static byte[] name(int tenant, boolean view, TableName name) {
         return append(namesIn(tenant, view, name.getNamespaceList()), name.getName());
     }
 
-    static byte[] pendingRenames(int tenant, boolean views, List<String> from) {
+    public static byte[] pendingRenames(int tenant, boolean views, List<String> from) {
         return renames(start(tenant, PENDING_RENAME), views, from);
     }
 
-    static byte[] settledRenames(int tenant, boolean views, List<String> from) {
+    public static byte[] settledRenames(int tenant, boolean views, List<String> from) {
         return renames(start(tenant, SETTLED_RENAME), views, from);
     }
 
-    static byte[] droppedTable(int tenant, long serial) {
+    public static byte[] droppedTable(int tenant, long serial) {
         return Bytes.concat(start(tenant, DROPPED_TABLE), Longs.toByteArray(serial));
     }
 
-    static byte[] requestKey(int tenant, String key) {
+    public static byte[] requestKey(int tenant, String key) {
         return append(start(tenant, REQUEST_KEY), key);
     }
 
-    static byte[] keyring(int tenant) {
+    public static byte[] keyring(int tenant) {
         return start(tenant, KEYRING);
     }
 
     /** Slots count from one. Slot zero holds the newest entry's number, and then any gaps. */
-    static byte[] audit(int tenant, AuditEntry.Log log, long slot) {
+    public static byte[] audit(int tenant, AuditEntry.Log log, long slot) {
         return Bytes.concat(start(tenant, AUDIT), new byte[] {(byte) log.getNumber()}, Longs.toByteArray(slot));
     }
 
-    static byte[] lastTenant() {
+    public static byte[] lastTenant() {
         return start(SHARD_WIDE, LAST_TENANT);
     }
 
-    static byte[] registrations() {
+    public static byte[] registrations() {
         return start(SHARD_WIDE, REGISTRATION);
     }
 
-    static byte[] limits(int tenant) {
+    public static byte[] limits(int tenant) {
         return Bytes.concat(start(SHARD_WIDE, LIMITS), Ints.toByteArray(tenant));
     }
 
     /** Just above every tenant's limits. */
-    static byte[] limitsVersion() {
+    public static byte[] limitsVersion() {
         return start(SHARD_WIDE, LIMITS_VERSION);
     }
 
@@ -123,7 +123,7 @@ final class HomeKeys {
     }
 
     /** The tenant whose row this is, in any section of the shard. */
-    static int tenantOf(byte[] key) {
+    public static int tenantOf(byte[] key) {
         return Ints.fromByteArray(key);
     }
 
@@ -136,12 +136,12 @@ final class HomeKeys {
         return Bytes.concat(start(SHARD_WIDE, CHORE), Longs.toByteArray(dueMs), Longs.toByteArray(logIndex));
     }
 
-    static byte[] append(byte[] prefix, String name) {
+    public static byte[] append(byte[] prefix, String name) {
         return Bytes.concat(prefix, name.getBytes(UTF_8));
     }
 
     /** Above every name under the prefix, since UTF-8 has no byte 0xFF. */
-    static byte[] endOfNames(byte[] prefix) {
+    public static byte[] endOfNames(byte[] prefix) {
         return Bytes.concat(prefix, new byte[] {(byte) 0xFF});
     }
 

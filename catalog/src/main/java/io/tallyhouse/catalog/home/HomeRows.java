@@ -5,16 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.tallyhouse.catalog.home.proto.Listing;
+import io.tallyhouse.catalog.names.Page;
 import io.tallyhouse.replication.IdFloor;
 import io.tallyhouse.replication.Rows;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Typed reads of a home shard's rows. */
-final class HomeRows {
+public final class HomeRows {
     private HomeRows() {}
 
-    static <T> Optional<T> get(Rows rows, byte[] key, Parser<T> parser) {
+    public static <T> Optional<T> get(Rows rows, byte[] key, Parser<T> parser) {
         byte[] value = rows.get(key);
         return value == null ? Optional.empty() : Optional.of(parse(parser, value));
     }
@@ -24,7 +25,7 @@ final class HomeRows {
      *
      * @return whether more follow
      */
-    static boolean page(Rows rows, byte[] prefix, Listing listing, BiConsumer<String, byte[]> visitor) {
+    public static boolean page(Rows rows, byte[] prefix, Listing listing, BiConsumer<String, byte[]> visitor) {
         byte[] from = HomeKeys.append(prefix, listing.getAfter() + '\0');
         try (Rows.Cursor cursor = rows.scan(from, HomeKeys.endOfNames(prefix))) {
             int limit = pageSize(listing);
@@ -37,22 +38,22 @@ final class HomeRows {
         }
     }
 
-    static int pageSize(Listing listing) {
+    public static int pageSize(Listing listing) {
         return Math.clamp(listing.getLimit(), 1, Page.MAX_ITEMS);
     }
 
     /** The value of the first name under a prefix. */
-    static Optional<byte[]> first(Rows rows, byte[] prefix) {
+    public static Optional<byte[]> first(Rows rows, byte[] prefix) {
         try (Rows.Cursor cursor = rows.scan(prefix, HomeKeys.endOfNames(prefix))) {
             return cursor.valid() ? Optional.of(cursor.value()) : Optional.empty();
         }
     }
 
-    static IdFloor idFloor(Rows rows) {
+    public static IdFloor idFloor(Rows rows) {
         return IdFloor.of(rows.get(HomeKeys.idFloor()));
     }
 
-    static <T> T parse(Parser<T> parser, byte[] bytes) {
+    public static <T> T parse(Parser<T> parser, byte[] bytes) {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException damage) {

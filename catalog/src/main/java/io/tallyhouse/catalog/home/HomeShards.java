@@ -10,6 +10,9 @@ import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.names.Page;
+import io.tallyhouse.catalog.tenants.Actor;
+import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.catalog.RequestKey;
@@ -21,9 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** Sends commands and queries to home shards, and throws their refusals. */
-record HomeShards(Groups groups, Duration keyLifetime, RandomGenerator random) {
+public record HomeShards(Groups groups, Duration keyLifetime, RandomGenerator random) {
     /** The shard that also holds the registry of tenants. */
-    static final int REGISTRY = 1;
+    public static final int REGISTRY = 1;
 
     /** It leaves a tenant serials for over ten billion tables. */
     private static final long SERIAL_SKIP_BOUND = 1 << 28;
@@ -32,12 +35,13 @@ record HomeShards(Groups groups, Duration keyLifetime, RandomGenerator random) {
      * Starts a command for a tenant. The verb and subject join the key's fingerprint, since the body of a request, as
      * of a drop, need not say what is done to what.
      */
-    static HomeCommand.Builder command(Tenant tenant, Optional<RequestKey> key, String verb, MessageLite subject) {
+    public static HomeCommand.Builder command(
+            TenantAccount tenant, Optional<RequestKey> key, String verb, MessageLite subject) {
         return keyed(key, verb, subject).setTenant(tenant.id());
     }
 
     /** The same for the registry, whose keys outlive any tenant. */
-    static HomeCommand.Builder keyed(Optional<RequestKey> key, String verb, MessageLite subject) {
+    public static HomeCommand.Builder keyed(Optional<RequestKey> key, String verb, MessageLite subject) {
         HomeCommand.Builder command = HomeCommand.newBuilder();
         key.ifPresent(given -> {
             Hasher fingerprint = Hashing.farmHashFingerprint64()
@@ -50,24 +54,24 @@ record HomeShards(Groups groups, Duration keyLifetime, RandomGenerator random) {
         return command;
     }
 
-    HomeReply propose(int shard, HomeCommand.Builder command) {
+    public HomeReply propose(int shard, HomeCommand.Builder command) {
         return await(groups.propose(
                 shard, ShardSection.HOME.address(complete(command).toByteString())));
     }
 
-    HomeReply rehearse(int shard, HomeCommand.Builder command) {
+    public HomeReply rehearse(int shard, HomeCommand.Builder command) {
         return query(shard, HomeQuery.newBuilder().setRehearse(complete(command)));
     }
 
-    HomeReply query(Tenant tenant, HomeQuery.Builder query) {
+    public HomeReply query(TenantAccount tenant, HomeQuery.Builder query) {
         return query(tenant.homeShard(), query.setTenant(tenant.id()));
     }
 
-    HomeReply query(int shard, HomeQuery.Builder query) {
+    public HomeReply query(int shard, HomeQuery.Builder query) {
         return await(groups.query(shard, ShardSection.HOME.address(query.build().toByteString())));
     }
 
-    static <T> Page<T> page(List<T> items, HomeReply listed) {
+    public static <T> Page<T> page(List<T> items, HomeReply listed) {
         return new Page<>(
                 items, listed.getMore() ? Optional.of(listed.getNamesList().getLast()) : Optional.empty());
     }

@@ -9,7 +9,11 @@ import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Registration;
 import io.tallyhouse.catalog.home.proto.Suspension;
-import io.tallyhouse.catalog.table.TableLifecycle;
+import io.tallyhouse.catalog.names.NameRepairs;
+import io.tallyhouse.catalog.names.Page;
+import io.tallyhouse.catalog.names.TableLifecycle;
+import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
@@ -71,7 +75,7 @@ record Review(
 
     private void run() {
         Map<Integer, Registration> registered = registrations();
-        Map<Integer, Tenant> live = new HashMap<>();
+        Map<Integer, TenantAccount> live = new HashMap<>();
         Set<Integer> deleted = new HashSet<>();
         List<Registration> atHome = new ArrayList<>();
         for (int shard : clusterShards.get()) {
@@ -80,8 +84,8 @@ record Review(
                     home = accountAfter(shard, home.getTenant())) {
                 Registration registration = registered.remove(home.getTenant());
                 if (!home.getAccount().getDeleted()) {
-                    Tenant tenant =
-                            new Tenant(home.getTenant(), home.getAccount().getName(), shard);
+                    TenantAccount tenant = new TenantAccount(
+                            home.getTenant(), home.getAccount().getName(), shard);
                     live.put(tenant.id(), tenant);
                     // Under a second name, deleting either would delete both.
                     String name = registration == null ? tenant.name() : registration.getName();
@@ -104,7 +108,7 @@ record Review(
         atHome.forEach(this::reinstate);
         for (Registration homeless : registered.values()) {
             if (homeless.getState() == Registration.State.ACTIVE) {
-                Tenant tenant = tenants.enrol(homeless).tenant();
+                TenantAccount tenant = tenants.enrol(homeless).tenant();
                 live.put(tenant.id(), tenant);
                 reinstate(registration(tenant, tenant.name(), 0));
             }
@@ -115,11 +119,11 @@ record Review(
         forEachOnce(live, Step.SPREAD_RETENTION, tenants::spreadRetention);
     }
 
-    private void forEachOnce(Map<Integer, Tenant> live, Step step, Consumer<Tenant> repair) {
+    private void forEachOnce(Map<Integer, TenantAccount> live, Step step, Consumer<TenantAccount> repair) {
         live.values().forEach(tenant -> progress.once(step, tenant, () -> unlessDeleted(() -> repair.accept(tenant))));
     }
 
-    private void reviewTables(int shard, Map<Integer, Tenant> live, Set<Integer> deleted) {
+    private void reviewTables(int shard, Map<Integer, TenantAccount> live, Set<Integer> deleted) {
         TableLifecycle lifecycle = names.lifecycle();
         for (List<TableId> page = lifecycle.tables(shard, progress.lastTable(shard));
                 !page.isEmpty();
@@ -140,7 +144,7 @@ record Review(
         }
     }
 
-    private static Registration registration(Tenant tenant, String name, long generation) {
+    private static Registration registration(TenantAccount tenant, String name, long generation) {
         return Registration.newBuilder()
                 .setName(name)
                 .setTenant(tenant.id())

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.home;
 
+import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.TableId;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +30,7 @@ final class ReviewProgress {
         }
     }
 
-    void once(Step step, Tenant tenant, Runnable work) {
+    void once(Step step, TenantAccount tenant, Runnable work) {
         Done mark = new Done(step, tenant.id());
         if (!done.contains(mark)) {
             work.run();

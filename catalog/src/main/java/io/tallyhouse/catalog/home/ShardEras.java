@@ -1,6 +1,6 @@
 package io.tallyhouse.catalog.home;
 
-import io.tallyhouse.catalog.table.TableLifecycle;
+import io.tallyhouse.catalog.names.TableLifecycle;
 import io.tallyhouse.model.TableId;
 import java.time.Duration;
 import java.util.Map;
@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
 /** Tells this node that a shard has been rebuilt, without a read for every request. */
-final class ShardEras {
+public final class ShardEras {
     /** Less than the time for which a shard is stopped before it can be rebuilt. */
     private static final Duration MEMORY = Duration.ofSeconds(1);
 
@@ -24,7 +24,7 @@ final class ShardEras {
     }
 
     /** The era of the table's shard. */
-    long of(TableId table) {
+    public long of(TableId table) {
         long nowNanos = nanoTime.getAsLong();
         Sighting last = byShard.get(table.shard());
         if (last == null || nowNanos - last.askedAtNanos() >= MEMORY.toNanos()) {

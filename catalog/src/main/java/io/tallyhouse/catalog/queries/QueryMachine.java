@@ -47,12 +47,12 @@ public final class QueryMachine implements StateMachine {
             case CANCEL -> reply.addRecords(edits.read().forUser(Submissions.cancel(command.getCancel(), edits)));
             case BEAT ->
                 reply = withDue(
-                        Attempts.beat(command.getBeat(), edits),
+                        QueryAttempts.beat(command.getBeat(), edits),
                         command.getBeat().getRoom(),
                         edits.read());
-            case SAVE -> reply = Attempts.save(command.getSave(), edits);
+            case SAVE -> reply = QueryAttempts.save(command.getSave(), edits);
             case END -> {
-                Attempts.end(command.getEnd(), edits);
+                QueryAttempts.end(command.getEnd(), edits);
                 withDue(reply, Room.FOR_ANYONE, edits.read());
             }
             case CLAIM_TIDYING -> reply = Tidyings.claim(command.getClaimTidying(), edits);

@@ -1,9 +1,9 @@
 package io.tallyhouse.catalog.queries;
 
-import io.tallyhouse.catalog.home.Client;
-import io.tallyhouse.catalog.home.Tenant;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.Submitter;
+import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.access.TenantRole;
 
 /** The stored form of the client that a query acts for. It holds no secret. */
@@ -23,7 +23,7 @@ public final class QuerySubmitters {
     public static Client clientOf(Query query) {
         Submitter submitter = query.getSubmitter();
         return new Client(
-                new Tenant(query.getId().getTenant(), submitter.getTenantName(), submitter.getHomeShard()),
+                new TenantAccount(query.getId().getTenant(), submitter.getTenantName(), submitter.getHomeShard()),
                 submitter.getCredential(),
                 TenantRole.named(submitter.getRole()),
                 submitter.getSecretSerial());

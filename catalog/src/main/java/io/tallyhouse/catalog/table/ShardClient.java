@@ -7,16 +7,14 @@ import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.Target;
-import io.tallyhouse.catalog.table.state.Messages;
-import io.tallyhouse.catalog.table.state.Refusals;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.Steps;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.replication.Groups;
+import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +24,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** Sends commands and queries to table shards, and turns refusals into exceptions. */
-final class ShardClient {
+public final class ShardClient {
     /** How many large commits a request may wait behind before it is refused for now. */
     private static final int MAX_LANDINGS = 20;
 
@@ -51,7 +49,7 @@ final class ShardClient {
                 .build();
     }
 
-    static Target target(TableRef table) {
+    public static Target target(TableRef table) {
         Target byId = target(table.id());
         return table.name() == null
                 ? byId
@@ -62,7 +60,7 @@ final class ShardClient {
                         .build();
     }
 
-    static Target target(TableId table) {
+    public static Target target(TableId table) {
         return Target.newBuilder()
                 .setTenant(table.tenant())
                 .setShard(table.shard())
@@ -70,44 +68,44 @@ final class ShardClient {
                 .build();
     }
 
-    static Target wholeShard(int shard) {
+    public static Target wholeShard(int shard) {
         return Target.newBuilder().setShard(shard).build();
     }
 
-    static List<TableId> ids(List<Target> tables) {
+    public static List<TableId> ids(List<Target> tables) {
         return tables.stream()
                 .map(table -> new TableId(table.getTenant(), table.getShard(), table.getSerial()))
                 .toList();
     }
 
-    static TableCommand.Builder command(Target target) {
+    public static TableCommand.Builder command(Target target) {
         return TableCommand.newBuilder().setTarget(target);
     }
 
-    static TableQuery.Builder query(Target target) {
+    public static TableQuery.Builder query(Target target) {
         return TableQuery.newBuilder().setTarget(target);
     }
 
-    void onCrowded(IntConsumer listener) {
+    public void onCrowded(IntConsumer listener) {
         crowded = listener;
     }
 
-    List<Integer> shards() {
+    public List<Integer> shards() {
         return shardCount.allShards();
     }
 
-    TableReply execute(TableCommand.Builder command) {
+    public TableReply execute(TableCommand.Builder command) {
         return seeThrough(command, propose(command));
     }
 
     /** As {@link #execute}, which blocks only if the shard's first reply is not its last. */
-    CompletableFuture<TableReply> submit(TableCommand.Builder command, Steps steps) {
+    public CompletableFuture<TableReply> submit(TableCommand.Builder command, Steps steps) {
         return Steps.now(() -> send(command))
                 .thenCompose(reply ->
                         steps.run(reply.getPaused() || reply.getLandingStage() != 0, () -> seeThrough(command, reply)));
     }
 
-    TableReply read(TableQuery.Builder query) {
+    public TableReply read(TableQuery.Builder query) {
         ByteString request =
                 ShardSection.TABLES.address(query.setPolicy(policy).build().toByteString());
         Supplier<TableReply> ask = () -> Futures.await(send(query.getTarget(), shard -> groups.query(shard, request)));
@@ -123,7 +121,7 @@ final class ShardClient {
         } catch (RequestException lost) {
             throw Failure.UNKNOWN.because("the commit has begun to land, but its outcome is unknown", lost);
         }
-        return Refusals.unlessRefused(reply);
+        return RefusalCodec.unlessRefused(reply);
     }
 
     /** A table that is landing another commit makes us help with it, since its sender may have died. */
@@ -131,7 +129,7 @@ final class ShardClient {
         int pauses = 0;
         int landings = 0;
         for (TableReply reply = first; ; reply = again.get()) {
-            if (Refusals.unlessRefused(reply).getPaused()) {
+            if (RefusalCodec.unlessRefused(reply).getPaused()) {
                 waitOutPause(++pauses);
             } else if (reply.getLandingStage() != 0 && reply.getLandingStage() != ownStage) {
                 helpLand(target, reply, ++landings);
@@ -199,6 +197,6 @@ final class ShardClient {
                                 ? toShard.apply(shard)
                                 : CompletableFuture.failedFuture(
                                         Failure.NO_SUCH_TABLE.because("Table does not exist")));
-        return reply.thenApply(bytes -> Messages.parse(TableReply.parser(), bytes));
+        return reply.thenApply(bytes -> StoredMessages.parse(TableReply.parser(), bytes));
     }
 }

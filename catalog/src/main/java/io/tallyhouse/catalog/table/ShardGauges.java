@@ -3,18 +3,18 @@ package io.tallyhouse.catalog.table;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.catalog.retention.DueQueues;
 import io.tallyhouse.catalog.table.proto.Census;
 import io.tallyhouse.catalog.table.proto.Queue;
 import io.tallyhouse.catalog.table.proto.Survey;
-import io.tallyhouse.catalog.table.state.DueQueues;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Metrics over the shards that this node leads, so that their sum over all nodes counts each shard once. */
-record ShardGauges(Supplier<List<Survey>> surveys) {
-    void register(MeterRegistry metrics) {
+public record ShardGauges(Supplier<List<Survey>> surveys) {
+    public void register(MeterRegistry metrics) {
         for (FieldDescriptor count : Census.getDescriptor().getFields()) {
             if (count.getJavaType() != FieldDescriptor.JavaType.LONG) {
                 continue;

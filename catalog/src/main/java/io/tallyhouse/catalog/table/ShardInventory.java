@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Walks the shards' rows for an audit. */
-record ShardInventory(ShardClient shards) implements Inventory {
+public record ShardInventory(ShardClient shards) implements Inventory {
     @Override
     public List<TableId> tables(int shard, Optional<TableId> after, int limit) {
         Target from = Target.newBuilder()

@@ -1,8 +1,8 @@
 package io.tallyhouse.catalog.table;
 
 import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.retention.Retentions;
 import io.tallyhouse.catalog.table.proto.TableOptions;
-import io.tallyhouse.catalog.table.state.Retentions;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
@@ -15,7 +15,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 
 /** Reads the table properties that the catalog acts on, so that the state machine never parses users' text. */
-final class TableProperties {
+public final class TableProperties {
     private static final String MAX_AGE_MS = "history.expire.max-snapshot-age-ms";
     private static final String MIN_SNAPSHOTS = "history.expire.min-snapshots-to-keep";
     private static final String MAX_SNAPSHOTS = "history.expire.max-snapshots-to-keep";
@@ -26,7 +26,7 @@ final class TableProperties {
 
     private TableProperties() {}
 
-    static TableOptions options(DefinitionChange change) {
+    public static TableOptions options(DefinitionChange change) {
         Definition next = change.getNext();
         if (next.getSerializedSize() - next.getNames().getSerializedSize() > MAX_DEFINITION_BYTES
                 || next.getTagsCount() > MAX_TAGS) {

@@ -1,6 +1,6 @@
 package io.tallyhouse.catalog.table;
 
-import io.tallyhouse.model.Setting;
+import io.tallyhouse.runtime.Setting;
 import java.time.Duration;
 import java.util.List;
 

@@ -1,14 +1,20 @@
 package io.tallyhouse.catalog.table;
 
+import io.tallyhouse.catalog.commit.Committer;
+import io.tallyhouse.catalog.commit.StoreChecks;
+import io.tallyhouse.catalog.names.ShardLifecycle;
+import io.tallyhouse.catalog.names.TableLifecycle;
+import io.tallyhouse.catalog.retention.ShardPins;
+import io.tallyhouse.catalog.retention.ShardUpkeep;
 import io.tallyhouse.catalog.table.proto.Nothing;
 import io.tallyhouse.catalog.table.proto.Survey;
-import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.replication.Groups;
+import io.tallyhouse.runtime.Settings;
 import java.security.SecureRandom;
 import java.util.function.BooleanSupplier;
 
@@ -53,11 +59,11 @@ public final class TableShards {
     }
 
     /** One such step. False once what was due at the start of its round is done. */
-    boolean tidyBacklog(int shard) {
+    public boolean tidyBacklog(int shard) {
         return upkeep.tidy(shard) == ShardUpkeep.Step.MORE_DUE;
     }
 
-    Survey survey(int shard) {
+    public Survey survey(int shard) {
         return upkeep.survey(shard);
     }
 }

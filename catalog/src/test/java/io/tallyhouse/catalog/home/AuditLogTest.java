@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
 import io.tallyhouse.catalog.home.proto.AuditEntry;
+import io.tallyhouse.catalog.names.Page;
+import io.tallyhouse.catalog.tenants.AuditLog;
+import io.tallyhouse.catalog.tenants.AuditRows;
+import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -6,7 +6,8 @@ import static io.tallyhouse.catalog.home.MemoryHome.key;
 import static io.tallyhouse.catalog.home.MemoryHome.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.catalog.home.Names.Kind;
+import io.tallyhouse.catalog.names.Names.Kind;
+import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.TableId;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Requests reach a rebuilt shard while it still disagrees with the others. */
 final class BeforeTheReviewTest {
     private final MemoryHome cluster = new MemoryHome(3);
-    private final Tenant tenant = cluster.tenant;
+    private final TenantAccount tenant = cluster.tenant;
     private final TableId table = createAwayFromHome();
 
     @Test

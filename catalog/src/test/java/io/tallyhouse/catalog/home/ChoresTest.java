@@ -5,7 +5,8 @@ import static io.tallyhouse.catalog.home.MemoryHome.assertFails;
 import static io.tallyhouse.catalog.home.MemoryHome.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.catalog.home.Names.Kind;
+import io.tallyhouse.catalog.names.Names.Kind;
+import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
 import java.time.Duration;
 import java.util.List;

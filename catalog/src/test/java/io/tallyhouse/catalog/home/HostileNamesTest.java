@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.BaseEncoding;
 import io.tallyhouse.catalog.Awkward;
 import io.tallyhouse.catalog.home.proto.AuditEntry;
+import io.tallyhouse.catalog.names.Names;
+import io.tallyhouse.catalog.names.Namespaces;
+import io.tallyhouse.catalog.tenants.AuditLog;
+import io.tallyhouse.catalog.tenants.Credentials;
+import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.TenantRole;
@@ -26,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class HostileNamesTest {
     private final MemoryHome memory = new MemoryHome(1);
     private final Home home = memory.home;
-    private final Tenant hostile = memory.newTenant("hostile");
+    private final TenantAccount hostile = memory.newTenant("hostile");
     private final List<TableId> staged = new ArrayList<>();
     private Random random;
 

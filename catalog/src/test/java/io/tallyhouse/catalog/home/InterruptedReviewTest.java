@@ -6,9 +6,11 @@ import static io.tallyhouse.catalog.home.MemoryHome.definition;
 import static io.tallyhouse.catalog.home.MemoryHome.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
+import io.tallyhouse.catalog.names.Names.Kind;
+import io.tallyhouse.catalog.names.Page;
+import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.TableId;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,7 +23,7 @@ final class InterruptedReviewTest {
     private final MemoryHome cluster = new MemoryHome(6);
     private final Review review = cluster.home.review();
     private final HomeShards shards = review.names().shards();
-    private final List<Tenant> tenants = IntStream.range(0, 12)
+    private final List<TenantAccount> tenants = IntStream.range(0, 12)
             .mapToObj(number -> cluster.newTenant("c" + number))
             .toList();
 
@@ -56,7 +58,7 @@ final class InterruptedReviewTest {
 
     /** As after a rebuild of its home, only the table knows its name. */
     private void loseTheNameOfANewTable(String table) {
-        for (Tenant tenant : tenants) {
+        for (TenantAccount tenant : tenants) {
             TableId staged = cluster.names.stage(tenant, name(table), _ -> definition(1), NO_KEY);
             cluster.tables.lifecycle().rename(staged, 0, name(table), Long.MAX_VALUE);
         }
@@ -85,7 +87,7 @@ final class InterruptedReviewTest {
                         .contains(table));
     }
 
-    private void create(Tenant tenant, String table) {
+    private void create(TenantAccount tenant, String table) {
         cluster.names.create(tenant, Kind.TABLE, name(table), _ -> definition(1), NO_KEY);
     }
 }

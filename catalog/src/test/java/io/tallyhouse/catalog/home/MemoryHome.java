@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.names.Names;
+import io.tallyhouse.catalog.names.Page;
+import io.tallyhouse.catalog.names.TableLifecycle;
 import io.tallyhouse.catalog.table.ShardCount;
-import io.tallyhouse.catalog.table.TableLifecycle;
+import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.catalog.table.TableShards;
-import io.tallyhouse.catalog.table.state.TableMachine;
+import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
@@ -20,6 +22,7 @@ import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.MemoryObjectStore;
 import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.replication.MemoryRows;
+import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +48,7 @@ final class MemoryHome {
 
     final Home home;
     final Names names;
-    final Tenant tenant;
+    final TenantAccount tenant;
 
     private final TableLifecycle lifecycle;
 
@@ -101,8 +104,8 @@ final class MemoryHome {
         return key(new UUID(groups.clock().millis() << 16 | 0x7000, Long.MIN_VALUE).toString());
     }
 
-    Tenant newTenant(String name) {
-        Tenant created = home.tenants().create(name, "secret of " + name).tenant();
+    TenantAccount newTenant(String name) {
+        TenantAccount created = home.tenants().create(name, "secret of " + name).tenant();
         home.namespaces().create(created, NAMESPACE, Map.of(), NO_KEY);
         return created;
     }

@@ -4,7 +4,9 @@ import static io.tallyhouse.catalog.home.MemoryHome.NO_KEY;
 import static io.tallyhouse.catalog.home.MemoryHome.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.catalog.home.Names.Kind;
+import io.tallyhouse.catalog.names.Names.Kind;
+import io.tallyhouse.catalog.names.Page;
+import io.tallyhouse.catalog.tenants.ShardSubsets;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.SnapshotDraft;

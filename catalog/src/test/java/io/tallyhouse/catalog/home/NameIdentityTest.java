@@ -10,7 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
-import io.tallyhouse.catalog.home.Names.Kind;
+import io.tallyhouse.catalog.names.Names.Kind;
+import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
@@ -37,7 +38,7 @@ class NameIdentityTest {
     private static final int CREATE_TAKES_EFFECT = 3;
 
     private final MemoryHome cluster = new MemoryHome(3);
-    private final Tenant tenant = cluster.tenant;
+    private final TenantAccount tenant = cluster.tenant;
 
     @Test
     void aStagedTableGetsNoNameByAKeyThatIsDerivedFromOneTooOld() {
@@ -140,7 +141,7 @@ class NameIdentityTest {
     @Test
     void aStagedTableIsNamedOnceAndOnlyByItsTenant() {
         TableId staged = cluster.names.stage(tenant, name("t"), _ -> definition(1), NO_KEY);
-        Tenant other = cluster.newTenant("other");
+        TenantAccount other = cluster.newTenant("other");
         assertThat(cluster.list()).isEmpty();
 
         assertFails(Failure.NO_SUCH_TABLE, () -> cluster.names.publish(other, staged, name("t"), NO_KEY));

@@ -10,8 +10,10 @@ import io.tallyhouse.catalog.home.NameModel.Drop;
 import io.tallyhouse.catalog.home.NameModel.DropNamespace;
 import io.tallyhouse.catalog.home.NameModel.Holder;
 import io.tallyhouse.catalog.home.NameModel.Rename;
-import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.catalog.home.proto.AuditEntry;
+import io.tallyhouse.catalog.names.Names.Kind;
+import io.tallyhouse.catalog.names.Page;
+import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
@@ -227,7 +229,7 @@ class NamesPropertyTest {
     }
 
     private void send(Request request) {
-        Tenant tenant = cluster.tenant;
+        TenantAccount tenant = cluster.tenant;
         switch (request.change) {
             case CreateNamespace(List<String> levels) ->
                 cluster.home.namespaces().create(tenant, levels, Map.of(), request.key);

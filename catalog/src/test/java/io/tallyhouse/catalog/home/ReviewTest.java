@@ -8,10 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
-import io.tallyhouse.catalog.home.Names.Kind;
 import io.tallyhouse.catalog.home.proto.AuditEntry;
 import io.tallyhouse.catalog.home.proto.AuditListing;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
+import io.tallyhouse.catalog.names.NameRepairs;
+import io.tallyhouse.catalog.names.Names.Kind;
+import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
@@ -174,7 +178,7 @@ final class ReviewTest {
         IntStream.range(0, 6)
                 .forEach(number -> cluster.names.rename(
                         cluster.tenant, Kind.TABLE, name("t" + number), name("u" + number), NO_KEY));
-        Tenant late = cluster.newTenant("late");
+        TenantAccount late = cluster.newTenant("late");
         backups.forEach(Runnable::run);
 
         cluster.home.suspectABackup(_ -> true);
@@ -198,7 +202,7 @@ final class ReviewTest {
         List<Integer> living = IntStream.range(0, 9)
                 .mapToObj(each -> cluster.newTenant("late" + each))
                 .filter(tenant -> tenant.homeShard() != HomeShards.REGISTRY)
-                .map(Tenant::id)
+                .map(TenantAccount::id)
                 .toList();
         restore.run();
         reviewAfterAReboot(() -> cluster.shardIds).runIfWanted();
@@ -219,7 +223,7 @@ final class ReviewTest {
         Runnable restore = cluster.groups.saveBackup(HomeShards.REGISTRY);
         IntStream.range(0, 3)
                 .forEach(_ -> reviewAfterAReboot(() -> cluster.shardIds).runIfWanted());
-        Tenant living = IntStream.range(0, 9)
+        TenantAccount living = IntStream.range(0, 9)
                 .mapToObj(each -> cluster.newTenant("late" + each))
                 .filter(tenant -> tenant.homeShard() != HomeShards.REGISTRY)
                 .toList()
@@ -369,7 +373,7 @@ final class ReviewTest {
 
     @Test
     void aDeletionThatTheHomeRecordsIsFinished() {
-        Tenant doomed = IntStream.range(0, 9)
+        TenantAccount doomed = IntStream.range(0, 9)
                 .mapToObj(each -> cluster.newTenant("doomed" + each))
                 .filter(tenant -> tenant.homeShard() != HomeShards.REGISTRY)
                 .findFirst()
@@ -383,14 +387,14 @@ final class ReviewTest {
 
     @Test
     void aTenantThatTookADeletedOnesNameIsRegisteredOnceHoweverOftenItIsReviewed() {
-        List<Tenant> former = IntStream.range(0, 60)
+        List<TenantAccount> former = IntStream.range(0, 60)
                 .mapToObj(each -> cluster.newTenant("again" + each))
                 .toList();
         List<Runnable> rebuilds = save(1);
-        List<Tenant> surviving = new ArrayList<>();
-        for (Tenant tenant : former) {
+        List<TenantAccount> surviving = new ArrayList<>();
+        for (TenantAccount tenant : former) {
             tenants.delete(tenant.name(), Optional.empty());
-            Tenant next = tenants.create(tenant.name(), "another secret").tenant();
+            TenantAccount next = tenants.create(tenant.name(), "another secret").tenant();
             if (next.homeShard() != HomeShards.REGISTRY) {
                 surviving.add(next);
             }
@@ -399,9 +403,9 @@ final class ReviewTest {
         rebuildAndReview(save(1));
 
         assertThat(tenants.listWithIds("", 200).items())
-                .extracting(Tenant::id)
+                .extracting(TenantAccount::id)
                 .doesNotHaveDuplicates()
-                .containsAll(surviving.stream().map(Tenant::id).toList());
+                .containsAll(surviving.stream().map(TenantAccount::id).toList());
     }
 
     @Test

@@ -13,6 +13,9 @@ import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.table.ShardCount;
+import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
@@ -165,7 +168,7 @@ class TenantsTest {
 
     @Test
     void aSecretCanBeResetAtOnceThoughTheRegistryHasLostEarlierResets() {
-        Tenant tenant = tenantAwayFromTheRegistry();
+        TenantAccount tenant = tenantAwayFromTheRegistry();
         Runnable restore = cluster.groups.saveBackup(HomeShards.REGISTRY);
         tenants.replaceSecret(tenant.name(), "first lost");
         tenants.replaceSecret(tenant.name(), "second lost");
@@ -179,7 +182,7 @@ class TenantsTest {
 
     @Test
     void aSuspensionHoldsThoughTheRegistryHasLostEarlierOnes() {
-        Tenant tenant = tenantAwayFromTheRegistry();
+        TenantAccount tenant = tenantAwayFromTheRegistry();
         Client client = tenants.replaceSecret(tenant.name(), "secret");
         Runnable restore = cluster.groups.saveBackup(HomeShards.REGISTRY);
         tenants.setSuspended(tenant.name(), true, Optional.empty());
@@ -290,7 +293,7 @@ class TenantsTest {
         return cluster.tables.catalog().tables().snapshots(table, 0, 100).size();
     }
 
-    private Tenant tenantAwayFromTheRegistry() {
+    private TenantAccount tenantAwayFromTheRegistry() {
         return IntStream.range(0, 9)
                 .mapToObj(each -> cluster.newTenant("away" + each))
                 .filter(tenant -> tenant.homeShard() != HomeShards.REGISTRY)

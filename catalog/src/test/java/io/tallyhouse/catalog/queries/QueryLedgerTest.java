@@ -16,7 +16,7 @@ import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
 import io.tallyhouse.catalog.queries.proto.Result;
 import io.tallyhouse.catalog.queries.proto.Room;
-import io.tallyhouse.catalog.table.state.TableMachine;
+import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.RequestKey;

@@ -4,7 +4,6 @@ import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static io.tallyhouse.catalog.table.EventsTable.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
@@ -12,6 +11,7 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.replication.MemoryRows;
+import io.tallyhouse.runtime.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

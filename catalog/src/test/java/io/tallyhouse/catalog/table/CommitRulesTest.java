@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

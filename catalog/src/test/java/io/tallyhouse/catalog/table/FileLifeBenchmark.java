@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.BoundOrder;
 import io.tallyhouse.model.catalog.Catalog;
@@ -25,6 +24,7 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tallyhouse.model.Settings;
+import io.tallyhouse.catalog.retention.Housekeeper;
 import io.tallyhouse.model.catalog.Upkeep.Chore;
+import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;

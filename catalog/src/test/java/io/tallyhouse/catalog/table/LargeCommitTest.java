@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -15,6 +14,7 @@ import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableStatistics;
 import io.tallyhouse.replication.Groups;
+import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.MetadataObject;
 import io.tallyhouse.model.catalog.Operation;
@@ -17,6 +16,7 @@ import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.runtime.Settings;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -5,7 +5,6 @@ import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.Settings;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
@@ -21,6 +20,7 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

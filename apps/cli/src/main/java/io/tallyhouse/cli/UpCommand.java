@@ -1,0 +1,56 @@
+package io.tallyhouse.cli;
+
+import io.tallyhouse.cli.local.ClusterFile;
+import io.tallyhouse.cli.local.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "up",
+        description = "Start a cluster on this machine, or those of its nodes that are down.",
+        sortOptions = false,
+        footerHeading = "%nExample:%n",
+        footer = "  tallyhouse up --dir /tmp/warehouse --port 8100 --set pin.max-seconds=60")
+final class UpCommand implements Subcommand {
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    LocalDirectory directory;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "The size of a new cluster (default: 3).")
+    Optional<Integer> nodes = Optional.empty();
+
+    @Option(
+            names = "--port",
+            paramLabel = "P",
+            description = "Use ports P to P+99 (default: those used last time, or the first free range from 8100).")
+    Optional<Integer> port = Optional.empty();
+
+    @Option(
+            names = "--set",
+            paramLabel = "KEY=VALUE",
+            description = "A setting for all nodes. It is remembered, and reaches each node when that next starts.")
+    Map<String, String> settings = new LinkedHashMap<>();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        PrintWriter out = spec.commandLine().getOut();
+        for (ClusterFile.Entry node : LocalCluster.startDetached(directory.path(), nodes, port, settings)
+                .nodes()) {
+            out.printf("%s  catalog %s  store %s  pid %d%n", node.id(), node.url(), node.s3Url(), node.pid());
+        }
+        out.printf(
+                "Each catalog address opens the console. The admin token is in %s%n",
+                directory.path().resolve(ClusterFile.NAME));
+        return 0;
+    }
+}

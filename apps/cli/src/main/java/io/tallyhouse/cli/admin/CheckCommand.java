@@ -1,0 +1,48 @@
+package io.tallyhouse.cli.admin;
+
+import io.tallyhouse.cli.ClientCommand;
+import io.tallyhouse.cli.ClusterConnection;
+import io.tallyhouse.cli.ExitCodes;
+import io.tallyhouse.client.Admin;
+import io.tallyhouse.client.CheckTotals;
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "check",
+        description =
+                "Audit the catalog against the store while it serves. Exits with 1 if it finds a problem, and with 4 if it cannot finish.",
+        footerHeading = ClientCommand.EXAMPLES,
+        footer = "  tallyhouse check --dir /tmp/warehouse")
+public final class CheckCommand extends ClientCommand {
+    @Mixin
+    ClusterConnection connection;
+
+    @Override
+    public Integer call() throws IOException {
+        try (Tallyhouse house = connection.open()) {
+            Admin admin = house.admin(connection.cluster.adminToken());
+            // The check itself would wait for minutes, without telling the operator what for.
+            List<String> stopped = admin.cluster().stopped();
+            if (!stopped.isEmpty()) {
+                throw Failure.UNAVAILABLE.because(String.join("\n", stopped));
+            }
+            CheckTotals totals = check(admin);
+            print(totals);
+            return totals.problemCount() == 0 ? 0 : ExitCodes.FAILED;
+        }
+    }
+
+    private CheckTotals check(Admin admin) {
+        try {
+            return admin.check(this::print);
+        } catch (RequestException failed) {
+            throw Failure.UNAVAILABLE.because("the check could not finish: " + failed.getMessage(), failed);
+        }
+    }
+}

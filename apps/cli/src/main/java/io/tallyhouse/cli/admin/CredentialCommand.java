@@ -1,0 +1,78 @@
+package io.tallyhouse.cli.admin;
+
+import io.tallyhouse.cli.ClientCommand;
+import io.tallyhouse.cli.SavedCredentials;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.model.access.TenantRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "credential",
+        description = "Create, list, rotate and revoke a tenant's credentials.",
+        footerHeading = ClientCommand.EXAMPLES,
+        footer = {
+            "  tallyhouse credential create dashboards --role read --tenant acme --dir /tmp/warehouse > dashboards.json",
+            "  tallyhouse credential rotate dashboards --overlap-seconds 600 --tenant acme --dir /tmp/warehouse",
+            "  tallyhouse credential revoke dashboards --tenant acme --as-operator --dir /tmp/warehouse"
+        })
+public final class CredentialCommand extends ClientCommand {
+    @Mixin
+    AccessOptions options;
+
+    @Command(description = "Create a credential and print its secret, this once, in the form that --credentials reads.")
+    void create(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--role", required = true, paramLabel = "ROLE", description = "read, write or admin.")
+                    String role)
+            throws IOException, InterruptedException {
+        options.run(access -> print(access.create(name, TenantRole.named(role))));
+    }
+
+    @Command(description = "List the credentials.")
+    void list() throws IOException, InterruptedException {
+        options.run(access -> access.credentials().forEach(this::print));
+    }
+
+    @Command(description = "Give a credential a new secret and print it, this once. One saved under --dir is replaced.")
+    void rotate(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(
+                            names = "--overlap-seconds",
+                            defaultValue = "3600",
+                            paramLabel = "SECONDS",
+                            description = "How much longer the old secret works (default: ${DEFAULT-VALUE}).")
+                    long overlapSeconds)
+            throws IOException, InterruptedException {
+        options.run(access -> {
+            TenantCredentials rotated = access.rotate(name, Duration.ofSeconds(overlapSeconds));
+            try {
+                print(rotated);
+            } finally {
+                refreshSaved(rotated);
+            }
+        });
+    }
+
+    @Command(description = "End a credential, with its tokens and storage credentials, within a minute.")
+    void revoke(@Parameters(paramLabel = "NAME") String name) throws IOException, InterruptedException {
+        options.run(access -> access.revoke(name));
+    }
+
+    private void refreshSaved(TenantCredentials rotated) throws IOException {
+        Optional<Path> directory = options.tenant.connection.cluster.directory();
+        Optional<Path> saved = directory
+                .map(local -> SavedCredentials.file(local, rotated.name()))
+                .filter(Files::exists);
+        if (saved.isPresent() && SavedCredentials.read(saved.get()).clientId().equals(rotated.clientId())) {
+            SavedCredentials.save(directory.orElseThrow(), rotated);
+        }
+    }
+}

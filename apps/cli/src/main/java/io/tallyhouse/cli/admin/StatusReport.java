@@ -1,0 +1,177 @@
+package io.tallyhouse.cli.admin;
+
+import com.google.common.collect.ImmutableMap;
+import io.tallyhouse.client.ClusterStatus;
+import io.tallyhouse.client.ClusterStatus.Node;
+import io.tallyhouse.client.ClusterStatus.Shard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The cluster's status as tables for a terminal. */
+public record StatusReport(ClusterStatus status) {
+    private static final long SILENT_AFTER_SECONDS = 3;
+    /** Partners confirm even a write that they took part in only after a few rounds. */
+    private static final long USUAL_REPAIR_SECONDS = 15;
+
+    private static final List<String> NODE_HEADINGS = List.of(
+            "NODE",
+            "ZONE",
+            "STATE",
+            "LEADS",
+            "SHARDS",
+            "GROUPS",
+            "OBJECTS",
+            "STORED",
+            "FREE",
+            "QUERIES",
+            "UNCOPIED",
+            "REPAIR",
+            "UPKEEP",
+            "TROUBLE");
+    private static final List<String> SHARD_HEADINGS =
+            List.of("SHARD", "LEADER", "REPLICAS (LAG)", "COMMANDS/S", "STATE");
+
+    public boolean isWell() {
+        return status.stopped().isEmpty()
+                && groups().allMatch(
+                                shard -> shard.healthy() && shard.movingTo().isEmpty())
+                && status.movingPlacementGroups() == 0
+                && status.nodes().stream()
+                        .allMatch(node ->
+                                (node.state().equals("active") && troubles(node).isEmpty())
+                                        || node.state().equals("drained"));
+    }
+
+    public List<String> lines(boolean everyShard) {
+        List<String> lines =
+                new ArrayList<>(table(NODE_HEADINGS, status.nodes().stream().map(this::row)));
+        List<Shard> listed = groups().filter(shard ->
+                        everyShard || !shard.healthy() || !shard.movingTo().isEmpty())
+                .toList();
+        if (!listed.isEmpty()) {
+            lines.add("");
+            lines.addAll(table(SHARD_HEADINGS, listed.stream().map(StatusReport::row)));
+        }
+        lines.add("");
+        lines.add("%d of %d shards healthy, greatest lag %d entries; %d shards and %d placement groups moving; %s"
+                .formatted(
+                        status.shards().stream().filter(Shard::healthy).count(),
+                        status.shards().size(),
+                        groups().flatMap(shard -> shard.lagEntries().values().stream())
+                                .reduce(0L, Math::max),
+                        status.shards().stream()
+                                .filter(shard -> !shard.movingTo().isEmpty())
+                                .count(),
+                        status.movingPlacementGroups(),
+                        status.settled() ? "settled" : "not settled"));
+        status.stopped().forEach(explanation -> lines.addAll(List.of("", explanation)));
+        return lines;
+    }
+
+    private Stream<Shard> groups() {
+        return Stream.concat(Stream.of(status.root()), status.shards().stream());
+    }
+
+    private List<?> row(Node node) {
+        return List.of(
+                node.id(),
+                Objects.toString(node.zone(), "-"),
+                node.state(),
+                status.shards().stream()
+                        .filter(shard -> node.id().equals(shard.leader()))
+                        .count(),
+                status.shards().stream()
+                        .filter(shard -> shard.replicas().contains(node.id()))
+                        .count(),
+                node.placementGroups(),
+                figure(node, "store.objects", 1, "%.0f"),
+                figure(node, "store.object.bytes", 1 << 30, "%.1f GiB"),
+                figure(node, "disk.free.bytes", 1 << 30, "%.1f GiB"),
+                node.queries(),
+                figure(node, "store.copies.wanted", 1, "%.0f"),
+                figure(node, "store.repair.backlog.age.seconds", 1, "%.0f s"),
+                figure(node, "tallyhouse.backlog.age", 1, "%.0f s"),
+                String.join(", ", troubles(node)));
+    }
+
+    private static List<?> row(Shard shard) {
+        String replicas = shard.replicas().stream()
+                .map(node -> shard.out().contains(node)
+                        ? node + " (out)"
+                        : shard.lagEntries().containsKey(node)
+                                ? "%s (%d)".formatted(node, shard.lagEntries().get(node))
+                                : node)
+                .collect(Collectors.joining(" "));
+        String health = shard.healthy() ? "healthy" : shard.leader() == null ? "down" : "degraded";
+        return List.of(
+                shard.id() == 0 ? "root" : shard.id(),
+                Objects.toString(shard.leader(), "-"),
+                replicas,
+                shard.commandsPerSecond(),
+                shard.movingTo().isEmpty() ? health : health + ", moving to " + String.join(" ", shard.movingTo()));
+    }
+
+    private static List<String> troubles(Node node) {
+        List<String> troubles = new ArrayList<>();
+        if (!node.reachable() || node.silentSeconds() > SILENT_AFTER_SECONDS) {
+            troubles.add("silent for %d s".formatted(node.silentSeconds()));
+        } else if (node.figures().isEmpty()) {
+            // Its replicas run before its store does, so healthy shards do not show that it is back.
+            troubles.add("starting or stopping");
+        }
+        ImmutableMap.of(
+                        "disk.flush.stuck",
+                        "flush stuck",
+                        "store.disk.full",
+                        "disk full",
+                        "replication.disk.full",
+                        "disk full",
+                        "replication.disk.failing",
+                        "disk failing",
+                        "cluster.map.unsaved",
+                        "disk failing",
+                        "store.disk.failing",
+                        "disk failing",
+                        "store.recovering",
+                        "store catching up",
+                        "replication.groups.damaged",
+                        "rows damaged",
+                        "replication.groups.waiting",
+                        "replicas waiting",
+                        "store.copies.wanted",
+                        "lacks copies")
+                .forEach((figure, trouble) -> {
+                    if (node.figures().getOrDefault(figure, 0.0) > 0 && !troubles.contains(trouble)) {
+                        troubles.add(trouble);
+                    }
+                });
+        if (node.figures().getOrDefault("store.repair.backlog.age.seconds", 0.0) > USUAL_REPAIR_SECONDS) {
+            troubles.add("partners behind");
+        }
+        return troubles;
+    }
+
+    private static String figure(Node node, String name, double unit, String format) {
+        Double value = node.figures().get(name);
+        return value == null ? "-" : String.format(Locale.ROOT, format, value / unit);
+    }
+
+    private static List<String> table(List<String> headings, Stream<List<?>> rows) {
+        List<List<?>> all = Stream.concat(Stream.of(headings), rows).toList();
+        String format = IntStream.range(0, headings.size())
+                .map(column -> all.stream()
+                        .mapToInt(row -> row.get(column).toString().length())
+                        .max()
+                        .orElseThrow())
+                .mapToObj(width -> "%-" + width + "s")
+                .collect(Collectors.joining("  "));
+        return all.stream()
+                .map(row -> format.formatted(row.toArray()).stripTrailing())
+                .toList();
+    }
+}

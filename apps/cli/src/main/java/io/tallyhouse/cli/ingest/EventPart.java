@@ -1,0 +1,117 @@
+package io.tallyhouse.cli.ingest;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.client.Events;
+import io.tallyhouse.ingest.rows.EventRows;
+import io.tallyhouse.ingest.text.Event;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.events.EventOptions;
+import io.tallyhouse.model.events.EventPost;
+import io.tallyhouse.model.events.Receipt;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.iceberg.PartitionSpec;
+import org.jspecify.annotations.Nullable;
+
+/** One request's worth of a file's events, written out again as CSV or JSON Lines. Values keep their spelling. */
+final class EventPart {
+    private static final Pattern LINE = Pattern.compile("^line (\\d+)");
+
+    private final StringBuilder text = new StringBuilder();
+    /** The file's line for each of ours on which an event starts. */
+    private final Map<Long, Long> fileLines = new HashMap<>();
+
+    private long nextLine = 1;
+
+    private EventPart() {}
+
+    /** @param delimiter present for CSV */
+    static EventPart read(Supplier<@Nullable Event> source, Optional<Character> delimiter, int chars) {
+        EventPart part = new EventPart();
+        for (Event event; (part.isEmpty() || part.text.length() < chars) && (event = source.get()) != null; ) {
+            if (delimiter.isEmpty()) {
+                part.add(event.line(), event.toJson());
+                continue;
+            }
+            if (part.isEmpty()) {
+                part.add(1, csv(event, delimiter.get(), Event.Field::name));
+            }
+            part.add(
+                    event.line(),
+                    csv(
+                            event,
+                            delimiter.get(),
+                            cell -> cell.value() == null ? null : cell.value().text()));
+        }
+        return part;
+    }
+
+    /** Tells the server how parts are written, whatever the file was. */
+    static Events describe(Events events, Optional<Character> delimiter) {
+        Events utf8 = events.with("charset", UTF_8.name());
+        return delimiter
+                .map(mark -> utf8.with("format", "csv")
+                        .with(
+                                "delimiter",
+                                requireNonNull(EventOptions.DELIMITERS.inverse().get(mark))))
+                .orElse(utf8.with("format", "json"));
+    }
+
+    boolean isEmpty() {
+        return text.isEmpty();
+    }
+
+    Receipt post(Events events, UUID key) {
+        return withFileLines(() -> events.post(text.toString().getBytes(UTF_8), key));
+    }
+
+    /** Refuses JSON as a new table with this spec would. */
+    void rehearse(PartitionSpec spec, Map<String, String> given) {
+        Map<String, String> all = new HashMap<>(given);
+        all.putAll(Map.of("charset", UTF_8.name(), "format", "json"));
+        EventOptions options = EventOptions.parse(name -> Optional.ofNullable(all.get(name)));
+        EventPost post = new EventPost(ByteString.copyFromUtf8(text.toString()), options, Optional.empty());
+        withFileLines(() -> EventRows.rehearse(post, spec, _ -> {}));
+    }
+
+    private <T> T withFileLines(Supplier<T> reading) {
+        try {
+            return reading.get();
+        } catch (RequestException failed) {
+            String inFile = LINE.matcher(failed.getMessage())
+                    .replaceFirst(found -> "line " + fileLines.get(Long.valueOf(found.group(1))));
+            throw failed.failure().because(inFile, failed);
+        }
+    }
+
+    private void add(long fileLine, String record) {
+        try {
+            checkArgument(Utf8.encodedLength(record) >= 0);
+        } catch (IllegalArgumentException unpaired) {
+            throw Failure.INVALID.because("line %d has half of a surrogate pair".formatted(fileLine), unpaired);
+        }
+        fileLines.put(nextLine, fileLine);
+        nextLine += 1 + CharMatcher.is('\n').countIn(record);
+        text.append(record).append('\n');
+    }
+
+    private static String csv(Event event, char delimiter, Function<Event.Field, @Nullable String> cells) {
+        return event.fields().stream()
+                .map(cells)
+                .map(cell -> cell == null ? "" : '"' + cell.replace("\"", "\"\"") + '"')
+                .collect(Collectors.joining(String.valueOf(delimiter)));
+    }
+}

@@ -1,0 +1,51 @@
+package io.tallyhouse.cli.sql;
+
+import io.tallyhouse.client.Queries;
+import io.tallyhouse.client.Query;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import org.jspecify.annotations.Nullable;
+
+/** The query that the user is waiting for. It is cancelled if the program is told to stop. */
+final class Foreground implements AutoCloseable {
+    private final Queries queries;
+    private final Thread onExit = new Thread(this::exit);
+    private @Nullable Query current;
+    private boolean exiting;
+
+    Foreground(Queries queries) {
+        this.queries = queries;
+        Runtime.getRuntime().addShutdownHook(onExit);
+    }
+
+    /** Holds the lock, so that a Ctrl-C during the submission still finds the query. */
+    synchronized Query submit(String sql) {
+        if (exiting) {
+            throw Failure.CONFLICT.because("interrupted");
+        }
+        current = queries.submit(sql);
+        return current;
+    }
+
+    synchronized void cancel() {
+        if (current == null) {
+            return;
+        }
+        try {
+            System.err.println(
+                    "\nquery " + current.id() + " is " + current.cancel().state());
+        } catch (RequestException refused) {
+            System.err.println("\nquery " + current.id() + " goes on: " + refused.getMessage());
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        current = null;
+    }
+
+    private synchronized void exit() {
+        exiting = true;
+        cancel();
+    }
+}

@@ -1,0 +1,76 @@
+package io.tallyhouse.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.cli.admin.StatusReport;
+import io.tallyhouse.client.ClusterStatus;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An operator takes the next node down when {@code status} says that all is well. */
+class StatusReportTest {
+    @Test
+    void healthyShardsAreNotWellWhileANodeHasYetToSayHowItsStoreIs() {
+        StatusReport starting = withFigures(Map.of());
+
+        assertThat(starting.isWell()).isFalse();
+        assertThat(starting.lines(false)).anyMatch(line -> line.endsWith("starting or stopping"));
+        assertThat(withFigures(Map.of("store.recovering", 0.0)).isWell()).isTrue();
+    }
+
+    @Test
+    void aStuckFlushIsATrouble() {
+        StatusReport stuck = withFigures(Map.of("disk.flush.stuck", 1.0));
+
+        assertThat(stuck.isWell()).isFalse();
+        assertThat(stuck.lines(false)).anyMatch(line -> line.endsWith("flush stuck"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "replication.disk.full, disk full",
+        "replication.disk.failing, disk failing",
+        "cluster.map.unsaved, disk failing"
+    })
+    void aBadDiskIsATroubleWithoutAStoreToo(String figure, String trouble) {
+        StatusReport report = withFigures(Map.of(figure, 1.0));
+
+        assertThat(report.isWell()).isFalse();
+        assertThat(report.lines(false)).anyMatch(line -> line.endsWith(trouble));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"store.copies.wanted, 1, lacks copies", "store.repair.backlog.age.seconds, 60, partners behind"})
+    void soIsAFileThatLacksACopy(String figure, double value, String trouble) {
+        StatusReport report = withFigures(Map.of(figure, value));
+
+        assertThat(report.isWell()).isFalse();
+        assertThat(report.lines(false)).anyMatch(line -> line.endsWith(trouble));
+    }
+
+    @Test
+    void writesThatPartnersAreAboutToConfirmAreNone() {
+        assertThat(withFigures(Map.of("store.repair.backlog.age.seconds", 3.0)).isWell())
+                .isTrue();
+    }
+
+    @Test
+    void aNodeThatIsStillLeavingIsNotWell() {
+        assertThat(of("leaving", Map.of("store.recovering", 0.0)).isWell()).isFalse();
+    }
+
+    private static StatusReport withFigures(Map<String, Double> figures) {
+        return of("active", figures);
+    }
+
+    private static StatusReport of(String state, Map<String, Double> figures) {
+        URI url = URI.create("http://127.0.0.1:8100");
+        var node = new ClusterStatus.Node("a", url, url, null, state, true, 0, List.of("store"), 1, 0, figures);
+        var root = new ClusterStatus.Shard(0, "a", List.of("a"), List.of(), List.of(), true, Map.of(), 0);
+        return new StatusReport(new ClusterStatus(true, 0, List.of(node), root, List.of(), List.of()));
+    }
+}

@@ -1,0 +1,74 @@
+package io.tallyhouse.client;
+
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.client.http.RestJson;
+import io.tallyhouse.client.http.RoutePath;
+import io.tallyhouse.model.access.TenantRole;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One tenant's credentials and audit logs, as its admin or the operator manages them. */
+public final class Access {
+    /** @param previousSecretEndsAtMs null unless a rotation's overlap is running */
+    public record Credential(
+            String credential,
+            String role,
+            String clientId,
+            long secretMadeAtMs,
+            @Nullable Long previousSecretEndsAtMs) {}
+
+    private final Rest rest;
+    private final RoutePath tenant;
+
+    Access(Rest rest, RoutePath tenant) {
+        this.rest = rest;
+        this.tenant = tenant;
+    }
+
+    public List<Credential> credentials() {
+        return rest.get(tenant.to("credentials"))
+                .required("credentials")
+                .valueStream()
+                .map(json -> RestJson.as(Credential.class, json))
+                .toList();
+    }
+
+    public TenantCredentials create(String name, TenantRole role) {
+        return RestJson.as(
+                TenantCredentials.class,
+                rest.send(
+                        "POST",
+                        tenant.to("credentials"),
+                        Map.of("credential", name, "role", role.key()),
+                        Resend.WITH_KEY));
+    }
+
+    /** @param overlap how much longer the old secret works, with its tokens and storage credentials */
+    public TenantCredentials rotate(String name, Duration overlap) {
+        return RestJson.as(
+                TenantCredentials.class,
+                rest.send(
+                        "POST",
+                        tenant.to("credentials", name, "rotate"),
+                        Map.of("overlap-seconds", overlap.toSeconds()),
+                        Resend.WITH_KEY));
+    }
+
+    /** Every port of every node refuses it within a minute. */
+    public void revoke(String name) {
+        rest.send("DELETE", tenant.to("credentials", name), null, Resend.WITH_KEY);
+    }
+
+    /** Changes to credentials, suspension and retention, from the entry after this number. */
+    public Stream<AuditEntry> adminLog(long after) {
+        return AuditEntry.read(rest, tenant.to("audit-log", "admin"), after);
+    }
+
+    public Stream<AuditEntry> ddlLog(long after) {
+        return AuditEntry.read(rest, tenant.to("audit-log", "ddl"), after);
+    }
+}

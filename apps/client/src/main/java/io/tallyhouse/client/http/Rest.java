@@ -1,0 +1,225 @@
+package io.tallyhouse.client.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.util.UUIDUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's routes as one caller sees them. It remembers the leader that replies name, and goes there first. */
+public final class Rest {
+    public static final String LEADER_HEADER = "Tallyhouse-Leader";
+
+    private static final byte[] NO_BODY = {};
+
+    /** A bearer token, and how long it lasts. */
+    public record Token(String value, Duration life) {
+        @Override
+        public String toString() {
+            return "Token";
+        }
+    }
+
+    private final Nodes nodes;
+    private final List<URI> urls;
+    private final Renewing<Token> tokens;
+    private final Duration work;
+    private volatile @Nullable URI leader;
+
+    private Rest(Nodes nodes, List<URI> urls, Renewing<Token> tokens, Duration work) {
+        this.work = work;
+        this.nodes = nodes;
+        this.urls = urls;
+        this.tokens = tokens;
+    }
+
+    public static Rest withToken(Nodes nodes, List<URI> urls, String token) {
+        if (token.isEmpty() || !token.chars().allMatch(character -> character > ' ' && character < 127)) {
+            throw Failure.INVALID.because("a token is one word of printable ASCII");
+        }
+        return new Rest(
+                nodes, urls, new Renewing<>(() -> new Token(token, Duration.ofDays(365)), Token::life), Duration.ZERO);
+    }
+
+    public static Rest withTokens(Nodes nodes, List<URI> urls, Supplier<Token> tokens) {
+        return new Rest(nodes, urls, new Renewing<>(tokens, Token::life), Duration.ZERO);
+    }
+
+    public static Rest withClientCredentials(Nodes nodes, List<URI> urls, String clientId, String clientSecret) {
+        String form = RESTUtil.encodeFormData(
+                Map.of("grant_type", "client_credentials", "client_id", clientId, "client_secret", clientSecret));
+        return new Rest(nodes, urls, new Renewing<>(() -> fetchToken(nodes, urls, form), Token::life), Duration.ZERO);
+    }
+
+    /** The same caller with no leader in mind, for another table. */
+    public Rest fork() {
+        return allowing(work);
+    }
+
+    /** The same caller, for routes that take this long when all is well. */
+    public Rest allowing(Duration longWork) {
+        return new Rest(nodes, urls, tokens, longWork);
+    }
+
+    public Nodes nodes() {
+        return nodes;
+    }
+
+    public String token() {
+        return tokens.get().value();
+    }
+
+    public @Nullable URI leader() {
+        return leader;
+    }
+
+    public JsonNode get(RoutePath route) {
+        return send("GET", route, null, Resend.FREELY);
+    }
+
+    public JsonNode send(String method, RoutePath route, @Nullable Object body, Resend resend) {
+        return send(method, route, body, resend, UUIDUtil.generateUuidV7());
+    }
+
+    public JsonNode send(String method, RoutePath route, @Nullable Object body, Resend resend, UUID key) {
+        byte[] json = switch (body) {
+            case null -> NO_BODY;
+            case byte[] encoded -> encoded;
+            default -> RestJson.write(body);
+        };
+        HttpRequest.Builder request = HttpRequest.newBuilder()
+                .method(method, BodyPublishers.ofByteArray(json))
+                .header("Content-Type", "application/json");
+        if (resend == Resend.WITH_KEY) {
+            request.header(RESTUtil.IDEMPOTENCY_KEY_HEADER, key.toString());
+        }
+        return RestJson.read(send(request, route, resend, json.length).body());
+    }
+
+    /** For a reply that is not JSON. */
+    public byte[] getBytes(RoutePath route) {
+        return send(HttpRequest.newBuilder(), route, Resend.FREELY, 0).body();
+    }
+
+    /** For a route that answers in several forms. */
+    public byte[] get(RoutePath route, String mediaType) {
+        HttpResponse<byte[]> reply =
+                send(HttpRequest.newBuilder().header("Accept", mediaType), route, Resend.FREELY, 0);
+        if (!reply.headers().allValues("Content-Type").contains(mediaType)) {
+            throw Failure.UNSUPPORTED.because(reply.uri() + " did not answer with " + mediaType);
+        }
+        return reply.body();
+    }
+
+    /** The failure that an error's status and type stand for. */
+    public static Failure failure(int status, String type) {
+        return Arrays.stream(Failure.values())
+                .filter(failure -> failure.httpStatus() == status)
+                .min(Comparator.comparing(failure -> !failure.errorType().equals(type)))
+                .orElse(status < 500 ? Failure.INVALID : Failure.UNKNOWN);
+    }
+
+    /** The first page is fetched now, and each later one when it is reached. */
+    public Iterable<JsonNode> pages(RoutePath route) {
+        JsonNode first = get(route.with("pageToken", ""));
+        return () -> new AbstractIterator<>() {
+            private @Nullable JsonNode page;
+
+            @Override
+            protected @Nullable JsonNode computeNext() {
+                if (page == null) {
+                    page = first;
+                    return page;
+                }
+                String next = page.path("next-page-token").asText("");
+                if (next.isEmpty()) {
+                    return endOfData();
+                }
+                page = get(route.with("pageToken", next));
+                return page;
+            }
+        };
+    }
+
+    /** The elements of one array field, over all pages. */
+    public Stream<JsonNode> items(RoutePath route, String field) {
+        return Streams.stream(Iterables.concat(Iterables.transform(pages(route), page -> page.required(field))));
+    }
+
+    private HttpResponse<byte[]> send(HttpRequest.Builder request, RoutePath route, Resend resend, int bodyBytes) {
+        Token token = tokens.get();
+        try {
+            return send(request, route, resend, bodyBytes, token);
+        } catch (RequestException refused) {
+            if (refused.failure() != Failure.UNAUTHENTICATED) {
+                throw refused;
+            }
+            tokens.discard(token);
+            return send(request, route, resend, bodyBytes, tokens.get());
+        }
+    }
+
+    private HttpResponse<byte[]> send(
+            HttpRequest.Builder request, RoutePath route, Resend resend, int bodyBytes, Token token) {
+        request.setHeader("Authorization", "Bearer " + token.value());
+        HttpResponse<byte[]> reply = nodes.send(
+                urls,
+                new Exchange(
+                        resend,
+                        work.plus(Exchange.timeToMove(bodyBytes)),
+                        leader,
+                        node -> request.uri(URI.create(node + route.toString())).build(),
+                        Rest::refusal));
+        reply.headers().firstValue(LEADER_HEADER).ifPresent(url -> leader = URI.create(url));
+        return reply;
+    }
+
+    private static Token fetchToken(Nodes nodes, List<URI> urls, String form) {
+        Exchange exchange = new Exchange(
+                Resend.FREELY,
+                Duration.ZERO,
+                null,
+                node -> HttpRequest.newBuilder(node.resolve("/v1/oauth/tokens"))
+                        .header("Content-Type", "application/x-www-form-urlencoded")
+                        .POST(BodyPublishers.ofString(form, UTF_8))
+                        .build(),
+                Rest::refusal);
+        JsonNode reply = RestJson.read(nodes.send(urls, exchange).body());
+        return new Token(
+                reply.required("access_token").asText(),
+                Duration.ofSeconds(reply.required("expires_in").asLong()));
+    }
+
+    private static RequestException refusal(HttpResponse<byte[]> reply) {
+        JsonNode body;
+        try {
+            body = RestJson.read(reply.body());
+        } catch (UncheckedIOException fromAProxy) {
+            body = MissingNode.getInstance();
+        }
+        int status = reply.statusCode();
+        String type = body.at("/error/type").asText();
+        String oauthMessage = body.path("error_description").asText(reply.uri() + " answered " + status);
+        return failure(status, type).because(body.at("/error/message").asText(oauthMessage));
+    }
+}

@@ -1,0 +1,64 @@
+package io.tallyhouse.gateway;
+
+import io.tallyhouse.admission.Admission;
+import io.tallyhouse.catalog.home.Home;
+import io.tallyhouse.catalog.names.Names.Kind;
+import io.tallyhouse.catalog.tenants.AuditLog;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TableRef;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** What the routes work with. */
+public record Backend(Catalog catalog, Home home, StorageAccess storage, InstantSource clock, Admission admission) {
+    /**
+     * Runs a call on the table that the request's path names; see {@link Names#onTable}. A {@code table-uuid} in the
+     * query keeps an old handle from reaching a table that has since taken the name.
+     */
+    public <T> T onTable(Request request, Function<TableRef, T> call) {
+        TableName name = request.tableName();
+        Optional<String> expected = request.query("table-uuid");
+        return home.names().onTable(request.tenant(), Kind.TABLE, name, table -> {
+            if (expected.isPresent()
+                    && !expected.get().equalsIgnoreCase(table.id().toString())) {
+                throw Kind.TABLE.missing(name);
+            }
+            return call.apply(table);
+        });
+    }
+
+    /**
+     * As {@link #onTable}, but a {@code table-uuid} needs no look-up, so a resend finds its answer even after a rename.
+     *
+     * @param key the one under which a table keeps the post
+     * @param binding the key under which the name keeps a refusal of the post; see {@link Names#postTo}
+     */
+    public <T> T onPostedTable(
+            Request request, Optional<RequestKey> key, Optional<RequestKey> binding, Function<TableRef, T> call) {
+        Optional<String> uuid = request.query("table-uuid");
+        if (uuid.isEmpty()) {
+            Predicate<TableId> hasLanded = table ->
+                    catalog.commits().firstAnswer(table, key.stream().toList()).isPresent();
+            return binding.isEmpty()
+                    ? onTable(request, call)
+                    : home.names().postTo(request.tenant(), request.tableName(), binding.get(), hasLanded, call);
+        }
+        TableName name = request.tableName();
+        return call.apply(new TableRef(
+                request.tenant().tableWithUuid(uuid.get()).orElseThrow(() -> Kind.TABLE.missing(name)), name));
+    }
+
+    /** Runs a change to the definition of the table or view that the path names, with an entry in the audit log. */
+    public <T> T audited(Request request, String action, String detail, Supplier<T> change) {
+        TableName name = request.tableName();
+        String subject = String.join(".", name.getNamespaceList()) + "." + name.getName();
+        return home.auditLog().aroundDdl(request.tenant(), new AuditLog.Act(action, subject, detail), change);
+    }
+}

@@ -1,0 +1,119 @@
+package io.tallyhouse.gateway;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.catalog.table.TableSettings;
+import io.tallyhouse.catalog.tenants.TenantPermits;
+import io.tallyhouse.catalog.tenants.Tenants;
+import io.tallyhouse.gateway.admin.AuditLogRoutes;
+import io.tallyhouse.gateway.admin.KeyringRoutes;
+import io.tallyhouse.gateway.admin.LimitRoutes;
+import io.tallyhouse.gateway.admin.NodeRoutes;
+import io.tallyhouse.gateway.admin.TenantRoutes;
+import io.tallyhouse.gateway.auth.Attribution;
+import io.tallyhouse.gateway.auth.ClientSecrets;
+import io.tallyhouse.gateway.auth.Guard;
+import io.tallyhouse.gateway.http.Dispatcher;
+import io.tallyhouse.gateway.http.HttpServer;
+import io.tallyhouse.gateway.http.Route;
+import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.gateway.routes.ConfigRoutes;
+import io.tallyhouse.gateway.routes.ConsoleRoutes;
+import io.tallyhouse.gateway.routes.CredentialRoutes;
+import io.tallyhouse.gateway.routes.FilePageJson;
+import io.tallyhouse.gateway.routes.HistoryRoutes;
+import io.tallyhouse.gateway.routes.NameRoutes;
+import io.tallyhouse.gateway.routes.NamespaceRoutes;
+import io.tallyhouse.gateway.routes.OauthRoutes;
+import io.tallyhouse.gateway.routes.Paging;
+import io.tallyhouse.gateway.routes.PinListRoutes;
+import io.tallyhouse.gateway.routes.PinRoutes;
+import io.tallyhouse.gateway.routes.TableRoutes;
+import io.tallyhouse.gateway.routes.TagRoutes;
+import io.tallyhouse.gateway.writes.CommitRoutes;
+import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.store.UploadReceipts;
+import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.transport.Tls;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A node's HTTP front: Iceberg's REST protocol, our extensions, and the operator's routes. */
+public final class Gateway implements AutoCloseable {
+    /** What the gateway signs with, checks callers with, and encrypts with. */
+    public record Security(ClusterSecret cluster, Guard guard, TenantPermits permits, Tls tls) {}
+
+    private final Routes routes;
+    private final HttpServer server;
+
+    private Gateway(Routes routes, HttpServer server) {
+        this.routes = routes;
+        this.server = server;
+    }
+
+    /** @param more the routes of features that need more than the backend has */
+    public static Gateway start(
+            InetSocketAddress address,
+            Backend backend,
+            NodeView node,
+            Security security,
+            List<RouteSet> more,
+            Settings settings,
+            MeterRegistry metrics) {
+        Tenants tenants = backend.home().tenants();
+        Guard guard = security.guard();
+        ClientSecrets secrets = new ClientSecrets(security.cluster(), new SecureRandom());
+        Paging paging = new Paging(security.cluster());
+        FilePageJson files = new FilePageJson(backend.catalog().tables(), paging);
+        Routes routes = new Routes(new Attribution(guard, backend.home().auditLog())::wrap);
+        List<RouteSet> own = List.of(
+                new CommitRoutes(backend, node, new UploadReceipts(security.cluster())),
+                new TableRoutes(backend, node),
+                new HistoryRoutes(backend, paging, files),
+                new CredentialRoutes(backend),
+                new PinRoutes(backend, files, settings.get(TableSettings.PIN_MAX)),
+                new PinListRoutes(backend, paging),
+                new TagRoutes(backend),
+                new NameRoutes(backend.home().names(), paging),
+                new NamespaceRoutes(backend.home().namespaces(), paging),
+                new OauthRoutes(tenants, guard.tokens(), backend.admission()),
+                new LimitRoutes(backend, paging, backend.clock().millis()),
+                new ConfigRoutes(backend.home().requestKeyLifetime()),
+                new TenantRoutes(tenants, secrets, security.permits(), paging),
+                new KeyringRoutes(backend.home(), secrets, security.permits()),
+                new AuditLogRoutes(backend.home(), paging),
+                new NodeRoutes(node),
+                new ConsoleRoutes());
+        Stream.concat(own.stream(), more.stream()).forEach(set -> set.addTo(routes));
+        Dispatcher dispatcher = new Dispatcher(
+                routes,
+                guard,
+                backend.admission(),
+                settings.get(GatewaySettings.MAX_BODY_BYTES),
+                settings.get(GatewaySettings.BUFFER_BYTES),
+                metrics);
+        return new Gateway(
+                routes,
+                new HttpServer(
+                        address,
+                        security.tls(),
+                        dispatcher,
+                        settings.get(GatewaySettings.IDLE),
+                        settings.get(GatewaySettings.MAX_CONNECTIONS)));
+    }
+
+    public InetSocketAddress address() {
+        return server.address();
+    }
+
+    public List<Route> routes() {
+        return routes.all();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+}

@@ -1,0 +1,38 @@
+package io.tallyhouse.gateway;
+
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.membership.Cluster;
+import io.tallyhouse.membership.ClusterNode;
+import io.tallyhouse.membership.ClusterReport;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.replication.Groups;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * What the gateway asks of the node that it runs in.
+ *
+ * @param ready whether the node should be sent requests
+ * @param stopped why parts on this node do not serve, if any
+ * @param clusterStatus may block
+ * @param prometheusText the reply to {@code GET /metrics}
+ */
+public record NodeView(
+        Cluster cluster,
+        Groups groups,
+        BooleanSupplier ready,
+        Supplier<List<String>> stopped,
+        Supplier<ClusterReport> clusterStatus,
+        Supplier<String> prometheusText) {
+    /** Tells the client where the table's leader was last known to be, so that its next request can go straight there. */
+    public Response namingLeader(TableId table, Response response) {
+        String leader = groups.leader(table.shard()).orElse("");
+        for (ClusterNode node : cluster.map().nodes()) {
+            if (node.id().equals(leader)) {
+                return response.header("Tallyhouse-Leader", node.url().toString());
+            }
+        }
+        return response;
+    }
+}

@@ -1,0 +1,102 @@
+package io.tallyhouse.gateway.admin;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import io.netty.handler.codec.http.HttpMethod;
+import io.tallyhouse.catalog.home.Home;
+import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.tenants.Credentials;
+import io.tallyhouse.catalog.tenants.Reach;
+import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.tenants.TenantPermits;
+import io.tallyhouse.gateway.auth.ClientSecrets;
+import io.tallyhouse.gateway.http.Json;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.gateway.routes.Fields;
+import io.tallyhouse.model.access.TenantRole;
+import java.time.Duration;
+import java.util.Set;
+
+/** Lists, creates, rotates and revokes a tenant's credentials. */
+public record KeyringRoutes(Home home, ClientSecrets secrets, TenantPermits permits) implements RouteSet {
+    private static final String CREDENTIAL = "/credentials/{credential}";
+    private static final String OVERLAP = "overlap-seconds";
+    private static final Duration DEFAULT_OVERLAP = Duration.ofHours(1);
+
+    @Override
+    public void addTo(Routes routes) {
+        Administered both = new Administered(routes, home.tenants());
+        both.add(HttpMethod.GET, "/credentials", (_, tenant) -> list(tenant));
+        both.add(HttpMethod.POST, "/credentials", this::create);
+        both.add(HttpMethod.POST, CREDENTIAL + "/rotate", this::rotate);
+        both.add(HttpMethod.DELETE, CREDENTIAL, this::revoke);
+    }
+
+    private Response list(TenantAccount tenant) {
+        ObjectNode reply = Json.object();
+        reply.putArray("credentials")
+                .addAll(Lists.transform(home.credentials().list(tenant), each -> describe(tenant, each)));
+        return Response.json(reply);
+    }
+
+    private Response create(Request request, TenantAccount tenant) {
+        Fields body = new Fields(request.json()).allowing(Set.of("credential", "role"));
+        return issued(
+                tenant,
+                home.credentials()
+                        .create(
+                                tenant,
+                                body.text("credential"),
+                                TenantRole.named(body.text("role")),
+                                this::secret,
+                                request.requestKey()));
+    }
+
+    private Response rotate(Request request, TenantAccount tenant) {
+        Duration overlap = Duration.ofSeconds(new Fields(request.json())
+                .allowing(Set.of(OVERLAP))
+                .optionalCount(OVERLAP)
+                .orElse(DEFAULT_OVERLAP.toSeconds()));
+        String credential = request.path("credential");
+        return issued(
+                tenant,
+                permits.changing(
+                        tenant,
+                        Reach.ofRotation(credential, overlap),
+                        () -> home.credentials()
+                                .rotate(tenant, credential, overlap, this::secret, request.requestKey())));
+    }
+
+    private Response revoke(Request request, TenantAccount tenant) {
+        String credential = request.path("credential");
+        return permits.changing(tenant, Reach.ofCredential(credential), () -> {
+            home.credentials().revoke(tenant, credential, request.requestKey());
+            return Response.noContent();
+        });
+    }
+
+    private String secret(byte[] seed) {
+        return secrets.fromSeed("credential", seed);
+    }
+
+    /** It has the fields of a new tenant's reply, so whatever reads the one reads the other. */
+    private static Response issued(TenantAccount tenant, Credentials.Issued issued) {
+        return Response.json(describe(tenant, issued.credential())
+                        .put("name", tenant.name())
+                        .put("client-secret", issued.secret()))
+                .header("Cache-Control", "no-store");
+    }
+
+    private static ObjectNode describe(TenantAccount tenant, Credentials.Credential credential) {
+        ObjectNode json = Json.object()
+                .put("credential", credential.name())
+                .put("role", credential.role().key())
+                .put("client-id", Client.id(tenant, credential.name()))
+                .put("secret-made-at-ms", credential.secretMadeAtMs());
+        credential.previousEndsAtMs().ifPresent(endMs -> json.put("previous-secret-ends-at-ms", endMs));
+        return json;
+    }
+}

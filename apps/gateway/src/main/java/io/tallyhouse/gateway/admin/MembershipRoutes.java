@@ -1,0 +1,65 @@
+package io.tallyhouse.gateway.admin;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+
+import com.google.common.collect.Maps;
+import io.tallyhouse.gateway.http.Handler;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.gateway.routes.Fields;
+import io.tallyhouse.membership.ClusterAdmin;
+import io.tallyhouse.membership.ClusterNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * An operator's changes to the nodes and shards.
+ *
+ * @param parser makes a node of its id and its other fields, by the rules of a node's configuration
+ */
+public record MembershipRoutes(ClusterAdmin admin, BiFunction<String, Map<String, String>, ClusterNode> parser)
+        implements RouteSet {
+    private static final String NODE = "/admin/v1/nodes/{node}";
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.operator(POST, "/admin/v1/nodes", done(this::add));
+        routes.operator(POST, NODE + "/drain", setting(ClusterNode.State.DRAINING));
+        routes.operator(POST, NODE + "/resume", setting(ClusterNode.State.ACTIVE));
+        routes.operator(DELETE, NODE, setting(ClusterNode.State.LEAVING));
+        routes.operator(POST, NODE + "/vouch", done(request -> admin.vouch(request.path("node"))));
+        routes.operator(
+                PUT, "/admin/v1/shards", done(request -> admin.setShardCount(new Fields(request.json()).id("count"))));
+    }
+
+    private void add(Request request) {
+        Fields body = new Fields(request.json())
+                .allowing(Set.of("id", "url", "s3-url", "peer-address", "roles", "zone", "replaces"));
+        Map<String, String> fields = new HashMap<>(Maps.toMap(List.of("url", "s3-url", "peer-address"), body::text));
+        body.optionalText("zone").ifPresent(zone -> fields.put("zone", zone));
+        if (body.has("roles")) {
+            fields.put("roles", String.join(",", body.texts("roles")));
+        }
+        String id = body.text("id");
+        admin.add(Request.validated("node", () -> parser.apply(id, fields)), body.optionalText("replaces"));
+    }
+
+    private Handler setting(ClusterNode.State state) {
+        return done(request -> admin.setState(request.path("node"), state));
+    }
+
+    private static Handler done(Consumer<Request> change) {
+        return request -> {
+            change.accept(request);
+            return Response.noContent();
+        };
+    }
+}

@@ -1,0 +1,101 @@
+package io.tallyhouse.gateway.auth;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jose.util.Base64URL;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.access.Permits;
+import io.tallyhouse.model.access.TenantRole;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Date;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Access tokens: signed JWTs that any node can check without I/O. Each says where its tenant's home shard is. */
+public final class Tokens {
+    private static final int MAX_TOKEN_CHARS = 1024;
+    private static final long CACHE_BYTES = 32 << 20;
+    private static final int ENTRY_BYTES = 2 * MAX_TOKEN_CHARS;
+
+    private record Verified(SignedIn caller, long expiresAtMs) {}
+
+    private final byte[] key;
+    private final Duration lifetime;
+    private final Permits permits;
+    private final InstantSource clock;
+    private final Cache<String, Verified> verified =
+            Caffeine.newBuilder().maximumSize(CACHE_BYTES / ENTRY_BYTES).build();
+
+    public Tokens(ClusterSecret secret, Duration lifetime, Permits permits, InstantSource clock) {
+        this.permits = permits;
+        this.key = secret.keyFor("access tokens");
+        this.lifetime = lifetime;
+        this.clock = clock;
+    }
+
+    public Duration lifetime() {
+        return lifetime;
+    }
+
+    public String issue(Client client) {
+        JWTClaimsSet claims = new JWTClaimsSet.Builder()
+                .subject(client.tenant().name())
+                .claim("tenant", client.tenant().id())
+                .claim("home", client.tenant().homeShard())
+                .claim("credential", client.credential())
+                .claim("role", client.role().key())
+                .claim("serial", client.secretSerial())
+                // A JWT counts whole seconds; rounding up keeps the lifetime that the reply promises.
+                .expirationTime(Date.from(clock.instant().plus(lifetime).plusSeconds(1)))
+                .build();
+        SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
+        try {
+            token.sign(new MACSigner(key));
+        } catch (JOSEException impossible) {
+            throw new IllegalStateException("cannot sign a token", impossible);
+        }
+        return token.serialize();
+    }
+
+    /** Empty unless the token is ours and has not expired. It does not block. */
+    public Optional<SignedIn> verify(String token) {
+        return Optional.ofNullable(token.length() > MAX_TOKEN_CHARS ? null : verified.get(token, this::check))
+                .filter(found -> clock.millis() < found.expiresAtMs())
+                .map(Verified::caller);
+    }
+
+    private @Nullable Verified check(String token) {
+        try {
+            SignedJWT parsed = SignedJWT.parse(token);
+            // Base64 decoders skip stray characters and spare bits, which would give one token endless spellings.
+            boolean canonical = Base64URL.encode(parsed.getSignature().decode()).equals(parsed.getSignature());
+            if (!canonical || !parsed.verify(new MACVerifier(key))) {
+                return null;
+            }
+            JWTClaimsSet claims = parsed.getJWTClaimsSet();
+            TenantAccount tenant = new TenantAccount(
+                    claims.getIntegerClaim("tenant"), claims.getSubject(), claims.getIntegerClaim("home"));
+            Client client = new Client(
+                    tenant,
+                    claims.getStringClaim("credential"),
+                    TenantRole.named(claims.getStringClaim("role")),
+                    claims.getLongClaim("serial"));
+            return new Verified(
+                    new SignedIn(client, permits.of(client.secretId())),
+                    claims.getExpirationTime().toInstant().toEpochMilli());
+        } catch (ParseException | JOSEException | RuntimeException notOurs) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package io.tallyhouse.gateway.http;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.netty.handler.codec.http.HttpMethod;
+import io.tallyhouse.admission.Admission;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Steps;
+import io.tallyhouse.runtime.Scheduling;
+import io.tallyhouse.runtime.SharedBudget;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the handlers of admitted requests: on the network thread if they are small and never block, or else on their own. */
+final class Answers {
+    private static final Logger LOG = LoggerFactory.getLogger(Answers.class);
+    /** Parsing this much holds a network thread's other connections for a fraction of a millisecond. */
+    private static final int MAX_THREADLESS_BYTES = 16 << 10;
+
+    private static final int LONG_THREADS_PER_TENANT = 96;
+    private static final Duration DRAIN = Duration.ofSeconds(2);
+    private static final Duration DRAIN_OF_BODIES = Duration.ofSeconds(5);
+    private static final Duration DRAIN_POLL = Duration.ofMillis(5);
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 3, 5, 10, 25, 50, 100, 250, 1000, 5000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private record Outcome(HttpMethod method, String template, int status) {}
+
+    private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("request").factory());
+    /** Long work on a virtual thread would keep a carrier, and a core, from requests that are in a hurry. */
+    private final ExecutorService longThreads = Executors.newCachedThreadPool(Scheduling.PATIENT.threads(
+            Thread.ofPlatform().name("long-request-", 1).daemon().factory()));
+
+    private final SharedBudget longRequests =
+            SharedBudget.withShare(LONG_THREADS_PER_TENANT, "too many long requests are in progress");
+    private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
+    private final AtomicInteger unanswered = new AtomicInteger();
+    private final AtomicInteger arrivingBodies = new AtomicInteger();
+
+    private final MeterRegistry metrics;
+    private volatile boolean stopping;
+
+    Answers(MeterRegistry metrics) {
+
+        this.metrics = metrics;
+    }
+
+    void bodyBegan() {
+        arrivingBodies.incrementAndGet();
+    }
+
+    /** After {@link #start}, if it is whole, so that a stop never finds the request in neither count. */
+    void bodyEnded() {
+        arrivingBodies.decrementAndGet();
+    }
+
+    /** Call it on {@code network}. It calls {@code reply} once, on any thread, but never from within this call. */
+    void start(HttpExchange exchange, Executor network, Consumer<Response> reply) {
+        unanswered.incrementAndGet();
+        Consumer<Response> done = response -> {
+            record(exchange, response);
+            reply.accept(response);
+            unanswered.decrementAndGet();
+        };
+        CompletableFuture<Void> turn = exchange.pass().turn();
+        if (turn.state() == CompletableFuture.State.SUCCESS) {
+            run(exchange, network, done);
+        } else {
+            var _ = turn.whenCompleteAsync(
+                    (_, refusal) -> {
+                        if (refusal == null) {
+                            run(exchange, network, done);
+                        } else {
+                            done.accept(failure(exchange, refusal));
+                        }
+                    },
+                    network);
+        }
+    }
+
+    private void run(HttpExchange exchange, Executor network, Consumer<Response> done) {
+        if (exchange.route().handler() instanceof Handler.NonBlocking handler && needsNoThread(exchange)) {
+            Steps steps = new Steps(step -> threads.execute(() -> onBehalf(exchange, () -> {
+                step.run();
+                return exchange;
+            })));
+            var _ = Steps.now(() -> onBehalf(exchange, () -> handler.start(exchange.request(), steps)))
+                    .whenCompleteAsync(
+                            (response, problem) -> done.accept(
+                                    finish(exchange, problem == null ? response : failure(exchange, problem))),
+                            network);
+        } else {
+            onThread(exchange, network, done);
+        }
+    }
+
+    /** Gives the requests in progress a moment to finish, so that a planned stop leaves few outcomes unknown. */
+    void drain() {
+        stopping = true;
+        awaitNone(arrivingBodies, DRAIN_OF_BODIES);
+        awaitNone(unanswered, DRAIN);
+        threads.shutdownNow();
+        longThreads.shutdownNow();
+    }
+
+    private static void awaitNone(AtomicInteger count, Duration limit) {
+        long startNanos = System.nanoTime();
+        while (count.get() > 0 && System.nanoTime() - startNanos < limit.toNanos()) {
+            Uninterruptibles.sleepUninterruptibly(DRAIN_POLL);
+        }
+    }
+
+    private boolean needsNoThread(HttpExchange exchange) {
+        return !stopping && exchange.bodyBytes() <= MAX_THREADLESS_BYTES && exchange.isCallerConfirmed();
+    }
+
+    private void onThread(HttpExchange exchange, Executor network, Consumer<Response> done) {
+        try {
+            if (exchange.pass().runsLong()) {
+                longRequests.take(exchange.caller(), 1);
+                longThreads.execute(() -> {
+                    try {
+                        done.accept(answerInTurn(exchange));
+                    } finally {
+                        longRequests.giveBack(exchange.caller(), 1);
+                    }
+                });
+            } else {
+                threads.execute(() -> done.accept(answerInTurn(exchange)));
+            }
+        } catch (RequestException full) {
+            network.execute(() -> done.accept(finish(exchange, Response.error(full))));
+        } catch (RejectedExecutionException stopped) {
+            network.execute(() -> done.accept(Response.error(stopping())));
+        }
+    }
+
+    private Response answerInTurn(HttpExchange exchange) {
+        return finish(exchange, stopping ? Response.error(stopping()) : onBehalf(exchange, () -> answer(exchange)));
+    }
+
+    private Response answer(HttpExchange exchange) {
+        try {
+            exchange.confirmCaller();
+            exchange.requireRoomForReply();
+            return ScopedValue.where(Response.PROGRESS, exchange::draftReply)
+                    .call(() -> exchange.route().handler().handle(exchange.request()));
+        } catch (RuntimeException | Error problem) {
+            return failure(exchange, problem);
+        }
+    }
+
+    private static <T> T onBehalf(HttpExchange exchange, Supplier<T> work) {
+        return exchange.client().isEmpty()
+                ? work.get()
+                : Admission.onBehalfOf(exchange.client().get().tenant().id(), work);
+    }
+
+    private static Response failure(HttpExchange exchange, Throwable problem) {
+        if ((problem instanceof CompletionException ? problem.getCause() : problem)
+                instanceof RequestException refusal) {
+            return Response.error(refusal);
+        }
+        LOG.error("{} failed", exchange.route(), problem);
+        return Response.error(Failure.UNKNOWN.because("the server failed; its log has the cause"));
+    }
+
+    /** Ends the request's turn. */
+    private static Response finish(HttpExchange exchange, Response response) {
+        int replyBytes = response.message().content().readableBytes();
+        exchange.endTurn(response.message().status().code(), replyBytes);
+        try {
+            exchange.holdReply(replyBytes);
+            return response;
+        } catch (RequestException refusal) {
+            return Response.error(refusal);
+        }
+    }
+
+    private static RequestException stopping() {
+        return Failure.UNAVAILABLE.because("this node is stopping");
+    }
+
+    private void record(HttpExchange exchange, Response response) {
+        timers.computeIfAbsent(
+                        new Outcome(
+                                exchange.route().method(),
+                                exchange.route().template(),
+                                response.message().status().code()),
+                        this::timer)
+                .record(exchange.elapsedNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private Timer timer(Outcome outcome) {
+        return Timer.builder("tallyhouse.http.requests")
+                .tags(
+                        "route",
+                        outcome.method() + " " + outcome.template(),
+                        "status",
+                        Integer.toString(outcome.status()))
+                .serviceLevelObjectives(LATENCY_BUCKETS)
+                .register(metrics);
+    }
+}

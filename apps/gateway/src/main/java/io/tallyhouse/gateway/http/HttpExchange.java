@@ -1,0 +1,230 @@
+package io.tallyhouse.gateway.http;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.tallyhouse.admission.Admission;
+import io.tallyhouse.admission.Pass;
+import io.tallyhouse.admission.Work;
+import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.gateway.auth.SignedIn;
+import io.tallyhouse.gateway.http.Route.Audience;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.access.Permit;
+import io.tallyhouse.runtime.SharedBudget;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** An admitted request, from its head to its response. One thread at a time uses it. */
+final class HttpExchange {
+    /** A parsed body takes several times the memory of its text. */
+    static final int BODY_WEIGHT = 4;
+
+    /** A thread's stack, the headers and a small response. */
+    private static final int OVERHEAD_BYTES = 16 << 10;
+
+    private static final int HELD_PER_SLACK = 4;
+    private static final int MOST_DRAFT_WAITS = 1000;
+    private static final Duration DRAFT_WAIT = Duration.ofMillis(20);
+
+    private final long startNanos = System.nanoTime();
+    private final HttpRequest head;
+    private final Route route;
+    private final Map<String, String> encodedPath;
+    private final @Nullable Client client;
+    private final @Nullable Permit permit;
+    private final long maxBodyBytes;
+    private final SharedBudget budget;
+    private final Body body = new Body();
+    private long holdNanos;
+    private long chargedBytes;
+    private long draftBytes;
+    private Pass pass = Pass.FREE;
+
+    HttpExchange(
+            HttpRequest head,
+            Route route,
+            Map<String, String> encodedPath,
+            @Nullable SignedIn caller,
+            long maxBodyBytes,
+            SharedBudget budget) {
+        this.head = head;
+        this.route = route;
+        this.encodedPath = encodedPath;
+        this.client = caller == null ? null : caller.client();
+        this.permit = caller == null ? null : caller.permit();
+        this.maxBodyBytes = maxBodyBytes;
+        this.budget = budget;
+        checkSize(HttpUtil.getContentLength(head, 0L));
+        charge(OVERHEAD_BYTES);
+    }
+
+    /** Memory follows the bytes that arrive, not the length that the head claims. */
+    void append(ByteBuf content) {
+        int added = content.readableBytes();
+        if (added == 0) {
+            return;
+        }
+        checkSize((long) body.size() + added);
+        body.append(content);
+        // Files and events are streamed, and their rows are counted where they are made.
+        boolean isStreamed = route.work() == Work.FILE || route.work() == Work.INGEST;
+        long treeBytes = isStreamed ? 0 : body.treeBytesOfLast(added);
+        // A stranger's is never parsed as JSON. So the strangers that a node admits cannot fill their shared part.
+        charge(route.audience() == Audience.ANYONE ? added : (long) added * BODY_WEIGHT + treeBytes);
+    }
+
+    Request request() {
+        int question = head.uri().indexOf('?');
+        return new Request(
+                client,
+                encodedPath,
+                question < 0 ? Map.of() : UrlEncoding.decodePairs(head.uri().substring(question + 1)),
+                head.headers(),
+                body.bytes());
+    }
+
+    /** Takes the whole request to its queue. The operator and health checks never wait. */
+    void enter(Admission admission) {
+        if (client != null) {
+            pass = admission.admit(client.tenant().id(), route.work(), body.size());
+        } else if (route.work() == Work.SIGN_IN) {
+            pass = admission.admitStranger(
+                    Objects.hash(Arrays.hashCode(body.bytes()), head.headers().get(HttpHeaderNames.AUTHORIZATION)));
+        }
+    }
+
+    int bodyBytes() {
+        return body.size();
+    }
+
+    /** It may block. */
+    void confirmCaller() {
+        if (permit != null && route.isOfPin()) {
+            permit.confirmForPin();
+        } else if (permit != null) {
+            permit.confirm();
+        }
+    }
+
+    boolean isCallerConfirmed() {
+        return permit != null && permit.isConfirmed();
+    }
+
+    Pass pass() {
+        return pass;
+    }
+
+    void endTurn(int status, long replyBytes) {
+        holdNanos = pass.finish(Pass.Outcome.ofHttpStatus(status), replyBytes);
+    }
+
+    /** How long admission wants the reply held back. */
+    long holdNanos() {
+        return holdNanos;
+    }
+
+    /** A change cannot be refused once it is made, so one whose reply may be long is refused while its caller is nearly full. */
+    void requireRoomForReply() {
+        long slackBytes =
+                route.work().changesAndReplies() ? (budget.usedBy(caller()) - chargedBytes) / HELD_PER_SLACK : 0;
+        if (slackBytes > 0) {
+            budget.take(caller(), slackBytes);
+            budget.giveBack(caller(), slackBytes);
+        }
+    }
+
+    /** A read's reply counts while it is being written, and twice, since it is copied at the end. */
+    void draftReply(long writtenBytes) {
+        long bytes = 2 * (writtenBytes - OVERHEAD_BYTES) - draftBytes;
+        if (bytes > 0 && route.work().onlyReads()) {
+            if (chargedBytes + bytes > budget.share()) {
+                throw Failure.TOO_LARGE.because("the reply is too large to make at once: ask for less with pageSize");
+            }
+            chargePatiently(bytes);
+            draftBytes += bytes;
+        }
+    }
+
+    /** The larger a draft, the longer it waits for room. Otherwise a crowd of them would all fail one another. */
+    private void chargePatiently(long bytes) {
+        for (long waitsLeft = MOST_DRAFT_WAITS * draftBytes / budget.share(); ; waitsLeft--) {
+            try {
+                charge(bytes);
+                return;
+            } catch (RequestException full) {
+                if (waitsLeft == 0) {
+                    throw full;
+                }
+                Uninterruptibles.sleepUninterruptibly(DRAFT_WAIT);
+            }
+        }
+    }
+
+    /** A reply counts until the client has taken it. If there is no room, a failure takes its place. */
+    void holdReply(long replyBytes) {
+        long otherBytes = chargedBytes - draftBytes;
+        // The parsed body is garbage by now, so the reply takes its place.
+        long beyondBytes = replyBytes + body.size() - otherBytes;
+        long bytes = Math.clamp(beyondBytes, 0, budget.share() - otherBytes) - draftBytes;
+        draftBytes = 0;
+        if (bytes <= 0) {
+            budget.giveBack(caller(), -bytes);
+            chargedBytes += bytes;
+            return;
+        }
+        try {
+            charge(bytes);
+        } catch (RequestException full) {
+            throw route.work().onlyReads()
+                    ? full
+                    : Failure.UNKNOWN.because("the change was made, but its reply was dropped: " + full.getMessage());
+        }
+    }
+
+    Route route() {
+        return route;
+    }
+
+    Optional<Client> client() {
+        return Optional.ofNullable(client);
+    }
+
+    long elapsedNanos() {
+        return System.nanoTime() - startNanos;
+    }
+
+    void release() {
+        budget.giveBack(caller(), chargedBytes);
+        chargedBytes = 0;
+    }
+
+    private void checkSize(long bytes) {
+        if (bytes > maxBodyBytes) {
+            throw Failure.TOO_LARGE.because("the request body is too large: the limit is " + maxBodyBytes + " bytes");
+        }
+    }
+
+    private void charge(long bytes) {
+        if (chargedBytes + bytes > budget.share()) {
+            throw Failure.TOO_LARGE.because("the request body is too large: it has too many values to parse at once");
+        }
+        budget.take(caller(), bytes);
+        chargedBytes += bytes;
+    }
+
+    /** Tenants' ids count from one. The operator and all strangers each count as one more caller. */
+    int caller() {
+        if (client != null) {
+            return client.tenant().id();
+        }
+        return route.audience() == Audience.OPERATOR ? 0 : -1;
+    }
+}

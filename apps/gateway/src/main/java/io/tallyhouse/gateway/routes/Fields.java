@@ -1,0 +1,117 @@
+package io.tallyhouse.gateway.routes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import io.tallyhouse.model.Failure;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Reads the fields of a request's JSON object, and names the one that is wrong. A null counts as absent. */
+public record Fields(JsonNode object) {
+    public Fields {
+        if (!object.isObject()) {
+            throw Failure.INVALID.because(
+                    "expected a JSON object, not " + object.getNodeType().name().toLowerCase(Locale.ROOT));
+        }
+    }
+
+    /** For bodies in which a misspelt field would silently drop a condition. */
+    public Fields allowing(Set<String> known) {
+        object.fieldNames().forEachRemaining(name -> {
+            if (!known.contains(name)) {
+                throw Failure.INVALID.because("unknown field " + name + "; the fields are " + new TreeSet<>(known));
+            }
+        });
+        return this;
+    }
+
+    public boolean has(String name) {
+        return object.hasNonNull(name);
+    }
+
+    public Fields nested(String name) {
+        return new Fields(require(name, JsonNode::isObject, "an object"));
+    }
+
+    public String text(String name) {
+        return require(name, JsonNode::isTextual, "a string").textValue();
+    }
+
+    public Optional<String> optionalText(String name) {
+        return has(name) ? Optional.of(text(name)) : Optional.empty();
+    }
+
+    public boolean flag(String name) {
+        return has(name) && require(name, JsonNode::isBoolean, "true or false").booleanValue();
+    }
+
+    /** A whole number, zero or above. */
+    public long count(String name) {
+        return require(name, Fields::isCount, "a whole number, zero or above").longValue();
+    }
+
+    public OptionalLong optionalCount(String name) {
+        return has(name) ? OptionalLong.of(count(name)) : OptionalLong.empty();
+    }
+
+    public int id(String name) {
+        return require(name, Fields::isId, "an id").intValue();
+    }
+
+    /** Empty if absent. */
+    public List<JsonNode> list(String name, Predicate<JsonNode> valid, String what) {
+        if (!has(name)) {
+            return List.of();
+        }
+        JsonNode array = require(name, JsonNode::isArray, "an array");
+        List<JsonNode> items = new ArrayList<>(array.size());
+        for (JsonNode item : array) {
+            if (!valid.test(item)) {
+                throw Failure.INVALID.because(name + " must hold only " + what);
+            }
+            items.add(item);
+        }
+        return items;
+    }
+
+    public List<String> texts(String name) {
+        return Lists.transform(list(name, JsonNode::isTextual, "strings"), JsonNode::textValue);
+    }
+
+    /** Empty if absent. */
+    public Map<String, String> textMap(String name) {
+        Map<String, String> map = new LinkedHashMap<>();
+        if (has(name)) {
+            Fields entries = nested(name);
+            entries.object.fieldNames().forEachRemaining(key -> map.put(key, entries.text(key)));
+        }
+        return map;
+    }
+
+    public static boolean isCount(JsonNode value) {
+        return value.isIntegralNumber() && value.canConvertToLong() && value.longValue() >= 0;
+    }
+
+    public static boolean isId(JsonNode value) {
+        return isCount(value) && value.canConvertToInt();
+    }
+
+    private JsonNode require(String name, Predicate<JsonNode> valid, String what) {
+        if (!has(name)) {
+            throw Failure.INVALID.because("the field " + name + " is missing");
+        }
+        JsonNode value = object.get(name);
+        if (!valid.test(value)) {
+            throw Failure.INVALID.because("the field " + name + " must be " + what);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,175 @@
+package io.tallyhouse.gateway.routes;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.tallyhouse.admission.Limit;
+import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.data.columns.NameHistories;
+import io.tallyhouse.gateway.Backend;
+import io.tallyhouse.gateway.http.Json;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.model.catalog.NameHistory;
+import io.tallyhouse.model.catalog.Pin;
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.types.Type;
+
+/** A tenant's pins. */
+public record PinRoutes(Backend backend, FilePageJson files, Duration longestLife) implements RouteSet {
+    /** A lease runs on log time, which a failover can stretch, and a read may start just before it ends. */
+    private static final Duration CREDENTIAL_MARGIN = Duration.ofMinutes(10);
+
+    private static final Duration DEFAULT_LEASE = Duration.ofMinutes(10);
+    private static final String PIN = Routes.PREFIX + "/pins/{pin-id}";
+    private static final String LEASE = "lease-seconds";
+
+    private static final String RESERVE = "reserve";
+    private static final String WITH_LAYOUT = "with-layout";
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.tenant(TenantRole.READ, POST, Routes.TABLE + "/pins", this::take);
+        routes.tenant(TenantRole.READ, POST, PIN + "/renew", this::renew);
+        routes.tenant(TenantRole.READ, DELETE, PIN, this::release);
+        routes.tenant(GET, PIN + "/files", this::files);
+    }
+
+    private Response take(Request request) {
+        Fields body = new Fields(request.json());
+        SnapshotChoice choice = SnapshotChoice.inBody(body, LEASE, RESERVE, WITH_LAYOUT);
+        Duration lease = lease(body);
+        boolean reserve = body.flag(RESERVE);
+        boolean withLayout = body.flag(WITH_LAYOUT);
+        if (reserve) {
+            request.client().require(TenantRole.WRITE);
+        }
+        if (reserve && !choice.isHead()) {
+            throw Failure.INVALID.because("only a pin of the head can reserve its files");
+        }
+        return backend.onTable(request, table -> {
+            Pins own = pins().heldBy(
+                            request.client().credential(),
+                            backend.admission().allowed(request.tenant().id(), Limit.PINS_PER_SHARD));
+            Pin pin = SnapshotChoice.following(
+                    () -> choice.resolve(backend.catalog().tables(), table),
+                    snapshotId -> reserve ? own.reserve(table, lease) : own.pin(table, snapshotId, lease));
+            return described(request, table.id(), pin, withLayout);
+        });
+    }
+
+    private Response renew(Request request) {
+        PinId id = toChange(request);
+        Fields body = new Fields(request.json());
+        return described(
+                request, id.table(), pins().renew(id.table(), id.number(), lease(body)), body.flag(WITH_LAYOUT));
+    }
+
+    private Response release(Request request) {
+        PinId id = toChange(request);
+        pins().release(id.table(), id.number());
+        return Response.noContent();
+    }
+
+    /** Pins are numbered in order, so a reader could otherwise end the one that another's long query depends on. */
+    private PinId toChange(Request request) {
+        PinId id = PinId.inPath(request);
+        Client client = request.client();
+        try {
+            if (!client.role().includes(TenantRole.WRITE)
+                    && !pins().find(id.table(), id.number()).getHolder().equals(client.credential())) {
+                throw Failure.FORBIDDEN.because("the read role can renew and end only its own pins");
+            }
+        } catch (RequestException refusal) {
+            // An ended pin never comes back, so it may be released again.
+            if (refusal.failure() != Failure.EXPIRED) {
+                throw refusal;
+            }
+        }
+        return id;
+    }
+
+    private Response files(Request request) {
+        PinId id = PinId.inPath(request);
+        long snapshotId = pins().find(id.table(), id.number()).getSnapshot().getId();
+        return files.page(request, "pins/" + id, TableRef.byId(id.table()), () -> OptionalLong.of(snapshotId));
+    }
+
+    private Response described(Request request, TableId table, Pin pin, boolean withLayout) {
+        Instant credentialsEnd = Instant.ofEpochMilli(pin.getExpiresAtMs()).plus(CREDENTIAL_MARGIN);
+        return Response.json((withLayout ? layout(table, pin) : Json.object())
+                        .put("pin-id", new PinId(table, pin.getNumber()).toString())
+                        .put("table-uuid", table.toString())
+                        .put("snapshot-id", pin.getSnapshot().getId())
+                        .put("expires-at-ms", pin.getExpiresAtMs())
+                        .put("max-lease-seconds", longestLife.toSeconds())
+                        .set(
+                                "storage-credentials",
+                                backend.storage()
+                                        .readOnly(request.client(), table, credentialsEnd)
+                                        .storageCredentials()))
+                .header("Cache-Control", "no-store");
+    }
+
+    /** What it takes to read the snapshot, or to write after it, without the day-long hold of a load. */
+    private ObjectNode layout(TableId table, Pin pin) {
+        Tables tables = backend.catalog().tables();
+        TableLayout now = tables.layout(table, tables.head(TableRef.byId(table)).getDefinitionVersion());
+        ObjectNode layout = Json.object().put("location", table.location());
+        Schema schema = TableRoutes.schema(tables, table, pin.getSchemaId(), now);
+        layout.putRawValue("schema", new RawValue(SchemaParser.toJson(schema)));
+        NameHistory names = now.definition().getNames();
+        layout.put(
+                "name-history",
+                (schema.schemaId() == now.schema().schemaId()
+                                ? names
+                                : NameHistories.moved(names, now.schema(), schema))
+                        .toByteArray());
+        layout.putRawValue("partition-spec", new RawValue(PartitionSpecParser.toJson(specFor(schema, now))));
+        now.definition().getPropertiesMap().forEach(layout.putObject("properties")::put);
+        return layout;
+    }
+
+    /** The table may since have been partitioned by a column that the pin's schema lacks, or has in another type. */
+    private static PartitionSpec specFor(Schema schema, TableLayout now) {
+        Stream<PartitionSpec> newestFirst = now.specs().values().stream()
+                .sorted(Comparator.comparingInt(PartitionSpec::specId).reversed());
+        return Stream.concat(Stream.of(now.defaultSpec()), newestFirst)
+                .filter(spec -> spec.fields().stream().allMatch(field -> {
+                    Type source = schema.findType(field.sourceId());
+                    return source != null && field.transform().canTransform(source);
+                }))
+                .findFirst()
+                .orElse(now.defaultSpec());
+    }
+
+    private Duration lease(Fields body) {
+        return Duration.ofSeconds(
+                body.optionalCount(LEASE).orElse(Math.min(DEFAULT_LEASE.toSeconds(), longestLife.toSeconds())));
+    }
+
+    private Pins pins() {
+        return backend.catalog().pins();
+    }
+}

@@ -1,0 +1,234 @@
+package io.tallyhouse.gateway.routes;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.admission.Limit;
+import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryService;
+import io.tallyhouse.catalog.queries.QueryService.Place;
+import io.tallyhouse.catalog.queries.QueryStates;
+import io.tallyhouse.catalog.queries.QuerySubmitters;
+import io.tallyhouse.catalog.queries.proto.Job;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.queries.proto.QueryQuestion;
+import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.gateway.Backend;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.model.catalog.RequestKey;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/** SQL queries: submitting, watching, cancelling and reading them. */
+public record QueryRoutes(Backend backend, QueryService queries, Paging paging) implements RouteSet {
+    private static final String QUERIES = Routes.PREFIX + "/queries";
+    private static final String OF_TENANT = "/admin/v1/tenants/{tenant}/queries";
+    private static final String ONE = "/{query-id}";
+    private static final Pattern UUID_FORM = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+    private static final int MAX_SQL_BYTES = 256 << 10;
+    private static final int MAX_NAMESPACE_CHARS = 1024;
+    private static final long MAX_WAIT_MS = 30_000;
+    private static final long MAX_POLL_MS = 200;
+
+    @Override
+    public void addTo(Routes routes) {
+        routes.tenant(TenantRole.READ, POST, QUERIES, this::submit);
+        routes.tenant(GET, QUERIES, request -> list(request, request.tenant().id()));
+        routes.tenant(GET, QUERIES + ONE, request -> awaited(request, find(request)));
+        routes.tenant(TenantRole.READ, DELETE, QUERIES + ONE, this::cancelAsTenant);
+        routes.tenant(GET, QUERIES + ONE + "/rows", this::rows);
+        routes.tenant(GET, QUERIES + ONE + "/pages/{page}", this::arrowPage);
+        routes.operator(GET, "/admin/v1/queries", request -> list(request, 0));
+        routes.operator(GET, OF_TENANT, request -> list(request, namedTenant(request)));
+        routes.operator(DELETE, OF_TENANT + ONE, request -> cancel(request, namedTenant(request)));
+    }
+
+    private Response submit(Request request) {
+        Job job = job(new Fields(request.json()).allowing(Set.of("sql", "namespace", "describe-only")));
+        var _ = waitMs(request);
+        TenantAccount tenant = request.tenant();
+        String uuid = newId().toString();
+        QueryRecord submitted = queries.ledger()
+                .submit(QueryCommand.Submit.newBuilder()
+                        .setId(QueryId.newBuilder().setTenant(tenant.id()).setUuid(uuid))
+                        .setSubmitter(QuerySubmitters.of(request.client()))
+                        .setJob(job)
+                        .setOnlyReads(queries.surelyOnlyReads(job.getSql()))
+                        .setLifetimes(queries.lifetimes())
+                        .setKey(request.requestKey()
+                                .orElseGet(() ->
+                                        RequestKey.newBuilder().setKey(uuid).build()))
+                        .setMaxOpen(backend.admission().allowed(tenant.id(), Limit.OPEN_QUERIES)));
+        queries.wake();
+        return awaited(request, submitted);
+    }
+
+    /** A UUIDv7 by the cluster's clock, which a step of this machine's does not move. */
+    private UUID newId() {
+        UUID random = UUID.randomUUID();
+        return new UUID(
+                backend.clock().millis() << 16 | 0x7000 | (random.getMostSignificantBits() & 0xFFF),
+                random.getLeastSignificantBits());
+    }
+
+    private static Job job(Fields body) {
+        String sql = body.text("sql");
+        String namespace = body.optionalText("namespace").orElse("");
+        if (sql.isBlank()) {
+            throw Failure.INVALID.because("the field sql is empty");
+        }
+        if (Request.validated("sql", () -> Utf8.encodedLength(sql)) > MAX_SQL_BYTES
+                || namespace.length() > MAX_NAMESPACE_CHARS) {
+            throw Failure.TOO_LARGE.because("a statement has at most %d KiB, and its namespace %d characters"
+                    .formatted(MAX_SQL_BYTES >> 10, MAX_NAMESPACE_CHARS));
+        }
+        return Job.newBuilder()
+                .setSql(sql)
+                .setNamespace(namespace)
+                .setDescribeOnly(body.flag("describe-only"))
+                .build();
+    }
+
+    /** Polling at a tenth of the query's age adds about a twentieth to its time, and needs no word from its worker. */
+    private Response awaited(Request request, QueryRecord known) {
+        long waitMs = waitMs(request);
+        Stopwatch waited = Stopwatch.createStarted();
+        QueryRecord latest = known;
+        while (QueryStates.isOpen(latest.getQuery()) && waited.elapsed().toMillis() < waitMs) {
+            long ageMs = backend.clock().millis() - known.getQuery().getSubmittedAtMs();
+            long pauseMs = Math.min(
+                    Math.clamp(ageMs / 10, 2, MAX_POLL_MS),
+                    waitMs - waited.elapsed().toMillis());
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(pauseMs));
+            try {
+                latest = queries.ledger().find(known.getQuery().getId());
+            } catch (RequestException unreachable) {
+                break; // A refusal would tell a submitter that its query does not exist.
+            }
+        }
+        return Response.json(QueryJson.of(latest));
+    }
+
+    private static long waitMs(Request request) {
+        return Math.min(request.queryNumber("wait-ms").orElse(0), MAX_WAIT_MS);
+    }
+
+    /** A credential that only reads must not stop another's work. */
+    private Response cancelAsTenant(Request request) {
+        if (!find(request)
+                .getQuery()
+                .getSubmitter()
+                .getCredential()
+                .equals(request.client().credential())) {
+            request.client().require(TenantRole.WRITE);
+        }
+        return cancel(request, request.tenant().id());
+    }
+
+    private Response cancel(Request request, int tenant) {
+        return Response.json(QueryJson.of(queries.ledger().cancel(idInPath(request, tenant))));
+    }
+
+    private Response list(Request request, int tenant) {
+        String scope = tenant + "/queries";
+        int size = Math.min(Paging.pageSize(request), QueryLedger.MAX_LISTED);
+        QueryQuestion.Listing.Builder listing = QueryQuestion.Listing.newBuilder()
+                .setTenant(tenant)
+                .setOnlyOpen(request.query("open").orElse("").equals("true"))
+                .setLimit(size);
+        paging.position(request, scope)
+                .map(ByteBuffer::wrap)
+                .ifPresent(after -> listing.getAfterBuilder()
+                        .setTenant(after.getInt())
+                        .setUuid(UTF_8.decode(after).toString()));
+        List<QueryRecord> page = queries.ledger().list(listing);
+        Optional<String> next = Optional.of(page)
+                .filter(full -> full.size() == size)
+                .map(full -> full.getLast().getQuery().getId())
+                .map(last -> paging.token(
+                        scope,
+                        Bytes.concat(
+                                Ints.toByteArray(last.getTenant()),
+                                last.getUuid().getBytes(UTF_8))));
+        return new Paging.Reply<>(page, next).respond("queries", QueryJson::of);
+    }
+
+    private Response rows(Request request) {
+        Query query = withResult(request);
+        String scope = Paging.scope(request, "queries/" + query.getId().getUuid());
+        Place from = paging.position(request, scope)
+                .map(Longs::fromByteArray)
+                .map(place -> new Place((int) (place >> Integer.SIZE), place.intValue()))
+                .orElse(Place.START);
+        int limit = request.query("pageSize").isPresent() ? Paging.pageSize(request) : Integer.MAX_VALUE;
+        QueryService.Rows rows = queries.jsonRows(query, from, limit);
+        String opening = rows.next()
+                .map(next -> paging.token(scope, Longs.toByteArray((long) next.page() << Integer.SIZE | next.row())))
+                .map("{\"next-page-token\":\"%s\","::formatted)
+                .orElse("{");
+        return Response.json(ByteString.copyFromUtf8(opening)
+                .concat(rows.json().substring(1))
+                .toByteArray());
+    }
+
+    private Response arrowPage(Request request) {
+        Query query = withResult(request);
+        Integer page = Ints.tryParse(request.path("page"));
+        if (page == null || page < 0 || page >= query.getResult().getPages()) {
+            throw Failure.NOT_FOUND.because("the result has no such page");
+        }
+        return Response.of(200, "application/vnd.apache.arrow.stream", queries.arrowPage(query, page));
+    }
+
+    private Query withResult(Request request) {
+        QueryRecord record = find(request);
+        Query query = record.getQuery();
+        if (query.getState() != Query.State.FINISHED) {
+            throw Failure.CONFLICT.because("the query has no result: its state is " + QueryJson.state(query));
+        }
+        if (!record.hasJob()) {
+            throw Failure.EXPIRED.because("the result has expired");
+        }
+        return query;
+    }
+
+    private QueryRecord find(Request request) {
+        return queries.ledger().find(idInPath(request, request.tenant().id()));
+    }
+
+    private int namedTenant(Request request) {
+        return backend.home().tenants().named(request.path("tenant")).id();
+    }
+
+    private static QueryId idInPath(Request request, int tenant) {
+        String uuid = request.path("query-id").toLowerCase(Locale.ROOT);
+        if (!UUID_FORM.matcher(uuid).matches()) {
+            throw QueryLedger.noSuchQuery();
+        }
+        return QueryId.newBuilder().setTenant(tenant).setUuid(uuid).build();
+    }
+}

@@ -1,0 +1,151 @@
+package io.tallyhouse.gateway.writes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
+import io.tallyhouse.data.columns.Footers;
+import io.tallyhouse.data.columns.Numbering;
+import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.routes.Fields;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.KnownUpload;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.Receipt;
+import io.tallyhouse.model.store.UploadReceipts;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Reads the body of a native commit. */
+final class CommitJson {
+    private static final String BASE = "base-snapshot-id";
+    private static final String READ = "read-snapshot-id";
+    private static final String UNEDITED = "unedited-since";
+    static final String HEX_BOUNDS = "hex-bounds";
+    private static final Set<String> FIELDS = Set.of(
+            "table-uuid",
+            "operation",
+            "add-files",
+            "remove-files",
+            BASE,
+            READ,
+            UNEDITED,
+            "schema-id",
+            "summary",
+            HEX_BOUNDS);
+
+    /** The cause of a refusal that the same commit would not get with other receipts. */
+    private static final class BadReceipt extends Exception {
+        BadReceipt() {
+            super(null, null, false, false);
+        }
+    }
+
+    private CommitJson() {}
+
+    static boolean isOfReceipt(RequestException refusal) {
+        return refusal.getCause() instanceof BadReceipt;
+    }
+
+    static Commit read(Fields body, TableId table, TableLayout layout, List<RequestKey> keys, UploadReceipts receipts) {
+        body.allowing(FIELDS);
+        if (body.has(BASE) && body.has(READ)) {
+            throw Failure.INVALID.because("give only one of " + BASE + " and " + READ);
+        }
+        int schemaId = layout.definition().getCurrentSchemaId();
+        if (body.has("schema-id") && body.id("schema-id") != schemaId) {
+            throw Failure.CONFLICT.because(
+                    "schema-id " + body.id("schema-id") + " is not the current one, " + schemaId);
+        }
+        SnapshotDraft.Builder snapshot = SnapshotDraft.newBuilder()
+                .setOperation(operation(body.text("operation")))
+                .putAllSummary(body.textMap("summary"));
+        boolean hasHexBounds = body.flag(HEX_BOUNDS);
+        Supplier<Long> numbering = Suppliers.memoize(() -> Numbering.of(layout.schema()));
+        Commit.Builder commit = Commit.newBuilder()
+                .setSchemaId(schemaId)
+                .setLayoutVersion(layout.definition().getVersion())
+                .addAllKeys(keys);
+        for (JsonNode json : body.list("add-files", JsonNode::isObject, "objects")) {
+            Fields file = new Fields(json);
+            FileEntry entry;
+            try {
+                entry = entry(file, table, layout, hasHexBounds);
+            } catch (RequestException refusal) {
+                throw refusal.failure().because(ofFile(snapshot.getAddCount(), refusal));
+            }
+            try {
+                knownUpload(file, table, entry, receipts, numbering).ifPresent(commit::addKnownUploads);
+            } catch (RequestException refusal) {
+                throw refusal.failure().because(ofFile(snapshot.getAddCount(), refusal), new BadReceipt());
+            }
+            if (entry.getDataSequenceNumber() != 0 && snapshot.getOperation() != Operation.REPLACE) {
+                throw Failure.INVALID.because("only a replace may give its files a data-sequence-number");
+            }
+            snapshot.addAdd(entry);
+        }
+        body.texts("remove-files").forEach(uri -> snapshot.addRemove(TablePaths.committable(table, uri)));
+        commit.addSnapshots(snapshot);
+        body.optionalCount(BASE).ifPresent(commit::setBaseSnapshotId);
+        body.optionalCount(READ).ifPresent(commit::setReadSnapshotId);
+        body.optionalCount(UNEDITED).ifPresent(commit::setUneditedSince);
+        return commit.build();
+    }
+
+    private static String ofFile(int index, RequestException refusal) {
+        return "add-files[" + index + "]: " + refusal.getMessage();
+    }
+
+    private static FileEntry entry(Fields file, TableId table, TableLayout layout, boolean hasHexBounds) {
+        FileEntry entry = Request.validated(
+                "value", () -> FileEntries.of(table, layout, new PostedFile(file, layout, hasHexBounds)));
+        PostedBounds.checkOrder(entry, layout);
+        return file.has("data-sequence-number")
+                ? entry.toBuilder()
+                        .setDataSequenceNumber(file.count("data-sequence-number"))
+                        .build()
+                : entry;
+    }
+
+    /** Empty if the commit must ask the store, for the file or for its footer. */
+    private static Optional<KnownUpload> knownUpload(
+            Fields file, TableId table, FileEntry entry, UploadReceipts receipts, Supplier<Long> numbering) {
+        if (!file.has(UploadReceipts.FIELD)) {
+            return Optional.empty();
+        }
+        Receipt receipt = receipts.verify(TablePaths.key(table, entry.getPath()), file.text(UploadReceipts.FIELD));
+        if (receipt.getSizeBytes() != entry.getSizeBytes()) {
+            throw Failure.INVALID.because("the %s gives a size of %d bytes, not %d"
+                    .formatted(UploadReceipts.FIELD, receipt.getSizeBytes(), entry.getSizeBytes()));
+        }
+        boolean numberedRightly = receipt.hasNumbering()
+                && (receipt.getNumbering() == Numbering.NONE || receipt.getNumbering() == numbering.get());
+        if (Footers.hasTableColumns(entry) && !numberedRightly) {
+            return Optional.empty();
+        }
+        return Optional.of(KnownUpload.newBuilder()
+                .setPath(entry.getPath())
+                .setWriteId(receipt.getWriteId())
+                .setWrittenAtMs(receipt.getWrittenAtMs())
+                .build());
+    }
+
+    private static Operation operation(String name) {
+        return switch (name) {
+            case "append" -> Operation.APPEND;
+            case "overwrite" -> Operation.OVERWRITE;
+            case "delete" -> Operation.DELETE;
+            case "replace" -> Operation.REPLACE;
+            default -> throw Failure.INVALID.because("the operation must be append, overwrite, delete or replace");
+        };
+    }
+}

@@ -1,0 +1,48 @@
+package io.tallyhouse.gateway;
+
+import io.tallyhouse.membership.ClusterAdmin;
+import io.tallyhouse.membership.ClusterNode;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RebuildPlan;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Refuses every change, for tests of who may ask. */
+final class FixedMembership implements ClusterAdmin {
+    @Override
+    public void add(ClusterNode node, Optional<String> replaces) {
+        refuse();
+    }
+
+    @Override
+    public void setState(String node, ClusterNode.State state) {
+        refuse();
+    }
+
+    @Override
+    public void setShardCount(int count) {
+        refuse();
+    }
+
+    @Override
+    public void vouch(String node) {
+        refuse();
+    }
+
+    @Override
+    public List<RebuildPlan> planRebuild() {
+        return List.of();
+    }
+
+    @Override
+    public List<RebuildPlan> rebuild(Map<String, Instant> accepted) {
+        refuse();
+        return List.of();
+    }
+
+    private static void refuse() {
+        throw Failure.CONFLICT.because("this cluster never changes");
+    }
+}

@@ -1,0 +1,40 @@
+package io.tallyhouse.server;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.tallyhouse.catalog.queries.QuerySubmitters;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.gateway.Gateway;
+import io.tallyhouse.gateway.auth.Tokens;
+import io.tallyhouse.query.service.Submitters;
+
+/** Lets a worker call its own node's routes with tokens for the credential that submitted a query. */
+final class LocalSubmitters implements Submitters {
+    private static final int MAX_CLIENTS = 10_000;
+
+    private final Gateway.Security security;
+    private final LoadingCache<Client, Tenant> handles;
+
+    LocalSubmitters(Tallyhouse house, Gateway.Security security) {
+        Tokens tokens = security.guard().tokens();
+        this.security = security;
+        this.handles = Caffeine.newBuilder()
+                .maximumSize(MAX_CLIENTS)
+                .build(client -> house.tenant(
+                        client.tenant().name(), () -> new Rest.Token(tokens.issue(client), tokens.lifetime())));
+    }
+
+    @Override
+    public Tenant actingFor(Query query) {
+        return handles.get(QuerySubmitters.clientOf(query));
+    }
+
+    @Override
+    public void confirm(Query query) {
+        security.permits().of(QuerySubmitters.clientOf(query).secretId()).confirm();
+    }
+}

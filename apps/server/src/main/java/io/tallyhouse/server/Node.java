@@ -1,0 +1,347 @@
+package io.tallyhouse.server;
+
+import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tallyhouse.admission.Admission;
+import io.tallyhouse.admission.AdmissionTimers;
+import io.tallyhouse.admission.Limit;
+import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.home.Home;
+import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.queries.LedgerDoubt;
+import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryMachine;
+import io.tallyhouse.catalog.retention.Housekeeper;
+import io.tallyhouse.catalog.table.TableMachine;
+import io.tallyhouse.catalog.table.TableSettings;
+import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.data.columns.Numbering;
+import io.tallyhouse.gateway.Backend;
+import io.tallyhouse.gateway.Gateway;
+import io.tallyhouse.gateway.GatewaySettings;
+import io.tallyhouse.gateway.LimitFeed;
+import io.tallyhouse.gateway.NodeView;
+import io.tallyhouse.gateway.StorageAccess;
+import io.tallyhouse.gateway.admin.AuditRoutes;
+import io.tallyhouse.gateway.admin.MembershipRoutes;
+import io.tallyhouse.gateway.admin.RebuildRoutes;
+import io.tallyhouse.gateway.iceberg.IcebergRoutes;
+import io.tallyhouse.gateway.routes.Paging;
+import io.tallyhouse.gateway.routes.QueryRoutes;
+import io.tallyhouse.gateway.writes.EventRoutes;
+import io.tallyhouse.gateway.writes.FileRoutes;
+import io.tallyhouse.iceberg.IcebergService;
+import io.tallyhouse.ingest.FileIngest;
+import io.tallyhouse.ingest.Ingest;
+import io.tallyhouse.maintenance.Maintenance;
+import io.tallyhouse.maintenance.audit.Audit;
+import io.tallyhouse.membership.ClusterNode;
+import io.tallyhouse.membership.ClusterService;
+import io.tallyhouse.membership.DurableFiles;
+import io.tallyhouse.membership.Role;
+import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.UploadReceipts;
+import io.tallyhouse.query.service.LocalQueryService;
+import io.tallyhouse.replication.Groups;
+import io.tallyhouse.replication.ReplicationService;
+import io.tallyhouse.runtime.PortRange;
+import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.s3.S3Server;
+import io.tallyhouse.s3.auth.SignedCredentials;
+import io.tallyhouse.server.config.Members;
+import io.tallyhouse.server.config.NodeConfig;
+import io.tallyhouse.store.StoreService;
+import io.tallyhouse.transport.AddressBook;
+import io.tallyhouse.transport.ClockSync;
+import io.tallyhouse.transport.ClusterClock;
+import io.tallyhouse.transport.NettyTransport;
+import io.tallyhouse.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires one node's modules together. They stop in the reverse of the order in which they started. */
+public final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private final NodeConfig config;
+    private final Settings settings;
+    private final ClusterClock clock = new ClusterClock(InstantSource.system(), System::nanoTime);
+    private final Closer started = Closer.create();
+    private final PrometheusMeterRegistry metrics = ProcessMetrics.newRegistry();
+
+    private final CountDownLatch removed = new CountDownLatch(1);
+    private volatile boolean stopping;
+
+    public Node(NodeConfig config) {
+        this.config = config;
+        this.settings = config.settings();
+        KernelMetrics.register(metrics, config.self().url().getHost());
+    }
+
+    /**
+     * Returns only if an operator has removed this node from the cluster.
+     *
+     * @param vouched an operator has promised that the data directory is no old copy
+     */
+    public void run(boolean vouched) throws IOException, InterruptedException {
+        NettyTransport transport = start(vouched);
+        while (!removed.await(1, TimeUnit.SECONDS)) {
+            requireOwnCluster(transport);
+        }
+        recordRemoval();
+    }
+
+    private NettyTransport start(boolean vouched) throws IOException, InterruptedException {
+        String id = config.self().id();
+        DataDirectory directory = own(DataDirectory.open(config.directory(), id));
+        boolean hasRun = Files.exists(directory.mapFile());
+        Ballast.adjust(config.directory(), config.directory().toFile().getUsableSpace());
+        // They are opened last, perhaps after a long wait for the other nodes.
+        PortRange.checkFree(config.httpListenAddress());
+        PortRange.checkFree(config.s3ListenAddress());
+
+        NodeSecurity secrets = own(new NodeSecurity(config));
+        NettyTransport transport =
+                own(new NettyTransport(id, config.peerListenAddress(), config.secret(), secrets.tls(), settings));
+
+        directory.cluster().ifPresent(transport::setCluster);
+        directory.becomeLatest(config.secret());
+        transport.setPeers(peerAddresses(config.members(), _ -> false));
+        own(new ClockSync(clock, transport, transport::peers));
+        ReplicationService replication =
+                own(ReplicationService.start(directory.replicas(), transport, settings, metrics));
+        LedgerDoubt doubt = own(LedgerDoubt.keptIn(directory.doubtFile(), !replication.diskWasProvenCurrent()));
+        ClusterService cluster = own(ClusterService.start(
+                new NodeHome(directory, transport, vouched || replication.diskWasProvenCurrent()),
+                config.members(),
+                transport,
+                replication.groups(),
+                replication.replicas(),
+                _ -> new ShardMachine(new TableMachine(), new HomeMachine(), new QueryMachine(doubt)),
+                settings));
+        doubt.settleInBackground(new QueryLedger(replication.groups()));
+        cluster.watch(map -> {
+            if (cluster.wasRemoved(id)) {
+                removed.countDown();
+            } else {
+                transport.setPeers(new AddressBook(
+                        peerAddresses(config.members(), cluster::wasRemoved),
+                        peerAddresses(map.nodes(), cluster::wasRemoved),
+                        peerAddresses(cluster.mapAtStart().nodes(), cluster::wasRemoved)));
+            }
+        });
+        if (cluster.wasRemoved(id)) {
+            return transport;
+        }
+        requireOwnCluster(transport);
+        StoreService store = own(StoreService.start(directory.store(), transport, cluster, settings, clock, metrics));
+        Gauge.builder("cluster.map.unsaved", () -> cluster.cannotSaveMap() ? 1 : 0)
+                .register(metrics);
+        Gauge.builder("tallyhouse.parts.stopped", () -> cluster.ownStoppages().size())
+                .register(metrics);
+        serve(cluster, replication.groups(), store, transport, secrets, hasRun && !replication.diskWasProvenCurrent());
+        if (settings.get(GatewaySettings.BALANCED_S3_URL).isPresent()) {
+            started.register(this::giveNotice);
+        }
+        if (vouched) {
+            cluster.vouch();
+        }
+
+        LOG.info(
+                "Node {} serves the catalog at {} and the store at {}",
+                id,
+                config.self().url(),
+                config.self().s3Url());
+        return transport;
+    }
+
+    /** Its peers do not hear a node that has another cluster's directory, but its clients would. */
+    private void requireOwnCluster(NettyTransport transport) throws IOException {
+        Set<String> strangers = transport.outnumberedBy();
+        if (!strangers.isEmpty()) {
+            throw new IOException(
+                    "%s belongs to another cluster than the directories of %s; check the mounts and the peers' addresses"
+                            .formatted(config.directory(), String.join(", ", strangers)));
+        }
+    }
+
+    private void recordRemoval() throws IOException {
+        DurableFiles.replace(config.removalMarker(), new byte[0]);
+        LOG.info(
+                "Node {} has been removed from the cluster; {} can be deleted",
+                config.self().id(),
+                config.directory());
+    }
+
+    /** Every node answers every route, whatever it holds, so clients need not know the roles. */
+    private void serve(
+            ClusterService cluster,
+            Groups direct,
+            StoreService store,
+            Transport transport,
+            NodeSecurity secrets,
+            boolean mayBeABackup)
+            throws IOException {
+        Admission admission = new Admission(settings, System::nanoTime, metrics);
+        AdmissionTimers pulse = own(new AdmissionTimers(admission));
+        Groups groups = admission.sharing(direct);
+        ObjectStore objects = store.objects();
+        MappedShards shardCount = new MappedShards(cluster);
+        TableShards shards = new TableShards(groups, shardCount, objects, settings, admission::othersAreActive);
+        Catalog catalog = shards.catalog();
+        Home home = own(Home.start(
+                groups, shards.lifecycle(), shardCount, tenant -> admission.allowed(tenant, Limit.TABLES), settings));
+        suspectABackupIf(mayBeABackup, home, cluster);
+        pulse.poll(new LimitFeed(home.limits(), admission.accounts()));
+        Housekeeper housekeeper = own(new Housekeeper(shards, groups, admission::isFull, settings, metrics));
+        pulse.trade(
+                transport,
+                () -> cluster.map().nodes().stream().map(ClusterNode::id).toList(),
+                housekeeper::backlogs);
+        startUpkeep(housekeeper, catalog, objects, new ChoreOffers(transport, cluster));
+
+        ClusterSecret signing = cluster.identity().signingSecret(config.secret());
+        Gateway.Security security = secrets.forPorts(signing, home.tenants(), clock.checked());
+        SignedCredentials credentials = new SignedCredentials(signing);
+        IcebergService iceberg = new IcebergService(catalog, objects, settings, System::nanoTime);
+        own(S3Server.start(
+                config.s3ListenAddress(),
+                security.tls(),
+                objects,
+                iceberg.renderedObjects(),
+                credentials,
+                security.permits(),
+                new UploadReceipts(signing, Numbering::ofTail),
+                admission,
+                settings,
+                clock.checked(),
+                metrics));
+        Ingest ingest =
+                own(new Ingest(catalog, objects, Admission::runOnBehalfOf, admission::runInTurn, settings, metrics));
+        LocalQueryService queries = new LocalQueryService(new QueryLedger(groups), objects, clock, settings);
+        NodeQueries sql = own(new NodeQueries(config, security, clock));
+        own(cluster.attach(new NodeParts(store, shards, queries::runningHere, metrics, config)));
+        Backend backend = new Backend(
+                catalog,
+                home,
+                new StorageAccess(
+                        credentials, cluster, config.self().id(), settings.get(GatewaySettings.BALANCED_S3_URL)),
+                clock,
+                admission);
+
+        NodeView view = view(cluster, groups, store);
+        own(Gateway.start(
+                config.httpListenAddress(),
+                backend,
+                view,
+                security,
+                List.of(
+                        new IcebergRoutes(backend, iceberg),
+                        new EventRoutes(backend, ingest, settings.get(TableSettings.REQUEST_KEY)),
+                        new FileRoutes(backend, own(new FileIngest(catalog, objects, metrics)), view::namingLeader),
+                        new QueryRoutes(backend, queries, new Paging(signing)),
+                        new MembershipRoutes(cluster.admin(), this::newMember),
+                        new RebuildRoutes(cluster.admin()),
+                        new AuditRoutes(new Audit(catalog, objects, clock)::page, cluster::stoppedAnywhere)),
+                settings,
+                metrics));
+        sql.startWorker(own(queries), cluster, metrics);
+    }
+
+    @Override
+    public void close() throws IOException {
+        started.close();
+    }
+
+    private void suspectABackupIf(boolean mayBeOne, Home home, ClusterService cluster) {
+        if (mayBeOne) {
+            Map<Integer, List<String>> holders = cluster.map().shards();
+            home.suspectABackup(shard -> holders.getOrDefault(shard, List.of())
+                    .contains(config.self().id()));
+        }
+    }
+
+    private void startUpkeep(Housekeeper housekeeper, Catalog catalog, ObjectStore objects, ChoreOffers offers) {
+        Set<Role> roles = config.self().roles();
+        if (roles.contains(Role.WORKER)) {
+            Maintenance worker =
+                    own(Maintenance.start(catalog, objects, clock, housekeeper::shouldYield, settings, metrics));
+            offers.deliverTo(worker::offer);
+        }
+        catalog.upkeep().onDue(offers);
+        if (roles.contains(Role.CATALOG)) {
+            housekeeper.start();
+        }
+    }
+
+    private NodeView view(ClusterService cluster, Groups groups, StoreService store) {
+        return new NodeView(
+                cluster,
+                groups,
+                () -> isReady(cluster, store),
+                cluster::stoppedForRequests,
+                cluster::status,
+                metrics::scrape);
+    }
+
+    private boolean isReady(ClusterService cluster, StoreService store) {
+        return !stopping
+                && store.isCaughtUp()
+                && !cluster.cannotSaveMap()
+                && clock.isSettled()
+                && cluster.map()
+                        .node(config.self().id())
+                        .filter(ClusterNode::isActive)
+                        .isPresent();
+    }
+
+    /** The file is read again, so that a cluster of one can grow without a restart. */
+    private ClusterNode newMember(String id, Map<String, String> fields) {
+        if (config.members().size() == 1) {
+            try {
+                NodeConfig.read(config.file()).requireAnotherMember();
+            } catch (IOException unreadable) {
+                throw new UncheckedIOException(unreadable);
+            }
+        }
+        return Members.parse(id, fields);
+    }
+
+    /** Lets a load balancer turn away before the ports close, so that it sends no request that would be cut short. */
+    private void giveNotice() {
+        stopping = true;
+        Uninterruptibles.sleepUninterruptibly(settings.get(GatewaySettings.BALANCER_NOTICE));
+    }
+
+    private static Map<String, String> peerAddresses(List<ClusterNode> nodes, Predicate<String> gone) {
+        return nodes.stream()
+                .filter(node -> !gone.test(node.id()))
+                .collect(Collectors.toMap(ClusterNode::id, ClusterNode::peerAddress));
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        started.register(() -> {
+            try {
+                part.close();
+            } catch (Exception problem) {
+                throw new IOException(part.getClass().getSimpleName() + " did not stop cleanly", problem);
+            }
+        });
+        return part;
+    }
+}

@@ -1,0 +1,26 @@
+package io.tallyhouse.server;
+
+import io.tallyhouse.membership.ClusterHome;
+import io.tallyhouse.transport.NettyTransport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Binds a node's directory and its connections to one cluster together. */
+record NodeHome(DataDirectory directory, NettyTransport transport, boolean isCurrent) implements ClusterHome {
+    @Override
+    public Path mapFile() {
+        return directory.mapFile();
+    }
+
+    @Override
+    public Optional<String> cluster() {
+        return directory.cluster();
+    }
+
+    @Override
+    public void enter(String cluster) throws IOException {
+        directory.enter(cluster);
+        transport.setCluster(cluster);
+    }
+}

@@ -1,0 +1,231 @@
+package io.tallyhouse.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhouse.admission.proto.TenantReport;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+
+/**
+ * One tenant's standing on this node. Each bucket fills at the whole cluster's rate, and pays for what other nodes
+ * report too, so it does not matter how a tenant spreads its requests.
+ */
+final class Account {
+    static final long TOLERATED_BACKLOG_SECONDS = 300;
+    private static final long SECONDS_PER_HALVING = 60;
+
+    /** A backlog may be the workers' fault, so it never stops a tenant. */
+    private static final int MAX_HALVINGS = 6;
+
+    /** Other nodes are told at once of one part in this many of a limit, or of a second of a rate. */
+    private static final long URGENT_PARTS = 50;
+
+    private static final double REJECTIONS_PER_SECOND = 50;
+    private static final long LONGEST_HOLD_NANOS = 2_000_000_000;
+
+    /**
+     * @param configured those that the operator has given in the settings
+     * @param isHeldBack whether a tenant has long been waiting in one of this node's queues
+     */
+    record Defaults(Map<Limit, Long> values, Set<Limit> configured, IntPredicate isHeldBack) {}
+
+    private record Connections(int count, long untilNanos) {}
+
+    private static final class Meter {
+        final Bucket bucket;
+        long used;
+        long unreported;
+
+        Meter(Limit limit, long nowNanos) {
+            bucket = new Bucket(limit.burst(), nowNanos);
+        }
+    }
+
+    private final int tenant;
+    private final Defaults defaults;
+    private final ActiveTenants active;
+    private final Map<Limit, Meter> meters = new EnumMap<>(Limit.class);
+    private final Bucket rejections;
+    private final Map<String, Connections> connectionsElsewhere = new HashMap<>();
+    private Map<Limit, Long> overrides = Map.of();
+    private long refused;
+    private long unreportedRefusals;
+    private boolean hasNews;
+    private int connectionsHere;
+    private int connectionsReported;
+    private int slowdown = 1;
+
+    Account(int tenant, Defaults defaults, ActiveTenants active, long nowNanos) {
+        this.tenant = tenant;
+        this.defaults = defaults;
+        this.active = active;
+        this.rejections = new Bucket(Duration.ofSeconds(1), nowNanos);
+        Limit.RATES.forEach(limit -> meters.put(limit, new Meter(limit, nowNanos)));
+    }
+
+    synchronized long allowed(Limit limit) {
+        return requireNonNull(overrides.getOrDefault(limit, defaults.values().get(limit)));
+    }
+
+    synchronized Map<Limit, Long> overrides() {
+        return overrides;
+    }
+
+    /** Debts were counted at the old rates, so they end. */
+    synchronized void override(Map<Limit, Long> limits, long nowNanos) {
+        if (!limits.equals(overrides)) {
+            overrides = limits;
+            Limit.RATES.forEach(limit -> meter(limit).bucket.forgiveDebt(nowNanos));
+        }
+    }
+
+    /** A default is there to protect others, so it binds only a tenant that is over its share of a full node. */
+    synchronized long waitNanos(Limit limit, long nowNanos) {
+        Bucket bucket = meter(limit).bucket;
+        if (bucket.waitNanos(nowNanos) > 0 && !binds(limit, nowNanos)) {
+            bucket.forgiveDebt(nowNanos);
+        }
+        return bucket.waitNanos(nowNanos);
+    }
+
+    synchronized void check(Limit limit, long nowNanos) {
+        long waitNanos = waitNanos(limit, nowNanos);
+        if (waitNanos > 0) {
+            String reason = slowdownOf(limit) > 1 ? ", lowered until its expiry and collection catch up" : "";
+            throw OverLimit.refusal(
+                    "this tenant is over its limit '" + limit.key() + "' of " + allowed(limit) / slowdownOf(limit)
+                            + " a second" + reason,
+                    waitNanos);
+        }
+    }
+
+    synchronized void checkAndSpend(Limit limit, long cost, long nowNanos) {
+        check(limit, nowNanos);
+        spend(limit, cost, nowNanos);
+    }
+
+    synchronized void spend(Limit limit, long cost, long nowNanos) {
+        meter(limit).unreported += cost;
+        hasNews = true;
+        pay(limit, cost, nowNanos);
+    }
+
+    /** Spaces out the replies to commits that were rejected. That slows a writer in a loop, and no commit that lands. */
+    synchronized long holdRejectionNanos(long nowNanos) {
+        if (!active.anyBut(tenant, nowNanos)) {
+            return 0;
+        }
+        long holdNanos = Math.min(LONGEST_HOLD_NANOS, rejections.waitNanos(nowNanos));
+        if (holdNanos < LONGEST_HOLD_NANOS) {
+            rejections.spend(1 / REJECTIONS_PER_SECOND, nowNanos);
+        }
+        return holdNanos;
+    }
+
+    synchronized void countRefusal() {
+        refused++;
+        unreportedRefusals++;
+        hasNews = true;
+    }
+
+    synchronized void connect(long nowNanos) {
+        if (connections(nowNanos) >= allowed(Limit.CONNECTIONS)) {
+            throw OverLimit.refusal("this tenant is at its limit 'connections' of " + allowed(Limit.CONNECTIONS), 0);
+        }
+        connectionsHere++;
+    }
+
+    synchronized void disconnect() {
+        connectionsHere--;
+        hasNews = true;
+    }
+
+    /** @param inTurn whether to report even what matters to no limit */
+    synchronized Optional<TenantReport> takeReport(long backlogSeconds, boolean inTurn) {
+        boolean anything = hasNews || connectionsHere > 0;
+        if (backlogSeconds == 0 && !(anything && (inTurn || isUrgent()))) {
+            return Optional.empty();
+        }
+        TenantReport.Builder report = TenantReport.newBuilder()
+                .setTenant(tenant)
+                .setRefused(unreportedRefusals)
+                .setConnections(connectionsHere)
+                .setBacklogSeconds(backlogSeconds);
+        for (Meter meter : meters.values()) {
+            report.addSpent(meter.unreported);
+            meter.unreported = 0;
+        }
+        unreportedRefusals = 0;
+        connectionsReported = connectionsHere;
+        hasNews = false;
+        return Optional.of(report.build());
+    }
+
+    synchronized void hear(String node, TenantReport report, long nowNanos, long lifeNanos) {
+        connectionsElsewhere.put(node, new Connections(report.getConnections(), nowNanos + lifeNanos));
+        refused += report.getRefused();
+        for (int index = 0; index < Math.min(report.getSpentCount(), Limit.RATES.size()); index++) {
+            if (report.getSpent(index) > 0) {
+                pay(Limit.RATES.get(index), report.getSpent(index), nowNanos);
+            }
+        }
+    }
+
+    synchronized void slowFor(long backlogSeconds) {
+        long halvings = Math.ceilDiv(backlogSeconds - TOLERATED_BACKLOG_SECONDS, SECONDS_PER_HALVING);
+        slowdown = 1 << Math.clamp(halvings, 0, MAX_HALVINGS);
+    }
+
+    synchronized TenantUsage usage(long nowNanos) {
+        Map<Limit, Long> amounts = new EnumMap<>(Limit.class);
+        Limit.RATES.forEach(limit -> amounts.put(limit, meter(limit).used));
+        amounts.put(Limit.CONNECTIONS, connections(nowNanos));
+        return new TenantUsage(amounts, refused, slowdown);
+    }
+
+    private boolean isUrgent() {
+        boolean urgent = Math.max(connectionsHere, connectionsReported) * URGENT_PARTS >= allowed(Limit.CONNECTIONS);
+        for (Limit limit : Limit.RATES) {
+            urgent |= meter(limit).unreported * slowdownOf(limit) * URGENT_PARTS >= allowed(limit);
+        }
+        return urgent;
+    }
+
+    private long connections(long nowNanos) {
+        connectionsElsewhere.values().removeIf(heard -> nowNanos - heard.untilNanos() > 0);
+        return connectionsHere
+                + connectionsElsewhere.values().stream()
+                        .mapToLong(Connections::count)
+                        .sum();
+    }
+
+    private Meter meter(Limit limit) {
+        return requireNonNull(meters.get(limit));
+    }
+
+    private void pay(Limit limit, long cost, long nowNanos) {
+        meter(limit).used += cost;
+        meter(limit).bucket.spend((double) cost * slowdownOf(limit) / allowed(limit), nowNanos);
+        active.saw(tenant, nowNanos);
+    }
+
+    private boolean binds(Limit limit, long nowNanos) {
+        return overrides.containsKey(limit)
+                || defaults.configured().contains(limit)
+                || slowdownOf(limit) > 1
+                || (active.anyBut(tenant, nowNanos) && defaults.isHeldBack().test(tenant));
+    }
+
+    private int slowdownOf(Limit limit) {
+        return isCommits(limit) ? slowdown : 1;
+    }
+
+    private static boolean isCommits(Limit limit) {
+        return limit == Limit.COMMITS || limit == Limit.LARGE_COMMITS;
+    }
+}

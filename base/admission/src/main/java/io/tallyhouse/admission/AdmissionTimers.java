@@ -1,0 +1,102 @@
+package io.tallyhouse.admission;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tallyhouse.admission.proto.UsageReport;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.transport.Service;
+import io.tallyhouse.transport.Transport;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Admission's background work. Its threads are real ones, since it matters most when requests fill all the others. */
+public final class AdmissionTimers implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(AdmissionTimers.class);
+    private static final long TICK_MS = 20;
+    /** Linux counts idle time in steps of 10 ms. */
+    private static final long CORES_MS = 100;
+
+    private static final int MAX_UNREAD_REPORTS = 256;
+    private static final long LIMITS_MS = 1000;
+
+    /** One for each job, so that none waits for another. */
+    private static final int THREADS = 5;
+
+    private final Admission admission;
+    private final Semaphore unread = new Semaphore(MAX_UNREAD_REPORTS);
+    private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
+            THREADS,
+            Thread.ofPlatform().name("admission-", 1).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+
+    public AdmissionTimers(Admission admission) {
+        this.admission = admission;
+        repeat(TICK_MS, admission::tick);
+        CoreMeter cores = new CoreMeter();
+        repeat(CORES_MS, () -> admission.measured(cores.busy()));
+    }
+
+    /**
+     * Trades usage with the other nodes. A report that is lost only makes a limit lenient for a moment.
+     *
+     * @param backlogs for each tenant, how long its oldest maintenance has been due on the shards led here
+     */
+    public void trade(
+            Transport transport, Supplier<Collection<String>> nodes, Supplier<Map<Integer, Duration>> backlogs) {
+        Supplier<Collection<String>> peers = () -> nodes.get().stream()
+                .filter(node -> !node.equals(transport.self()))
+                .toList();
+        admission.refusals().share(transport, peers);
+        transport.onMessage(Service.USAGE, (node, report) -> {
+            if (unread.tryAcquire()) {
+                timer.execute(() -> hear(node, report));
+            }
+        });
+        repeat(Accounts.REPORT_PERIOD.toMillis(), () -> {
+            ByteString report = admission.accounts().settle(backlogs.get()).toByteString();
+            peers.get().forEach(node -> transport.send(node, Service.USAGE, report));
+        });
+    }
+
+    /** Fetches operators' limits again and again. While that fails, the last ones hold. */
+    public void poll(Runnable fetchLimits) {
+        repeat(LIMITS_MS, fetchLimits);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+
+    private void hear(String node, ByteString report) {
+        try {
+            admission.accounts().hear(node, UsageReport.parseFrom(report));
+        } catch (InvalidProtocolBufferException malformed) {
+            LOG.warn("node {} sent a malformed usage report", node, malformed);
+        } finally {
+            unread.release();
+        }
+    }
+
+    private void repeat(long intervalMs, Runnable job) {
+        Runnable guarded = () -> {
+            try {
+                job.run();
+            } catch (RequestException unavailable) {
+                LOG.debug("admission's background work must wait: {}", unavailable.getMessage());
+            } catch (RuntimeException bug) {
+                LOG.error("admission's background work failed", bug);
+            }
+        };
+        var _ = timer.scheduleWithFixedDelay(guarded, 0, intervalMs, TimeUnit.MILLISECONDS);
+    }
+}

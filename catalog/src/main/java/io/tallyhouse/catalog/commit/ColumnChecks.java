@@ -1,0 +1,213 @@
+package io.tallyhouse.catalog.commit;
+
+import io.tallyhouse.catalog.table.proto.FileChanges.Addition;
+import io.tallyhouse.data.columns.Footers;
+import io.tallyhouse.data.columns.NameHistories;
+import io.tallyhouse.data.columns.NewFileIds;
+import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.data.parquet.NewFileTypes;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.NameHistory;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.runtime.LargeWork;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+
+/**
+ * Compares the footers of a commit's files with the schema that the commit is for. A known upload is spared this, unless
+ * the table's past lets a writer have other columns in mind. The shard sends back a commit whose node did not know that.
+ */
+final class ColumnChecks {
+    private static final int FILES_AT_ONCE = 32;
+    private static final int USUAL_SCHEMAS_ON_NODE = 128;
+    private static final int LARGE_SCHEMAS_ON_NODE = 4;
+
+    private final Tables tables;
+    private final ObjectStore store;
+    private final LargeWork usualSchemas = new LargeWork(USUAL_SCHEMAS_ON_NODE);
+    private final LargeWork largeSchemas = new LargeWork(LARGE_SCHEMAS_ON_NODE);
+
+    ColumnChecks(Tables tables, ObjectStore store) {
+        this.tables = tables;
+        this.store = store;
+    }
+
+    /** Whether the commit needs {@link #checkAll}. Never blocks. */
+    boolean concernAll(TableId table, Commit commit, boolean wasSentBack) {
+        return commit.getSnapshotsCount() > 0
+                && (wasSentBack
+                        || isDoubtful(commit.getDefinitionChange().getNext())
+                        || tables.cachedLayout(table)
+                                .filter(layout -> isDoubtful(layout.definition()))
+                                .isPresent());
+    }
+
+    /** For every file of a commit. Returns the version of the definition that they fit. */
+    long checkAll(TableId table, Commit commit, List<Addition.Builder> files, List<StoredObject> objects) {
+        TableLayout now = tables.layout(table, tables.head(TableRef.byId(table)).getDefinitionVersion());
+        check(table, commit, files, objects, () -> now);
+        return now.definition().getVersion();
+    }
+
+    void checkSome(TableId table, Commit commit, List<Addition.Builder> files, List<StoredObject> objects) {
+        long version = Math.max(commit.getDefinitionVersion(), commit.getLayoutVersion());
+        check(table, commit, files, objects, () -> tables.layout(table, version));
+    }
+
+    private void check(
+            TableId table,
+            Commit commit,
+            List<Addition.Builder> files,
+            List<StoredObject> objects,
+            Supplier<TableLayout> layout) {
+        List<FileEntry> entries = files.stream().map(Addition.Builder::getFile).toList();
+        if (entries.stream().noneMatch(file -> Footers.hasTableColumns(file) || isAvroOrOrc(file))) {
+            return;
+        }
+        // This may wait for the table's shard, so it must not hold a place.
+        Rules rules = rules(table, commit, layout.get());
+        List<Boolean> keepStatistics = IntStream.range(0, entries.size())
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        FILES_AT_ONCE,
+                        index ->
+                                reading(objects.get(index), object -> check(table, rules, entries.get(index), object))))
+                .toList();
+        IntStream.range(0, files.size())
+                .filter(index -> !keepStatistics.get(index))
+                .forEach(index -> files.get(index).getFileBuilder().clearColumns());
+    }
+
+    /** Returns whether the file may keep its statistics. Its schema is in memory only while it has a place. */
+    private boolean check(TableId table, Rules rules, FileEntry file, StoredObject object) {
+        String location = TablePaths.uri(table, file.getPath());
+        try (LargeWork.Place usual = usualSchemas.placeFor(table.tenant());
+                LargeWork.Place large = largeSchemas.placeFor(table.tenant())) {
+            NewFileTypes.Source source = new NewFileTypes.Source(store, object, large::take);
+            if (Footers.hasTableColumns(file)) {
+                usual.take();
+                return Footers.schema(store, object, () -> {
+                            usual.release();
+                            large.take();
+                        })
+                        .map(footer -> rules.check(footer, source, file, location))
+                        .orElse(true);
+            }
+            if (isAvroOrOrc(file) && mayHaveHadOtherTypes(rules.definition())) {
+                rules.checkTypes(source, file, location);
+            }
+            return true;
+        }
+    }
+
+    private static boolean isAvroOrOrc(FileEntry file) {
+        return file.getKind() != FileKind.POSITION_DELETES
+                && !file.getFormat().isEmpty()
+                && file.getKeyMetadata().isEmpty();
+    }
+
+    private static <T> T reading(StoredObject object, Function<StoredObject, T> read) {
+        try {
+            return read.apply(object);
+        } catch (RequestException failed) {
+            throw failed.failure() == Failure.NOT_FOUND
+                    ? Failure.INVALID.because(
+                            "file '%s%s' is missing: it has just been deleted from the store"
+                                    .formatted(TableId.BUCKET_URI, object.key()),
+                            failed)
+                    : failed;
+        }
+    }
+
+    private static boolean isDoubtful(Definition definition) {
+        return NameHistories.guardsNewFiles(definition.getNames()) || mayHaveHadOtherTypes(definition);
+    }
+
+    private static boolean mayHaveHadOtherTypes(Definition definition) {
+        return definition.getNames().getHasUnfitSchema()
+                || definition.getRedefinedAfterSnapshot() > 0
+                || definition.getGapsCount() > 0;
+    }
+
+    private Rules rules(TableId table, Commit commit, TableLayout now) {
+        DefinitionChange change = commit.getDefinitionChange();
+        Definition definition = change.getNext().hasNames() ? change.getNext() : now.definition();
+        int schemaId = commit.hasDefinitionChange()
+                ? change.getNext().getCurrentSchemaId()
+                : (commit.hasSchemaId() ? commit.getSchemaId() : definition.getCurrentSchemaId());
+        Schema schema = schema(table, change, now, schemaId);
+        NameHistory names = definition.getNames();
+        return new Rules(
+                definition, schema, now.specs(), TableColumns.of(schema, names), new NewFileIds(schema, names));
+    }
+
+    private Schema schema(TableId table, DefinitionChange change, TableLayout now, int id) {
+        return change.getAddedPartsList().stream()
+                .filter(added -> added.getKind() == DefinitionPart.Kind.SCHEMA && added.getId() == id)
+                .findAny()
+                .or(() -> id == now.schema().schemaId()
+                        ? Optional.empty()
+                        : tables.parts(table, DefinitionPart.Kind.SCHEMA, List.of(id)).stream()
+                                .findAny())
+                .map(part -> SchemaParser.fromJson(part.getJson()))
+                .orElse(now.schema());
+    }
+
+    private record Rules(
+            Definition definition,
+            Schema schema,
+            Map<Integer, PartitionSpec> specs,
+            TableColumns columns,
+            NewFileIds ids) {
+        /** False if readers refuse the file. */
+        boolean check(Footers.Stored footer, NewFileTypes.Source source, FileEntry file, String location) {
+            if (definition.getNames().getReusesNames()) {
+                columns.requireNoReusedName(footer.root(), location);
+            }
+            NewFileIds.requireAllOrNone(footer.root(), location);
+            if (definition.getGapsCount() > 0) {
+                ids.requireKnown(footer.root(), location);
+            }
+            try {
+                columns.identify(footer.root(), location);
+            } catch (RequestException _) {
+                // Readers refuse it, but only if no filter has skipped it by the bounds of other columns.
+                return false;
+            }
+            if (mayHaveHadOtherTypes(definition)) {
+                new NewFileTypes(schema, columns)
+                        .requireFit(footer.elements(), source, file, spec(file.getSpecId()), location);
+            }
+            return true;
+        }
+
+        void checkTypes(NewFileTypes.Source source, FileEntry file, String location) {
+            new NewFileTypes(schema, columns).requireFit(source, file, spec(file.getSpecId()), location);
+        }
+
+        private PartitionSpec spec(int id) {
+            return specs.getOrDefault(id, PartitionSpec.unpartitioned());
+        }
+    }
+}

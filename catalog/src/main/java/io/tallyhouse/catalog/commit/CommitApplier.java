@@ -1,0 +1,364 @@
+package io.tallyhouse.catalog.commit;
+
+import io.tallyhouse.catalog.files.ColumnSums;
+import io.tallyhouse.catalog.files.Entries;
+import io.tallyhouse.catalog.files.EntryKeys;
+import io.tallyhouse.catalog.files.Narrowing;
+import io.tallyhouse.catalog.files.Runs;
+import io.tallyhouse.catalog.files.StoredEntry;
+import io.tallyhouse.catalog.files.Tail;
+import io.tallyhouse.catalog.retention.Chores;
+import io.tallyhouse.catalog.retention.Expiry;
+import io.tallyhouse.catalog.retention.RenderingRows;
+import io.tallyhouse.catalog.table.DefinitionVersions;
+import io.tallyhouse.catalog.table.RowKind;
+import io.tallyhouse.catalog.table.Schemas;
+import io.tallyhouse.catalog.table.TableEdit;
+import io.tallyhouse.catalog.table.Upgrades;
+import io.tallyhouse.catalog.table.proto.CommitHeader;
+import io.tallyhouse.catalog.table.proto.CommitSums;
+import io.tallyhouse.catalog.table.proto.FileChanges;
+import io.tallyhouse.catalog.table.proto.PathRow;
+import io.tallyhouse.catalog.table.proto.SnapshotRow;
+import io.tallyhouse.catalog.table.proto.TableRow;
+import io.tallyhouse.data.deletes.DeleteScope;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.ColumnStatistics;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.FileTotals;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.Totals;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One commit on its way into a table: the terms are checked, then each part of its files, and only then is anything
+ * written. New rows carry snapshot ids above the head, so no reader sees them until {@link #publish} moves it.
+ */
+public final class CommitApplier {
+    private enum TailUse {
+        /** The commit's files go into the tail. */
+        JOIN,
+        /** The commit may take files out of it. */
+        KEEP,
+        /** It is emptied before the first write, so that a commit of many steps or new columns need not know of it. */
+        SETTLE
+    }
+
+    private final TableEdit table;
+    private final CommitHeader header;
+    private final Commit commit;
+    private final long firstSnapshot;
+    private final List<Totals.Builder> added = new ArrayList<>();
+    private final List<Totals.Builder> removed = new ArrayList<>();
+    private final ColumnSums columns;
+    private final Tail tail;
+    private final TailUse tailUse;
+    /** What the checks have read. A staged part is written by a later command, which reads it again. */
+    private final Map<String, Entries.Live> checkedRemovals = new HashMap<>();
+
+    /** The removals that will make a run. */
+    private final Map<String, StoredEntry> run = new HashMap<>();
+
+    private CommitApplier(TableEdit table, CommitHeader header, CommitSums sums, TailUse tailUse) {
+        this.table = table;
+        this.header = header;
+        this.commit = header.getCommit();
+        this.firstSnapshot = table.nextSnapshotId();
+        sums.getAddedList().forEach(totals -> added.add(totals.toBuilder()));
+        sums.getRemovedList().forEach(totals -> removed.add(totals.toBuilder()));
+        this.columns = new ColumnSums(sums.getColumnsList());
+        this.tail = new Tail(table);
+        this.tailUse = tailUse;
+    }
+
+    /** Lands a commit of one part. */
+    public static CommitResult whole(TableEdit table, CommitHeader header, FileChanges changes) {
+        TailUse tailUse = Tail.admits(table, header, changes) ? TailUse.JOIN : TailUse.KEEP;
+        if (header.getCommit().hasDefinitionChange()) {
+            tailUse = TailUse.SETTLE;
+        }
+        CommitApplier landing = new CommitApplier(table, header, begin(table, header, tailUse), tailUse);
+        landing.check(changes);
+        landing.checkSums();
+        landing.write(changes);
+        return landing.publish();
+    }
+
+    /** Checks the terms of a commit of several parts, and returns the sums to {@link #resume} it with. */
+    static CommitSums begin(TableEdit table, CommitHeader header) {
+        return begin(table, header, TailUse.SETTLE);
+    }
+
+    static CommitApplier resume(TableEdit table, CommitHeader header, CommitSums sums) {
+        return new CommitApplier(table, header, sums, TailUse.SETTLE);
+    }
+
+    private static CommitSums begin(TableEdit table, CommitHeader header, TailUse tailUse) {
+        CommitTerms.check(table, header);
+        List<Totals> zeroes = Collections.nCopies(header.getCommit().getSnapshotsCount(), Totals.getDefaultInstance());
+        List<ColumnStatistics> columns = switch (tailUse) {
+            case JOIN -> List.of();
+            case KEEP -> ColumnSums.stored(table);
+            case SETTLE -> ColumnSums.withTail(table).toList();
+        };
+        return CommitSums.newBuilder()
+                .addAllAdded(zeroes)
+                .addAllRemoved(zeroes)
+                .addAllColumns(columns)
+                .build();
+    }
+
+    CommitSums sums() {
+        CommitSums.Builder sums = CommitSums.newBuilder().addAllColumns(columns.toList());
+        added.forEach(sums::addAdded);
+        removed.forEach(sums::addRemoved);
+        return sums.build();
+    }
+
+    /** Refuses the part, or counts it. It writes nothing. */
+    void check(FileChanges part) {
+        FileConflicts conflicts = new FileConflicts(table, header);
+        for (FileChanges.Addition addition : part.getAdditionsList()) {
+            conflicts.checkAddition(addition);
+            FileTotals.add(added.get(addition.getStep()), addition.getFile());
+            if (addition.hasRemovedInStep()) {
+                FileTotals.add(removed.get(addition.getRemovedInStep()), addition.getFile());
+            } else if (tailUse != TailUse.JOIN) {
+                columns.add(StoredEntry.of(addition.getFile(), addition.getColumns())
+                        .parse());
+            }
+        }
+        Map<String, Tail.File> young =
+                tailUse == TailUse.KEEP && Runs.suits(commit, part) ? tail.filesForRun(firstSnapshot) : Map.of();
+        for (FileChanges.Removal removal : part.getRemovalsList()) {
+            Tail.File found = young.get(removal.getPath());
+            FileEntry file = found == null ? findRemoved(removal.getPath()) : found.sketch();
+            FileTotals.add(removed.get(removal.getStep()), conflicts.checkRemoval(removal.getPath(), file));
+            if (found != null) {
+                run.put(removal.getPath(), found.entry());
+            }
+        }
+        part.getReferencesList().forEach(conflicts::checkReference);
+        conflicts.checkLaterCommits();
+    }
+
+    private @Nullable FileEntry findRemoved(String path) {
+        Entries.Live live = Entries.findLive(table, path);
+        if (live == null) {
+            return null;
+        }
+        checkedRemovals.put(path, live);
+        if (tailUse == TailUse.SETTLE || !tail.holds(live.file())) {
+            columns.subtract(live.file());
+        }
+        return live.file();
+    }
+
+    /** The last check, once every part has been counted. */
+    void checkSums() {
+        for (int step = 0; step < added.size(); step++) {
+            long adds = added.get(step).getRecords();
+            long removes = removed.get(step).getRecords();
+            if (commit.getSnapshots(step).getOperation() == Operation.REPLACE && adds > removes) {
+                throw Failure.INVALID.because(
+                        "a replace keeps the same rows, but this one adds %d and removes %d".formatted(adds, removes));
+            }
+        }
+    }
+
+    void write(FileChanges part) {
+        if (tailUse == TailUse.SETTLE) {
+            tail.settleAll();
+        }
+        writeRemovals(part.getRemovalsList());
+        for (FileChanges.Addition addition : part.getAdditionsList()) {
+            FileEntry file = entryFor(addition);
+            StoredEntry entry = StoredEntry.of(file, addition.getColumns());
+            PathRow.Builder object = addition.getRevived()
+                    ? Objects.requireNonNull(table.path(file.getPath())).toBuilder()
+                    : PathRow.newBuilder().setWriteId(file.getWriteId()).setWrittenWallMs(addition.getWrittenWallMs());
+            Entries.add(table, entry, file.getPath(), object);
+            if (tailUse == TailUse.JOIN) {
+                tail.add(entry, addition.getWrittenWallMs());
+            } else {
+                Entries.index(table, entry.key());
+            }
+            if (addition.hasRemovedInStep()) {
+                Entries.remove(table, entry.parse(), firstSnapshot + addition.getRemovedInStep());
+            }
+            if (file.getKind() == FileKind.POSITION_DELETES) {
+                noteRowsLeaving(entry.key(), addition.getStep());
+            }
+            if (addition.getRevived()) {
+                table.row.setLastUndelete(file.getAddedSnapshot());
+            }
+        }
+    }
+
+    private void writeRemovals(List<FileChanges.Removal> removals) {
+        List<byte[]> fromTail = new ArrayList<>();
+        for (FileChanges.Removal removal : removals) {
+            StoredEntry young = run.get(removal.getPath());
+            if (young != null) {
+                fromTail.add(young.key());
+                noteRowsLeaving(young.key(), removal.getStep());
+                continue;
+            }
+            Entries.Live live = Objects.requireNonNullElseGet(
+                    checkedRemovals.get(removal.getPath()), () -> Entries.findLive(table, removal.getPath()));
+            if (tail.holds(live.file())) {
+                fromTail.add(EntryKeys.of(live.file()));
+                Entries.index(table, fromTail.getLast());
+            }
+            Entries.remove(table, live, firstSnapshot + removal.getStep());
+            if (live.file().getKind() == FileKind.DATA) {
+                noteRowsLeaving(EntryKeys.of(live.file()), removal.getStep());
+            }
+        }
+        if (!run.isEmpty()) {
+            Runs.make(table, run.values(), firstSnapshot);
+        }
+        tail.drop(fromTail);
+    }
+
+    /** An equality delete for the entry's partition would miss the rows that go on in another spec or partition. */
+    private void noteRowsLeaving(byte[] entryKey, int step) {
+        if (EntryKeys.isPartitioned(entryKey)
+                && (commit.getRefilesRows()
+                        || header.getAddedDataSpecsList().stream()
+                                .anyMatch(spec -> spec != EntryKeys.specId(entryKey)))) {
+            table.row.setLastMove(Math.max(table.row.getLastMove(), firstSnapshot + step));
+        }
+    }
+
+    /** Swaps the pointer. */
+    CommitResult publish() {
+        table.editHead().setUpdatedAtMs(Math.max(table.head().getUpdatedAtMs(), table.now.wallTimeMs()));
+        for (int step = 0; step < added.size(); step++) {
+            publishSnapshot(step);
+        }
+        if (commit.hasDefinitionChange()) {
+            DefinitionVersions.write(table, commit.getDefinitionChange(), header.getOptions());
+            columns.keepOnly(header.getOptions().getMeasuredColumnsList());
+        }
+        DefinitionVersions.listSpecs(table, header.getAddedSpecsList());
+        columns.store(table);
+        if (added.isEmpty()) {
+            RequestKeys.rememberAlone(table, commit.getKeysList());
+        }
+        commit.getRenderingsList().forEach(draft -> RenderingRows.write(table, draft));
+        Expiry.raiseFloor(table, Math.min(commit.getRaiseFloorTo(), table.head().getSnapshotId()));
+        Expiry.afterCommit(table);
+        tail.afterCommit();
+        Chores.planCompaction(table);
+        return CommitResult.newBuilder()
+                .setSnapshotId(table.head().getSnapshotId())
+                .build();
+    }
+
+    private FileEntry entryFor(FileChanges.Addition addition) {
+        long snapshotId = firstSnapshot + addition.getStep();
+        long sequenceNumber = addition.getFile().getDataSequenceNumber();
+        return addition.getFile().toBuilder()
+                .setAddedSnapshot(snapshotId)
+                .setAddedAlias(commit.getSnapshots(addition.getStep()).getAlias())
+                .setRemovedSnapshot(0)
+                .setDataSequenceNumber(sequenceNumber == 0 ? snapshotId : sequenceNumber)
+                .build();
+    }
+
+    private void publishSnapshot(int step) {
+        SnapshotDraft draft = commit.getSnapshots(step);
+        Head.Builder head = table.editHead();
+        Totals adds = added.get(step).build();
+        Totals removes = removed.get(step).build();
+        Snapshot.Builder snapshot = Snapshot.newBuilder()
+                .setId(firstSnapshot + step)
+                .setSkippedIds(firstSnapshot + step - head.getSnapshotId() - 1)
+                .setTimestampMs(head.getUpdatedAtMs())
+                .setOperation(draft.getOperation())
+                .setSchemaId(draft.hasSchemaId() ? draft.getSchemaId() : schemaAfterwards())
+                .setTotals(FileTotals.after(head.getTotals(), adds, removes))
+                .setAdded(adds)
+                .setRemoved(removes)
+                .putAllSummary(draft.getSummaryMap())
+                .setAlias(draft.getAlias())
+                .setParentAlias(head.getAlias())
+                .setView(draft.getView());
+        if (deletesWentWithTheirFiles(draft, removes)) {
+            snapshot.getViewBuilder().setDeletesWentWithTheirFiles(true);
+        }
+        SnapshotRow.Builder row = SnapshotRow.newBuilder().setSnapshot(snapshot).setTimeMs(table.now.logTimeMs());
+        RequestKeys.rememberWith(table, row, step == added.size() - 1 ? commit.getKeysList() : List.of());
+        if (Edits.isEdit(commit, draft)) {
+            row.setPreviousEdit(table.row.getLastEdit());
+            table.row.setLastEdit(snapshot.getId());
+        }
+        table.put(table.key(RowKind.SNAPSHOT).addLong(snapshot.getId()), row.build());
+        head.setSnapshotId(snapshot.getId())
+                .setAlias(snapshot.getAlias())
+                .setTotals(snapshot.getTotals())
+                .setMetadataVersion(head.getMetadataVersion() + 1);
+        noteEffects(row.getSnapshot());
+        Schemas.use(table, row.getSnapshot());
+        Narrowing.afterSnapshot(table, row.getSnapshot());
+        StreamingWriters.afterSnapshot(table, draft.getWriterId(), row.getSnapshot());
+    }
+
+    /** False if in doubt: of a staged commit, this has not seen every removal. */
+    private boolean deletesWentWithTheirFiles(SnapshotDraft draft, Totals removes) {
+        if (!Upgrades.isNewCommand(table)
+                || commit.getSnapshotsCount() != 1
+                || draft.getOperation() != Operation.DELETE
+                || draft.getAlias() != 0
+                || removes.getDeleteFiles() == 0) {
+            return false;
+        }
+        List<FileEntry> deletes = checkedRemovals.values().stream()
+                .map(Entries.Live::file)
+                .filter(file -> file.getKind() != FileKind.DATA)
+                .toList();
+        return deletes.size() == removes.getDeleteFiles()
+                && deletes.stream().noneMatch(DeleteScope::isTableWide)
+                && deletes.stream()
+                        .filter(file -> !checkedRemovals.containsKey(file.getReferencedPath()))
+                        .map(DeleteScope::partitionOf)
+                        .distinct()
+                        .noneMatch(partition -> Entries.hasLiveData(table, partition));
+    }
+
+    private int schemaAfterwards() {
+        return commit.hasDefinitionChange()
+                ? commit.getDefinitionChange().getNext().getCurrentSchemaId()
+                : table.head().getSchemaId();
+    }
+
+    /** What later commits and compaction need to know of this snapshot without reading it. */
+    private void noteEffects(Snapshot snapshot) {
+        TableRow.Builder row = table.row;
+        if (snapshot.getRemoved().getDataFiles() > 0) {
+            row.setLastDataRemoval(snapshot.getId());
+        }
+        if (snapshot.getOperation() != Operation.REPLACE) {
+            Totals adds = snapshot.getAdded();
+            // Removing data files may leave delete files that apply to nothing.
+            long removals = Math.min(1, snapshot.getRemoved().getDataFiles());
+            row.setUncompactedFiles(row.getUncompactedFiles() + adds.getDataFiles() + adds.getDeleteFiles() + removals);
+            if (snapshot.getRemoved().getDeleteFiles() > 0) {
+                row.setLastUndelete(snapshot.getId());
+            }
+        }
+    }
+}

@@ -1,0 +1,251 @@
+package io.tallyhouse.catalog.commit;
+
+import static io.tallyhouse.catalog.table.ShardClient.command;
+import static io.tallyhouse.catalog.table.ShardClient.query;
+import static io.tallyhouse.catalog.table.ShardClient.target;
+
+import io.tallyhouse.catalog.table.RefusalCodec;
+import io.tallyhouse.catalog.table.ShardClient;
+import io.tallyhouse.catalog.table.proto.FileChanges;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.catalog.table.proto.Target;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Steps;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.Commits;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.Rendering;
+import io.tallyhouse.model.catalog.RenderingDraft;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.catalog.WriterPause;
+import io.tallyhouse.model.store.StoredObject;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+
+/** The path of a commit up to the log: plan it, find its files in the store, propose it. */
+public final class Committer implements Commits {
+    /** A check is repeated only if a file was added, removed, expired and collected while it ran. */
+    private static final int MAX_CHECKS = 5;
+
+    private final ShardClient shards;
+    private final StoreChecks store;
+    private final Rechecks rechecks;
+    private final ColumnChecks columns;
+    private final Tables tables;
+    private final Pins pins;
+    private final RandomGenerator random;
+    private final BooleanSupplier othersCommit;
+
+    public Committer(
+            ShardClient shards,
+            StoreChecks store,
+            Tables tables,
+            Pins pins,
+            RandomGenerator random,
+            BooleanSupplier othersCommit) {
+        this.shards = shards;
+        this.store = store;
+        this.rechecks = new Rechecks(shards, store);
+        this.columns = new ColumnChecks(tables, store.store());
+        this.tables = tables;
+        this.pins = pins;
+        this.random = random;
+        this.othersCommit = othersCommit;
+    }
+
+    @Override
+    public Optional<CommitResult> firstAnswer(TableId table, List<RequestKey> keys) {
+        try {
+            return lookUp(TableRef.byId(table), keys);
+        } catch (RequestException failed) {
+            if (failed.failure() == Failure.NO_SUCH_TABLE) {
+                return Optional.empty();
+            }
+            throw failed;
+        }
+    }
+
+    @Override
+    public CommitResult firstAnswerOrRefuse(TableRef table, List<RequestKey> keys, RequestException failure) {
+        if (keys.isEmpty() || failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN) {
+            throw failure;
+        }
+        Optional<CommitResult> first;
+        try {
+            first = settle(table, keys, failure);
+        } catch (RequestException failed) {
+            throw switch (failed.failure()) {
+                // Without the refusal on record, another copy may still land.
+                case UNKNOWN -> Failure.UNAVAILABLE.because("the request could not be settled", failed);
+                case NO_SUCH_TABLE -> table.byName() ? failed : failure;
+                default -> failed;
+            };
+        }
+        return first.orElseThrow(() -> failure);
+    }
+
+    @Override
+    public CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys) {
+        return firstAnswer(table.id(), keys)
+                .orElseGet(() -> new Restore(shards, tables, pins, random, othersCommit)
+                        .run(table, snapshotId, keys, new WriterPause(pause -> pauseWriters(table.id(), pause))));
+    }
+
+    @Override
+    public Head pauseWriters(TableId table, Duration duration) {
+        return shards.execute(command(target(table)).setPauseWritersMs(duration.toMillis()))
+                .getHead();
+    }
+
+    @Override
+    public Rendering recordRendering(TableId table, RenderingDraft draft) {
+        return Steps.await(steps -> withRechecks(steps, checkedAtIndex -> {
+                    RenderingDraft checked = checkedAtIndex == 0 ? draft : rechecks.checked(table, draft);
+                    return shards.submit(
+                            command(target(table))
+                                    .setRecordRendering(TableCommand.Record.newBuilder()
+                                            .setDraft(checked)
+                                            .setCheckedAtIndex(checkedAtIndex)),
+                            steps);
+                }))
+                .getRendering();
+    }
+
+    @Override
+    public Head allowWrites(TableRef table, Duration duration) {
+        TableReply already = shards.read(query(target(table)).setAllowWritesMs(duration.toMillis()));
+        return already.hasHead()
+                ? already.getHead()
+                : shards.execute(command(target(table)).setAllowWritesMs(duration.toMillis()))
+                        .getHead();
+    }
+
+    @Override
+    public CompletableFuture<CommitResult> commit(TableRef table, Commit commit, Steps steps) {
+        return withRechecks(steps, checkedAtIndex -> {
+                    CompletableFuture<TableCommand.Land> prepared =
+                            Steps.now(() -> prepare(table.id(), commit, checkedAtIndex, steps));
+                    return prepared.thenCompose(
+                                    land -> shards.submit(command(target(table)).setLand(land), steps))
+                            .exceptionallyCompose(problem -> prepared.isCompletedExceptionally()
+                                    ? steps.run(true, () -> firstAnswerOr(problem, table, commit))
+                                    : CompletableFuture.failedFuture(problem));
+                })
+                .thenApply(TableReply::getResult);
+    }
+
+    /** The files of a commit that landed may have been collected since, even with the table. */
+    private TableReply firstAnswerOr(Throwable problem, TableRef table, Commit commit) {
+        RequestException refusal = Steps.refusal(problem);
+        return TableReply.newBuilder()
+                .setResult(lookUp(table, commit.getKeysList()).orElseThrow(() -> refusal))
+                .build();
+    }
+
+    private Optional<CommitResult> lookUp(TableRef table, List<RequestKey> keys) {
+        if (keys.isEmpty()) {
+            return Optional.empty();
+        }
+        Target keeper = table.byName() ? target(table) : target(table.id());
+        return resultOf(shards.read(
+                query(keeper).setFirstAnswer(TableQuery.Keys.newBuilder().addAllKeys(keys))));
+    }
+
+    private Optional<CommitResult> settle(TableRef table, List<RequestKey> keys, RequestException failure) {
+        TableCommand.Refuse.Builder refuse = TableCommand.Refuse.newBuilder().addAllKeys(keys);
+        boolean isMissing = failure.failure() == Failure.NO_SUCH_TABLE || failure.failure() == Failure.NO_SUCH_VIEW;
+        if (failure.failure().isKept()) {
+            refuse.setRefusal(RefusalCodec.of(failure.asRepeated()));
+        } else if (isMissing && table.name() != null && !table.byName()) {
+            // Under this name alone, so that a sender may follow a rename. Another 404 would leave it in doubt.
+            RequestException later = Failure.INVALID.because("the table did not have this name when the request came");
+            refuse.setUnderName(true).setRefusal(RefusalCodec.of(later.asRepeated()));
+        } else {
+            return lookUp(table, keys);
+        }
+        return resultOf(shards.execute(command(target(table)).setRefuse(refuse)));
+    }
+
+    private static Optional<CommitResult> resultOf(TableReply reply) {
+        return reply.hasResult() ? Optional.of(reply.getResult()) : Optional.empty();
+    }
+
+    /** Only a repeated check may block the calling thread. */
+    private CompletableFuture<TableCommand.Land> prepare(
+            TableId table, Commit commit, long checkedAtIndex, Steps steps) {
+        boolean repeated = checkedAtIndex != 0;
+        CommitPlan plan = new CommitPlan(repeated ? rechecks.checkRenderings(table, commit) : commit);
+        boolean checksAll = columns.concernAll(table, commit, repeated);
+        if (repeated) {
+            rechecks.requireUnknown(table, plan.uncheckedFiles());
+        } else if (!checksAll) {
+            plan.acceptKnownUploads(store::mayTrust);
+        }
+        List<FileChanges.Addition.Builder> unchecked = plan.uncheckedFiles();
+        return steps.run(checksAll || !unchecked.isEmpty(), () -> {
+                    List<StoredObject> objects = store.completeFiles(table, unchecked);
+                    TableCommand.Land.Builder land =
+                            TableCommand.Land.newBuilder().setHeader(plan.header(checkedAtIndex));
+                    if (checksAll) {
+                        land.getHeaderBuilder()
+                                .setNamesCheckedVersion(columns.checkAll(table, commit, unchecked, objects));
+                    } else if (!unchecked.isEmpty()) {
+                        columns.checkSome(table, commit, unchecked, objects);
+                    }
+                    return land;
+                })
+                .thenCompose(land -> {
+                    List<FileChanges> parts = plan.parts();
+                    return parts.size() == 1
+                            ? CompletableFuture.completedFuture(
+                                    land.setChanges(parts.getFirst()).build())
+                            : steps.run(
+                                    true,
+                                    () -> stageAll(
+                                            table, land, othersCommit.getAsBoolean() ? plan.smallParts() : parts));
+                });
+    }
+
+    private TableCommand.Land stageAll(TableId table, TableCommand.Land.Builder land, List<FileChanges> parts) {
+        StagedCommit stage = new StagedCommit(shards, table, random);
+        parts.subList(0, parts.size() - 1).forEach(stage::add);
+        return stage.finish(land, parts.getLast());
+    }
+
+    /** The first attempt claims index zero, which is true of any check and is enough for files uploaded lately. */
+    private static CompletableFuture<TableReply> withRechecks(
+            Steps steps, LongFunction<CompletableFuture<TableReply>> attempt) {
+        return recheckIfAsked(attempt.apply(0), MAX_CHECKS - 1, steps, attempt);
+    }
+
+    private static CompletableFuture<TableReply> recheckIfAsked(
+            CompletableFuture<TableReply> last,
+            int checksLeft,
+            Steps steps,
+            LongFunction<CompletableFuture<TableReply>> attempt) {
+        return last.thenCompose(reply -> {
+            if (reply.getRecheckAtIndex() == 0) {
+                return last;
+            }
+            if (checksLeft == 0) {
+                throw Failure.UNAVAILABLE.because(
+                        "the table's files are being collected too fast to check this commit");
+            }
+            return recheckIfAsked(
+                    steps.begin(() -> attempt.apply(reply.getRecheckAtIndex())), checksLeft - 1, steps, attempt);
+        });
+    }
+}

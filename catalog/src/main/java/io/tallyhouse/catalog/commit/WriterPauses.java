@@ -1,0 +1,39 @@
+package io.tallyhouse.catalog.commit;
+
+import io.tallyhouse.catalog.table.TableEdit;
+import io.tallyhouse.catalog.table.TableView;
+import io.tallyhouse.catalog.table.proto.CommitHeader;
+import io.tallyhouse.model.catalog.Head;
+
+/**
+ * Holds a busy table's head still for a restore or a replacement. It only helps that win: it still compares and swaps
+ * the head, so a pause may lapse at any time.
+ */
+public final class WriterPauses {
+    private WriterPauses() {}
+
+    /** Returns the head that stays. */
+    public static Head set(TableEdit table, long durationMs) {
+        if (durationMs == 0) {
+            table.row.clearPausedUntilMs();
+        } else {
+            table.requireNoLanding();
+            table.row.setPausedUntilMs(Math.max(table.row.getPausedUntilMs(), table.now.logTimeMs() + durationMs));
+        }
+        return table.row.getHead();
+    }
+
+    public static void check(TableView table, CommitHeader header) {
+        if (table.now.logTimeMs() < table.row.getPausedUntilMs()
+                && header.getCommit().getSnapshotsCount() > 0
+                && !passes(table, header)) {
+            throw TryAgain.afterPause();
+        }
+    }
+
+    private static boolean passes(TableView table, CommitHeader header) {
+        return header.getRestore()
+                || (table.policy.getRules() >= 2
+                        && header.getCommit().getSnapshots(0).getView().getReplacesTable());
+    }
+}

@@ -1,0 +1,173 @@
+package io.tallyhouse.catalog.files;
+
+import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.commit.TryAgain;
+import io.tallyhouse.catalog.retention.DoomedRuns;
+import io.tallyhouse.catalog.retention.DueQueues;
+import io.tallyhouse.catalog.table.Key;
+import io.tallyhouse.catalog.table.RowKind;
+import io.tallyhouse.catalog.table.ScannedRow;
+import io.tallyhouse.catalog.table.StoredMessages;
+import io.tallyhouse.catalog.table.TableEdit;
+import io.tallyhouse.catalog.table.TableView;
+import io.tallyhouse.catalog.table.proto.ObjectWrite;
+import io.tallyhouse.catalog.table.proto.PathRow;
+import io.tallyhouse.catalog.table.proto.TableRow;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.RenderedObjects;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The table's record of each object, from the checks that admit it until it is doomed, deleted and forgotten. */
+public final class KnownObjects {
+    private KnownObjects() {}
+
+    /** Refuses an object that was seen in the store but that the collector may have taken since. */
+    public static void requireStillStored(TableView table, String path, long writtenWallMs, long checkedAtIndex) {
+        if (writtenWallMs < table.row.getFenceWallMs()) {
+            throw Failure.INVALID.because(
+                    "file '%s' was uploaded too long ago to be committed; upload it again under a new name"
+                            .formatted(path));
+        }
+        // A forgotten object kept its write time, so a newer upload cannot be one. Nor can a file that was unknown
+        // at its check, unless something has been both added and forgotten since.
+        if (writtenWallMs
+                        <= (isOurs(path) ? table.row.getForgotOursWrittenWallMs() : table.row.getForgotWrittenWallMs())
+                && checkedAtIndex <= table.row.getForgotKnownAtIndex()) {
+            throw TryAgain.afterRecheck(table.now.index());
+        }
+    }
+
+    public static void put(TableEdit table, String path, PathRow.Builder object) {
+        if (object.getKnownAtIndex() == 0) {
+            object.setKnownAtIndex(table.now.index());
+        }
+        table.put(table.key(RowKind.PATH).add(path), object.build());
+    }
+
+    /** A run is doomed without a word to its files' rows, which then name an entry that is nowhere. */
+    public static boolean isDoomed(TableView table, PathRow object) {
+        return object.getDoomed()
+                || (table.row.getDoomedRuns() > 0
+                        && !object.getLiveEntry().isEmpty()
+                        && !Entries.isLive(table, object)
+                        && !Runs.holds(table, object.getLiveEntry().toByteArray()));
+    }
+
+    /** One of the entries that name the object is gone. */
+    static void dropEntry(TableEdit table, String path, PathRow object) {
+        if (object.getEntries() == 1) {
+            doom(table, path, object);
+        } else {
+            put(table, path, object.toBuilder().setEntries(object.getEntries() - 1));
+        }
+    }
+
+    public static void doom(TableEdit table, String path, PathRow object) {
+        put(table, path, object.toBuilder().setEntries(0).clearLiveEntry().setDoomed(true));
+        table.put(table.key(RowKind.DOOMED).add(path), Longs.toByteArray(object.getWriteId()));
+        countDoomed(table, 1);
+    }
+
+    public static void countDoomed(TableEdit table, int objects) {
+        table.row.setDoomedObjects(table.row.getDoomedObjects() + objects);
+        if (table.row.getCollectDueMs() == 0) {
+            table.row.setCollectDueMs(DueQueues.sooner(0, table.now.logTimeMs()));
+        }
+    }
+
+    /** The next objects to delete. */
+    public static List<ObjectWrite> doomed(TableView table, int limit) {
+        List<ObjectWrite> objects = DoomedRuns.first(table, PageBudget.cap(limit));
+        long others = Math.min(PageBudget.cap(limit), table.row.getDoomedObjects()) - objects.size();
+        if (others > 0) {
+            objects.addAll(doomedAlone(table, (int) others));
+        }
+        return objects;
+    }
+
+    /** The scan starts after the last forgotten path, so as not to cross old deletes. */
+    private static List<ObjectWrite> doomedAlone(TableView table, int count) {
+        Key all = table.key(RowKind.DOOMED);
+        byte[] resume =
+                table.key(RowKind.DOOMED).add(table.row.getLastForgottenPath()).bytes();
+        List<ScannedRow> rows = table.take(resume, all.end(), count);
+        if (rows.size() < count) {
+            rows.addAll(table.take(all.bytes(), resume, count - rows.size()));
+        }
+        return rows.stream()
+                .map(row -> describe(row, Longs.fromByteArray(row.value()), true))
+                .toList();
+    }
+
+    /** @param last the collector's turn ends here; until then the table stays lent to it */
+    public static void forget(TableEdit table, List<ObjectWrite> deleted, boolean last) {
+        TableRow.Builder row = table.row;
+        for (ObjectWrite each : DoomedRuns.forget(table, deleted)) {
+            PathRow object = table.path(each.getPath());
+            // A late message must not take the row of a newer upload to the same path.
+            if (object != null && object.getDoomed() && object.getWriteId() == each.getWriteId()) {
+                table.delete(table.key(RowKind.DOOMED).add(each.getPath()));
+                row.setLastForgottenPath(each.getPath());
+                forgetPath(table, each.getPath(), object.getWrittenWallMs(), object.getKnownAtIndex());
+            }
+        }
+        if (row.getDoomedObjects() > 0) {
+            if (last) {
+                row.setCollectDueMs(DueQueues.again(table.now));
+            }
+        } else {
+            row.clearCollectDueMs().clearLastForgottenPath();
+            if (table.isDropped()) {
+                table.tidySoon();
+            }
+        }
+    }
+
+    /** The times may be later than the object's own, which can only cost some commit a second check. */
+    public static void forgetPath(TableEdit table, String path, long writtenWallMs, long knownAtIndex) {
+        TableRow.Builder row = table.row;
+        table.delete(table.key(RowKind.PATH).add(path));
+        row.setDoomedObjects(row.getDoomedObjects() - 1)
+                .setForgotKnownAtIndex(Math.max(row.getForgotKnownAtIndex(), knownAtIndex));
+        if (isOurs(path)) {
+            row.setForgotOursWrittenWallMs(Math.max(row.getForgotOursWrittenWallMs(), writtenWallMs));
+        } else {
+            row.setForgotWrittenWallMs(Math.max(row.getForgotWrittenWallMs(), writtenWallMs));
+        }
+    }
+
+    public static List<ObjectWrite> page(TableView table, String afterPath, int limit) {
+        byte[] from = table.key(RowKind.PATH).add(afterPath).addByte(0).bytes();
+        List<ObjectWrite> objects = new ArrayList<>();
+        for (ScannedRow row : table.take(from, table.key(RowKind.PATH).end(), PageBudget.cap(limit))) {
+            PathRow object = StoredMessages.parse(PathRow.parser(), row.value());
+            objects.add(describe(row, object.getWriteId(), isDoomed(table, object)));
+        }
+        return objects;
+    }
+
+    public static List<ObjectWrite> unknownAmong(TableView table, List<String> paths) {
+        return paths.stream()
+                .filter(path -> table.path(path) == null)
+                .map(path -> ObjectWrite.newBuilder().setPath(path).build())
+                .toList();
+    }
+
+    /**
+     * Our own objects can be written and forgotten within seconds, and would make every slower writer's files look
+     * doubtful. Judging them apart is safe whoever wrote them, since a path is always on the same side.
+     */
+    static boolean isOurs(String path) {
+        return path.startsWith(TablePaths.COMPACTED) || path.startsWith(RenderedObjects.DIRECTORY);
+    }
+
+    private static ObjectWrite describe(ScannedRow row, long writeId, boolean doomed) {
+        return ObjectWrite.newBuilder()
+                .setPath(Key.textAt(row.key(), Key.TABLE_PREFIX_BYTES))
+                .setWriteId(writeId)
+                .setDoomed(doomed)
+                .build();
+    }
+}

@@ -1,0 +1,165 @@
+package io.tallyhouse.catalog.files;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.table.DefinitionVersions;
+import io.tallyhouse.catalog.table.Key;
+import io.tallyhouse.catalog.table.SnapshotHistory;
+import io.tallyhouse.catalog.table.TableView;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.EncodedFilePage;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.TableLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.SchemaParser;
+import org.jspecify.annotations.Nullable;
+
+/** Lists a snapshot's files a page at a time. A page token is the snapshot id and the next entry key. */
+public final class SnapshotFiles {
+    private record LayoutVersion(TableId table, long version) {}
+
+    private static final long LAYOUT_CACHE_BYTES = 8 << 20;
+
+    /** Only queries use it, so it cannot make replicas differ. */
+    private final Cache<LayoutVersion, TableLayout> layouts = Caffeine.newBuilder()
+            .maximumWeight(LAYOUT_CACHE_BYTES)
+            .<LayoutVersion, TableLayout>weigher((version, layout) -> layout.estimatedBytes())
+            .build();
+
+    public EncodedFilePage files(TableView table, FileScan scan, boolean pinnedWillDo) {
+        byte[] token = scan.getPageToken().toByteArray();
+        long snapshotId = snapshotOf(table, scan, token);
+        SnapshotHistory.require(table, snapshotId, pinnedWillDo);
+        List<FileChoice> choices = new ArrayList<>();
+        if (scan.hasPartition()) {
+            choices.add(new OnePartition(scan.getPartition()));
+        }
+        rowFilter(table, scan).ifPresent(choices::add);
+        try (EntryCursor cursor =
+                new EntryCursor(table, snapshotId, token.length == 0 ? token : Key.tail(token, Long.BYTES))) {
+            return fill(cursor, snapshotId, scan, choices);
+        }
+    }
+
+    /** Empty if the scan's filter rules nothing out. */
+    public Optional<FileChoice> rowFilter(TableView table, FileScan scan) {
+        return !scan.getFilterJson().isEmpty() && keepsItsMeaning(table, scan)
+                ? Optional.of(new RowFilter(layout(table), scan.getFilterJson()))
+                : Optional.empty();
+    }
+
+    private static EncodedFilePage fill(EntryCursor cursor, long snapshotId, FileScan scan, List<FileChoice> choices) {
+        PageBudget budget = new PageBudget(
+                scan.getLimit(),
+                choices.stream().mapToInt(FileChoice::cost).max().orElse(1));
+        EncodedFilePage.Builder page = EncodedFilePage.newBuilder().setSnapshotId(snapshotId);
+        Set<Integer> fieldIds =
+                choices.stream().flatMap(choice -> choice.fieldIds().stream()).collect(Collectors.toSet());
+        byte[] wantedPartition = null;
+        List<FileChoice> undecided = choices;
+        byte[] entryKey = cursor.entryKey();
+        for (; entryKey != null && budget.hasRoom(); entryKey = cursor.entryKey()) {
+            byte[] partition = EntryKeys.partitionPrefix(entryKey);
+            byte[] skipTo = Arrays.equals(partition, wantedPartition) ? null : skip(choices, partition);
+            long added = EntryKeys.addedSnapshot(entryKey);
+            if (skipTo == null && added > snapshotId) {
+                skipTo = Key.after(partition);
+            } else if (skipTo == null
+                    && added <= scan.getDataAddedAfter()
+                    && EntryKeys.group(partition) == EntryKeys.DATA) {
+                skipTo = new Key()
+                        .add(partition)
+                        .addLong(scan.getDataAddedAfter())
+                        .end();
+            }
+            if (skipTo != null) {
+                budget.skip();
+                cursor.seek(skipTo);
+                continue;
+            }
+            if (!Arrays.equals(partition, wantedPartition)) {
+                wantedPartition = partition;
+                undecided = choices.stream()
+                        .filter(choice -> !choice.wantsAll(partition))
+                        .toList();
+            }
+            ByteString file = cursor.encodedEntry();
+            if ((cursor.isLive() && undecided.isEmpty())
+                    || isWanted(EntrySketch.of(file, fieldIds), snapshotId, undecided)) {
+                page.addFiles(scan.getWithoutStatistics() ? EntrySketch.withoutStatistics(file) : file);
+                budget.take(file.size());
+            } else {
+                budget.skip();
+            }
+            cursor.next();
+        }
+        if (entryKey != null) {
+            page.setNextPageToken(ByteString.copyFrom(
+                    new Key().addLong(snapshotId).add(entryKey).bytes()));
+        }
+        return page.build();
+    }
+
+    private static boolean isWanted(FileEntry file, long snapshotId, List<FileChoice> choices) {
+        return (file.getRemovedSnapshot() == 0 || file.getRemovedSnapshot() > snapshotId)
+                && choices.stream().allMatch(choice -> choice.wants(file));
+    }
+
+    private static byte @Nullable [] skip(List<FileChoice> choices, byte[] partition) {
+        for (FileChoice choice : choices) {
+            byte[] skipTo = choice.skip(partition);
+            if (skipTo != null) {
+                return skipTo;
+            }
+        }
+        return null;
+    }
+
+    private static long snapshotOf(TableView table, FileScan scan, byte[] token) {
+        if (token.length == 0) {
+            return scan.hasSnapshotId() ? scan.getSnapshotId() : table.head().getSnapshotId();
+        }
+        if (token.length <= Long.BYTES || (scan.hasSnapshotId() && scan.getSnapshotId() != Key.longAt(token, 0))) {
+            throw Failure.INVALID.because("the page token is not from this listing");
+        }
+        return Key.longAt(token, 0);
+    }
+
+    /** After a rename, a name in the filter may be another column's. A snapshot of replaced columns is listed with its own. */
+    private boolean keepsItsMeaning(TableView table, FileScan scan) {
+        int schemaId = table.head().getSchemaId();
+        if (scan.hasFilterSchemaId()) {
+            schemaId = scan.getFilterSchemaId();
+        } else if (Definitions.isFromBeforeRedefinition(layout(table).definition(), scan.getSnapshotId())) {
+            if (scan.getSnapshotId() != 0 && !SnapshotHistory.isReadable(table, scan.getSnapshotId())) {
+                return false;
+            }
+            schemaId = SnapshotHistory.snapshot(table, scan.getSnapshotId()).getSchemaId();
+        }
+        if (schemaId == table.head().getSchemaId()) {
+            return true;
+        }
+        DefinitionPart then = DefinitionVersions.findPart(table, DefinitionPart.Kind.SCHEMA, schemaId);
+        return then != null
+                && RowFilter.meansTheSame(
+                        scan.getFilterJson(),
+                        SchemaParser.fromJson(then.getJson()),
+                        layout(table).schema());
+    }
+
+    private TableLayout layout(TableView table) {
+        return layouts.get(
+                new LayoutVersion(table.id, table.head().getDefinitionVersion()),
+                version -> TableLayout.parse(table.definition(), DefinitionVersions.layoutParts(table)));
+    }
+}

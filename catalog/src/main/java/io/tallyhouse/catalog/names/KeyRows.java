@@ -1,0 +1,90 @@
+package io.tallyhouse.catalog.names;
+
+import io.tallyhouse.catalog.KeyLifetimes;
+import io.tallyhouse.catalog.home.ChoreRows;
+import io.tallyhouse.catalog.home.HomeKeys;
+import io.tallyhouse.catalog.home.HomeRows;
+import io.tallyhouse.catalog.home.proto.Chore;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.KeyRow;
+import io.tallyhouse.catalog.home.proto.NameChange;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.WritableRows;
+import java.util.Optional;
+
+/**
+ * The request keys of changes to names and namespaces. A refusal is remembered like a success: otherwise a stalled copy
+ * of a drop that was answered "no such table" could wake up later and drop a new table of that name.
+ */
+public final class KeyRows {
+    private KeyRows() {}
+
+    public static Optional<HomeReply> firstAnswer(HomeCommand command, LogPosition position, Rows rows) {
+        if (!command.hasKey()) {
+            return Optional.empty();
+        }
+        RequestKey key = command.getKey();
+        Optional<KeyRow> known =
+                HomeRows.get(rows, HomeKeys.requestKey(command.getTenant(), key.getKey()), KeyRow.parser());
+        if (known.isEmpty()) {
+            // A binding changes nothing, and leads to a table that may have kept the client's key for longer.
+            String dated = command.hasBind() ? key.getKey() : KeyLifetimes.origin(key.getKey());
+            KeyLifetimes.requireRecent(dated, position.wallTimeMs(), command.getKeyLifetimeMs());
+        }
+        if (known.filter(row -> row.getFingerprint() != key.getFingerprint()).isPresent()) {
+            throw Failure.INVALID.because("request key " + key.getKey() + " was used for a different request");
+        }
+        return known.map(KeyRow::getReply);
+    }
+
+    /** Records the reply to a command that is complete in itself, and passes it on. */
+    public static HomeReply remember(HomeCommand command, HomeReply reply, LogPosition position, WritableRows rows) {
+        if (command.hasKey() && !reply.hasBlocker()) {
+            answer(command, command.getKey(), reply.toBuilder(), position, rows);
+        }
+        return reply;
+    }
+
+    /** Records the refusal that a binding brings. */
+    static void rememberRefusal(HomeCommand command, LogPosition position, WritableRows rows) {
+        HomeReply refusal = HomeReply.newBuilder()
+                .setFailure(command.getBind().getFailure())
+                .setMessage(command.getBind().getMessage())
+                .build();
+        remember(command, refusal, position, rows);
+    }
+
+    static void start(NameChange change, WritableRows rows) {
+        if (change.hasKey()) {
+            put(change.getTenant(), change.getKey(), NameRows.blockedBy(change), rows);
+        }
+    }
+
+    static void settle(HomeCommand command, LogPosition position, WritableRows rows) {
+        NameChange change = command.getSettle().getChange();
+        if (change.hasKey() && command.getSettle().getApplied()) {
+            answer(command, change.getKey(), HomeReply.newBuilder().setTable(change.getTable()), position, rows);
+        } else if (change.hasKey()) {
+            rows.delete(HomeKeys.requestKey(change.getTenant(), change.getKey().getKey()));
+        }
+    }
+
+    private static void answer(
+            HomeCommand command, RequestKey key, HomeReply.Builder reply, LogPosition position, WritableRows rows) {
+        put(command.getTenant(), key, reply.setReplayed(true).build(), rows);
+        Chore.Builder forget = Chore.newBuilder().setTenant(command.getTenant()).setForgetKey(key.getKey());
+        ChoreRows.add(forget, KeyLifetimes.keptMs(command.getKeyLifetimeMs()), position, rows);
+    }
+
+    private static void put(int tenant, RequestKey key, HomeReply reply, WritableRows rows) {
+        KeyRow row = KeyRow.newBuilder()
+                .setFingerprint(key.getFingerprint())
+                .setReply(reply)
+                .build();
+        rows.put(HomeKeys.requestKey(tenant, key.getKey()), row.toByteArray());
+    }
+}

@@ -1,0 +1,105 @@
+package io.tallyhouse.catalog.names;
+
+import static io.tallyhouse.catalog.table.ShardClient.command;
+import static io.tallyhouse.catalog.table.ShardClient.query;
+import static io.tallyhouse.catalog.table.ShardClient.target;
+
+import io.tallyhouse.catalog.retention.Retentions;
+import io.tallyhouse.catalog.table.ShardClient;
+import io.tallyhouse.catalog.table.ShardInventory;
+import io.tallyhouse.catalog.table.TableProperties;
+import io.tallyhouse.catalog.table.proto.Nothing;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.catalog.table.proto.Target;
+import io.tallyhouse.catalog.table.proto.TenantRow;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.Retention;
+import io.tallyhouse.model.catalog.TableName;
+import java.util.List;
+import java.util.Optional;
+
+/** Creates, renames and drops tables in their shards. */
+public record ShardLifecycle(ShardClient shards) implements TableLifecycle {
+    private static final int TABLES_PER_PAGE = 500;
+
+    @Override
+    public Naming naming(TableId table) {
+        return naming(shards.read(query(target(table)).setNaming(Nothing.getDefaultInstance())));
+    }
+
+    @Override
+    public List<TableId> tables(int shard, Optional<TableId> after) {
+        return new ShardInventory(shards).tables(shard, after, TABLES_PER_PAGE);
+    }
+
+    @Override
+    public Naming settledNaming(TableId table) {
+        return naming(shards.execute(command(target(table)).setSettleName(Nothing.getDefaultInstance())));
+    }
+
+    @Override
+    public void create(
+            TableId table, Optional<TableName> name, boolean view, DefinitionChange definition, long deadlineMs) {
+        TableCommand.Create.Builder create = TableCommand.Create.newBuilder()
+                .setView(view)
+                .setDefinition(definition)
+                .setOptions(TableProperties.options(definition))
+                .setDeadlineMs(deadlineMs);
+        name.ifPresent(create::setName);
+        shards.execute(command(target(table)).setCreate(create));
+    }
+
+    @Override
+    public void rename(TableId table, long nameVersion, TableName to, long deadlineMs) {
+        shards.execute(command(target(table))
+                .setRename(nameChange(nameVersion, deadlineMs).setTo(to)));
+    }
+
+    @Override
+    public void drop(TableId table, long nameVersion, long deadlineMs) {
+        shards.execute(command(target(table)).setRename(nameChange(nameVersion, deadlineMs)));
+    }
+
+    @Override
+    public Optional<OtherRetention> setTenantRetention(int shard, int tenant, long version, Retention retention) {
+        TableReply reply = changeTenant(
+                shard,
+                tenant,
+                TenantRow.newBuilder().setRetentionVersion(version).setRetention(Retentions.capped(retention)));
+        return reply.getOtherRetentionVersion() == 0
+                ? Optional.empty()
+                : Optional.of(new OtherRetention(reply.getOtherRetentionVersion(), reply.getOtherRetention()));
+    }
+
+    @Override
+    public boolean deleteTenant(int shard, int tenant) {
+        return changeTenant(shard, tenant, TenantRow.newBuilder().setDeleted(true))
+                .getEmpty();
+    }
+
+    private TableReply changeTenant(int shard, int tenant, TenantRow.Builder change) {
+        Target target = Target.newBuilder().setShard(shard).setTenant(tenant).build();
+        TableReply reply;
+        do {
+            reply = shards.execute(command(target).setChangeTenant(change));
+        } while (!reply.getTold());
+        return reply;
+    }
+
+    private static TableCommand.Rename.Builder nameChange(long nameVersion, long deadlineMs) {
+        return TableCommand.Rename.newBuilder().setNameVersion(nameVersion).setDeadlineMs(deadlineMs);
+    }
+
+    private static Naming naming(TableReply reply) {
+        Head head = reply.getHead();
+        return new Naming(
+                head.hasName() ? Optional.of(head.getName()) : Optional.empty(),
+                head.getNameVersion(),
+                head.getIsView(),
+                reply.getTimeMs(),
+                reply.getIdFloor());
+    }
+}

@@ -1,0 +1,55 @@
+package io.tallyhouse.catalog.names;
+
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Retention;
+import io.tallyhouse.model.catalog.TableName;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The table shard's half of create, rename and drop: the moment at which each takes effect. A step is refused with
+ * {@code CONFLICT} once the shard's log time is past its deadline, or if the name version has moved.
+ */
+public interface TableLifecycle {
+    /**
+     * @param name empty if the table is absent, staged or dropped
+     * @param version zero if it is absent or staged; each naming, rename and drop adds one
+     * @param shardEra differs after each rebuild of the table's shard
+     */
+    record Naming(Optional<TableName> name, long version, boolean view, long logTimeMs, long shardEra) {}
+
+    record OtherRetention(long version, Retention retention) {}
+
+    /** A page of the shard's tables and views, dropped ones included. It is empty after the last. */
+    List<TableId> tables(int shard, Optional<TableId> after);
+
+    /** A linearizable read. Its log time is an estimate, good for choosing a deadline but not for proving it passed. */
+    Naming naming(TableId table);
+
+    /** Goes through the log, so no step with a deadline below the returned log time can be applied afterwards. */
+    Naming settledNaming(TableId table);
+
+    /** Without a name the table is staged. Bad properties are {@code INVALID}. */
+    void create(TableId table, Optional<TableName> name, boolean view, DefinitionChange definition, long deadlineMs);
+
+    /** Also gives a staged table its first name. */
+    void rename(TableId table, long nameVersion, TableName to, long deadlineMs);
+
+    void drop(TableId table, long nameVersion, long deadlineMs);
+
+    /**
+     * Sets the tenant's default retention in one shard, unless that shard has already had a version as high.
+     *
+     * @return what it has had, if that is another retention
+     */
+    Optional<OtherRetention> setTenantRetention(int shard, int tenant, long version, Retention retention);
+
+    /**
+     * Refuses the tenant's requests in one shard from now on, and starts to end its pins and drop its tables. Safe to
+     * repeat.
+     *
+     * @return whether nothing of its tables is left, in the shard or the store
+     */
+    boolean deleteTenant(int shard, int tenant);
+}

@@ -1,0 +1,154 @@
+package io.tallyhouse.catalog.retention;
+
+import com.google.common.hash.Hashing;
+import io.tallyhouse.catalog.files.KnownObjects;
+import io.tallyhouse.catalog.table.TableEdit;
+import io.tallyhouse.catalog.table.TableView;
+import io.tallyhouse.catalog.table.Upgrades;
+import io.tallyhouse.catalog.table.proto.Queue;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.catalog.table.proto.TableRow;
+import io.tallyhouse.catalog.table.proto.Target;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.TableState;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import java.time.Duration;
+
+/** Lends due tables to workers, and keeps track of when compaction is worth a look. */
+public final class Chores {
+    /** A turn has a fixed cost, so a table that has enough files for one waits a little for more, unless it fills fast. */
+    private static final int ENOUGH_FILES = 64;
+
+    private static final int CROWD_FILES = 128;
+    private static final long FAST_MS = 5_000;
+    private static final long PAUSE_MS = 30_000;
+    private static final long SHORTEST_WAIT_MS = Duration.ofMinutes(10).toMillis();
+    private static final long LONGEST_WAIT_MS = Duration.ofMinutes(15).toMillis();
+
+    private static final int LOST_TURNS_BEFORE_RESTING = 2;
+    private static final long LONGEST_REST_MS = Duration.ofHours(12).toMillis();
+
+    private Chores() {}
+
+    /** The chore stays in its queue, due when the lease ends, so a worker's death loses nothing. */
+    public static void claim(TableEdit table, Queue queue, long leaseMs) {
+        long leaseEndMs = table.now.logTimeMs() + leaseMs;
+        switch (queue) {
+            case COLLECT -> table.row.setCollectDueMs(leaseEndMs);
+            case SWEEP -> table.row.setSweepDueMs(leaseEndMs);
+            case COMPACT, COMPACT_CROWDED ->
+                table.row
+                        .setCompactDueMs(leaseEndMs + countTurn(table, leaseMs))
+                        .setCompacting(true)
+                        .clearUncompactedFiles()
+                        .clearUncompactedSinceMs();
+            case TIDY, UNRECOGNIZED -> throw Failure.INVALID.because("workers cannot claim from queue " + queue);
+        }
+    }
+
+    /**
+     * Returns how long to wait if this turn is lost too. A table whose turns end their workers must not visit every node
+     * each minute, and the waits differ so that the tables that shared its turns get away from it.
+     */
+    private static long countTurn(TableEdit table, long leaseMs) {
+        if (!Upgrades.isNewCommand(table)) {
+            return 0;
+        }
+        int lost = table.row.getCompacting() ? table.row.getLostTurns() + 1 : 0;
+        table.row.setLostTurns(lost);
+        if (lost < LOST_TURNS_BEFORE_RESTING) {
+            return 0;
+        }
+        long restMs = (long) Math.min(
+                (double) LONGEST_REST_MS, (double) leaseMs * StrictMath.pow(4, lost - LOST_TURNS_BEFORE_RESTING + 1));
+        return restMs + Math.floorMod(scatter(scatter(table.id.serial()) + table.now.logTimeMs()), restMs + 1);
+    }
+
+    /** Tables that are gone are left out. */
+    public static TableReply.Builder doomed(TableQuery query, LogPosition now, Rows rows) {
+        TableReply.Builder reply = TableReply.newBuilder();
+        for (Target target : query.getDoomed().getTablesList()) {
+            TableRow stored = TableView.stored(target, rows);
+            if (stored != null && TableView.exists(stored)) {
+                TableView table = new TableView(target, stored, query.getPolicy(), now, rows);
+                reply.addDoomedBuilder()
+                        .setTable(target)
+                        .addAllObjects(
+                                KnownObjects.doomed(table, query.getDoomed().getLimitEach()));
+            }
+        }
+        return reply;
+    }
+
+    /** Gives the head. If there is anything to look at, it also pins that, and allows writes for the pin's lease. */
+    public static TableReply.Builder beginCompaction(TableEdit table, TableCommand.TakePin pin) {
+        TableReply.Builder reply = TableReply.newBuilder();
+        if (table.head().getState() == TableState.LIVE
+                && !table.row.getCompactionDisabled()
+                && table.head().getSnapshotId() > table.head().getCompactedThrough()) {
+            reply.setPin(Leases.take(table, pin));
+            Sweeps.allowWrites(table, pin.getLeaseMs());
+        }
+        return reply.setHead(table.row.getHead());
+    }
+
+    public static void finishCompaction(TableEdit table, TableCommand.FinishCompaction finish) {
+        if (finish.getPin() > 0) {
+            Leases.release(table, finish.getPin());
+        }
+        long through = Math.min(finish.getThroughSnapshot(), table.head().getSnapshotId());
+        table.editHead().setCompactedThrough(Math.max(table.head().getCompactedThrough(), through));
+        table.row
+                .setCompacting(false)
+                .clearLostTurns()
+                // A turn that ran out of time or was overtaken has left the crowd there.
+                .setCrowded(table.row.getCrowded() && finish.hasAgainMs() && finish.getAgainMs() < FAST_MS)
+                .setCompactDueMs(
+                        finish.hasAgainMs() ? DueQueues.sooner(0, table.now.logTimeMs() + finish.getAgainMs()) : 0);
+        planCompaction(table);
+    }
+
+    public static void planCompaction(TableEdit table) {
+        TableRow.Builder row = table.row;
+        long nowMs = table.now.logTimeMs();
+        long files = row.getUncompactedFiles();
+        if (row.getCompactionDisabled() || table.isDropped()) {
+            row.clearCompactDueMs().clearCompacting().clearCrowded();
+        } else if (files > 0) {
+            row.setUncompactedSinceMs(DueQueues.sooner(row.getUncompactedSinceMs(), nowMs));
+            if (!row.getCompacting() && table.head().getState() == TableState.LIVE) {
+                boolean fast = nowMs - row.getUncompactedSinceMs() <= FAST_MS;
+                boolean crowded = files >= (fast ? ENOUGH_FILES : CROWD_FILES);
+                row.setCrowded(row.getCrowded() || crowded)
+                        .setCompactDueMs(crowded ? DueQueues.sooner(row.getCompactDueMs(), nowMs) : nextTurnMs(table));
+            }
+        }
+    }
+
+    /** Each wait for a turn has limits of its own, or tables that started together would always fall due together. */
+    private static long nextTurnMs(TableEdit table) {
+        long nowMs = table.now.logTimeMs();
+        long files = table.row.getUncompactedFiles();
+        long sinceMs = table.row.getUncompactedSinceMs();
+        long dueMs = table.row.getCompactDueMs();
+        long draw = scatter(scatter(scatter(table.id.shard()) + table.id.serial()) + sinceMs);
+        if (files > ENOUGH_FILES + Math.floorMod(draw, CROWD_FILES - ENOUGH_FILES)) {
+            return DueQueues.sooner(dueMs, nowMs);
+        }
+        long latestMs = sinceMs + SHORTEST_WAIT_MS + Math.floorMod(draw, LONGEST_WAIT_MS - SHORTEST_WAIT_MS);
+        if (files < ENOUGH_FILES) {
+            return DueQueues.sooner(dueMs, latestMs);
+        }
+        // Files that keep coming put the turn off, but in steps, since each move rewrites the queue.
+        boolean putOff = dueMs > nowMs && dueMs < nowMs + PAUSE_MS / 2;
+        return DueQueues.sooner(putOff ? 0 : dueMs, Math.min(latestMs, nowMs + PAUSE_MS));
+    }
+
+    /** The same on every replica. */
+    private static long scatter(long value) {
+        return Hashing.murmur3_32_fixed().hashLong(value).padToLong();
+    }
+}

@@ -1,0 +1,137 @@
+package io.tallyhouse.catalog.retention;
+
+import io.tallyhouse.catalog.commit.RequestKeys;
+import io.tallyhouse.catalog.table.RowKind;
+import io.tallyhouse.catalog.table.SnapshotHistory;
+import io.tallyhouse.catalog.table.StoredMessages;
+import io.tallyhouse.catalog.table.TableEdit;
+import io.tallyhouse.catalog.table.TableView;
+import io.tallyhouse.catalog.table.Upgrades;
+import io.tallyhouse.catalog.table.proto.SnapshotRow;
+import io.tallyhouse.model.catalog.Retention;
+import io.tallyhouse.model.catalog.RetentionOrBuilder;
+import io.tallyhouse.replication.Rows;
+import java.time.Duration;
+import java.util.function.LongPredicate;
+
+/**
+ * Moves the floor, and deletes the rows below it. A snapshot's age counts from when the next one replaced it, so that
+ * a bad load on a long-idle table can still be undone.
+ */
+public final class Expiry {
+    static final long DEFAULT_MAX_AGE_MS = Duration.ofDays(7).toMillis();
+    static final long DEFAULT_MAX_SNAPSHOTS = 1000;
+
+    /** A busy table is tidied this many times in a key's lifetime, and not at each commit. */
+    private static final int BATCHES = 10;
+
+    /** A visit costs as much as a dozen snapshots, so a shorter period has fewer batches, and one at least. */
+    private static final long SHORTEST_REST_MS = Duration.ofMinutes(1).toMillis();
+
+    /** A snapshot may outlive its age by this much, so that those of a very busy table go several at a time. */
+    private static final long EXPIRY_REST_MS = 2_000;
+
+    private Expiry() {}
+
+    /** A commit's share: it reads nothing, and leaves the rest to a later tidying. */
+    public static void afterCommit(TableEdit table) {
+        Retention retention = retention(table);
+        raiseFloor(table, oldestOfLast(table, retention.getMaxSnapshots()));
+        if (table.head().getFloor() < highestFloor(table, retention)) {
+            table.tidyBy(table.now.logTimeMs() + retention.getMaxAgeMs());
+        }
+    }
+
+    public static void raiseFloor(TableEdit table, long floor) {
+        if (floor > table.head().getFloor()) {
+            table.editHead()
+                    .setFloor(table.snapshotIds().next(floor - 1))
+                    .setMetadataVersion(table.head().getMetadataVersion() + 1);
+            table.tidyBy(table.now.logTimeMs() + (Garbage.isJudgementDue(table) ? 0 : RequestKeys.keptMs(table)));
+        }
+    }
+
+    static void expire(TableEdit table) {
+        Retention retention = retention(table);
+        long nowMs = table.now.logTimeMs();
+        long highest = highestFloor(table, retention);
+        raiseFloor(table, oldestOfLast(table, retention.getMaxSnapshots()));
+        LongPredicate isOld =
+                successor -> SnapshotHistory.row(table, successor).getTimeMs() + retention.getMaxAgeMs() <= nowMs;
+        while (table.head().getFloor() < highest) {
+            long successor = table.snapshotIds().next(table.head().getFloor());
+            long replacedAtMs = SnapshotHistory.row(table, successor).getTimeMs();
+            // Where the count of snapshots is what moves the floor, this one read shows that age will not.
+            if (replacedAtMs + retention.getMaxAgeMs() > nowMs) {
+                if (Upgrades.isNewCommand(table)) {
+                    table.tidyBy(Math.max(replacedAtMs + retention.getMaxAgeMs(), nowMs + EXPIRY_REST_MS));
+                } else {
+                    tidyInBatch(table, replacedAtMs, retention.getMaxAgeMs());
+                }
+                return;
+            }
+            raiseFloor(table, SnapshotHistory.newestMatching(table, successor + 1, highest, isOld));
+        }
+    }
+
+    /** Deletes expired snapshots' rows, each with its request keys once those have lasted long enough. */
+    static void purge(TableEdit table, StepBudget budget) {
+        long floor = table.head().getFloor();
+        if (Math.max(1, table.row.getPurgedBelow()) >= floor) {
+            return;
+        }
+        byte[] from =
+                table.key(RowKind.SNAPSHOT).addLong(table.row.getPurgedBelow()).bytes();
+        try (Rows.Cursor cursor =
+                table.scan(from, table.key(RowKind.SNAPSHOT).addLong(floor).bytes())) {
+            for (; cursor.valid() && !budget.isSpent(); cursor.next()) {
+                SnapshotRow snapshot = StoredMessages.parse(SnapshotRow.parser(), cursor.value());
+                if ((snapshot.getRequestKeysCount() > 0 || snapshot.hasOrderedKey())
+                        && snapshot.getTimeMs() + RequestKeys.keptMs(table) > table.now.logTimeMs()) {
+                    tidyInBatch(table, snapshot.getTimeMs(), RequestKeys.keptMs(table));
+                    return;
+                }
+                long snapshotId = snapshot.getSnapshot().getId();
+                RequestKeys.forgetWith(table, snapshot);
+                table.delete(table.key(RowKind.SNAPSHOT).addLong(snapshotId));
+                table.row.setPurgedBelow(snapshotId + 1);
+                budget.spend(Math.max(1, snapshot.getRequestKeysCount()));
+            }
+        }
+    }
+
+    private static void tidyInBatch(TableEdit table, long sinceMs, long periodMs) {
+        long restMs = Math.max(periodMs / BATCHES, Math.min(periodMs, SHORTEST_REST_MS));
+        table.tidyBy(Math.max(sinceMs + periodMs, table.now.logTimeMs() + restMs));
+    }
+
+    private static long highestFloor(TableView table, Retention retention) {
+        return oldestOfLast(table, retention.getMinSnapshots());
+    }
+
+    private static long oldestOfLast(TableView table, long snapshots) {
+        return table.snapshotIds().firstOfLast(snapshots, table.head().getSnapshotId());
+    }
+
+    /** The table's own maximum beats its tenant's minimum; at one level, the minimum wins. */
+    private static Retention retention(TableView table) {
+        RetentionOrBuilder own = table.row.getRetentionOrBuilder();
+        Retention tenant = table.tenant.getRetention();
+        long max = firstSet(own.getMaxSnapshots(), tenant.getMaxSnapshots(), DEFAULT_MAX_SNAPSHOTS);
+        long inheritedMin =
+                own.getMaxSnapshots() == 0 ? tenant.getMinSnapshots() : Math.min(max, tenant.getMinSnapshots());
+        long min = firstSet(own.getMinSnapshots(), inheritedMin, 1);
+        return Retention.newBuilder()
+                .setMaxAgeMs(firstSet(own.getMaxAgeMs(), tenant.getMaxAgeMs(), DEFAULT_MAX_AGE_MS))
+                .setMinSnapshots(min)
+                .setMaxSnapshots(Math.max(min, max))
+                .build();
+    }
+
+    private static long firstSet(long own, long inherited, long fallback) {
+        if (own != 0) {
+            return own;
+        }
+        return inherited != 0 ? inherited : fallback;
+    }
+}

@@ -1,0 +1,144 @@
+package io.tallyhouse.catalog.retention;
+
+import static io.tallyhouse.catalog.table.ShardClient.command;
+import static io.tallyhouse.catalog.table.ShardClient.query;
+import static io.tallyhouse.catalog.table.ShardClient.target;
+
+import io.tallyhouse.catalog.table.ShardClient;
+import io.tallyhouse.catalog.table.proto.HoldRequest;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.KnownTable;
+import io.tallyhouse.model.catalog.Pin;
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.TableDescription;
+import io.tallyhouse.model.catalog.TableRef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Takes, renews and ends pins in their tables' shards. */
+public record ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration, String holder, long maxHeld)
+        implements Pins {
+    public ShardPins(ShardClient shards, Duration longestLife, Duration holdDuration) {
+        this(shards, longestLife, holdDuration, "", 0);
+    }
+
+    @Override
+    public Pins heldBy(String credential, long maxPerShard) {
+        return new ShardPins(shards, longestLife, holdDuration, credential, maxPerShard);
+    }
+
+    @Override
+    public Pin pin(TableRef table, OptionalLong snapshotId, Duration lease) {
+        TableCommand.TakePin.Builder take = TableCommand.TakePin.newBuilder();
+        snapshotId.ifPresent(take::setSnapshotId);
+        return take(table, take, lease);
+    }
+
+    @Override
+    public Pin reserve(TableRef table, Duration lease) {
+        return take(table, TableCommand.TakePin.newBuilder().setReserve(true), lease);
+    }
+
+    @Override
+    public Pin renew(TableId table, long number, Duration lease) {
+        return shards.execute(command(target(table))
+                        .setRenewPin(TableCommand.RenewPin.newBuilder()
+                                .setNumber(number)
+                                .setLeaseMs(leaseMs(lease))))
+                .getPin();
+    }
+
+    @Override
+    public List<Listed> list(TableId from, long fromNumber, int limit) {
+        List<Listed> pins = new ArrayList<>();
+        int lastShard = shards.shards().size();
+        for (int shard = from.shard(); shard <= lastShard && pins.size() < limit; shard++) {
+            boolean resumes = shard == from.shard();
+            TableId start = resumes ? from : new TableId(from.tenant(), shard, 0);
+            pins.addAll(restOfShard(start, resumes ? fromNumber : 0, limit - pins.size()));
+        }
+        return pins;
+    }
+
+    @Override
+    public List<Listed> listOn(TableId table, long fromNumber, int limit) {
+        return restOfShard(table, fromNumber, limit).stream()
+                .takeWhile(pin -> pin.table().equals(table))
+                .toList();
+    }
+
+    private List<Listed> restOfShard(TableId from, long fromNumber, int limit) {
+        TableQuery.Page.Builder page =
+                TableQuery.Page.newBuilder().setFrom(fromNumber).setLimit(limit);
+        return shards.read(query(target(from)).setPinsOfTenant(page)).getListedPinsList().stream()
+                .map(pin -> new Listed(
+                        new TableId(from.tenant(), from.shard(), pin.getSerial()),
+                        pin.getNumber(),
+                        pin.getName(),
+                        pin.getSnapshotId(),
+                        pin.getExpiresAtMs()))
+                .toList();
+    }
+
+    @Override
+    public Pin find(TableId table, long number) {
+        return shards.read(query(target(table)).setPin(number)).getPin();
+    }
+
+    @Override
+    public void release(TableId table, long number) {
+        // Holds have the numbers below one, and are shared, so nobody may end one.
+        if (number > 0) {
+            shards.execute(command(target(table)).setReleasePin(number));
+        }
+    }
+
+    @Override
+    public TableDescription hold(TableRef table, OptionalLong snapshotId) {
+        HoldRequest.Builder hold = HoldRequest.newBuilder();
+        snapshotId.ifPresent(hold::setSnapshotId);
+        return holdUnless(shards.read(query(target(table)).setHold(hold)), table, hold);
+    }
+
+    @Override
+    public Loaded load(TableRef table, KnownTable known) {
+        TableReply news = shards.read(
+                query(target(table)).setHold(HoldRequest.newBuilder().setKnown(known)));
+        TableDescription held = holdUnless(news, table, HoldRequest.newBuilder());
+        // A rebuild between the two calls changes the version, and what the ids mean.
+        if (held.getHead().getDefinitionVersion() != news.getHead().getDefinitionVersion()) {
+            return new Loaded(held, List.of(), List.of(), Optional.empty());
+        }
+        return new Loaded(
+                held,
+                news.getPartsList(),
+                news.getSnapshotsList(),
+                news.hasRendering() ? Optional.of(news.getRendering()) : Optional.empty());
+    }
+
+    private TableDescription holdUnless(TableReply already, TableRef table, HoldRequest.Builder hold) {
+        return already.hasDescription()
+                ? already.getDescription()
+                : shards.execute(command(target(table)).setHold(hold)).getDescription();
+    }
+
+    private Pin take(TableRef table, TableCommand.TakePin.Builder take, Duration lease) {
+        take.setHolder(holder).setMaxHeld(maxHeld).setLeaseMs(leaseMs(lease)).setLifeMs(longestLife.toMillis());
+        return shards.execute(command(target(table)).setTakePin(take)).getPin();
+    }
+
+    private long leaseMs(Duration lease) {
+        if (!lease.isPositive() || lease.compareTo(longestLife) > 0) {
+            throw Failure.INVALID.because(
+                    "a lease must be above zero and at most " + longestLife.toSeconds() + " seconds");
+        }
+        return lease.toMillis();
+    }
+}

@@ -1,0 +1,29 @@
+package io.tallyhouse.catalog.retention;
+
+/** How much more a maintenance command may do. Commits wait behind it, so it is a fraction of a millisecond's work. */
+public final class StepBudget {
+    /** What retiring or dooming one file costs, in units of deleting one plain row. */
+    public static final int FILE = 4;
+
+    private int left;
+
+    public StepBudget(int units) {
+        this.left = units;
+    }
+
+    int left() {
+        return Math.max(0, left);
+    }
+
+    public int filesLeft() {
+        return Math.ceilDiv(left(), FILE);
+    }
+
+    public boolean isSpent() {
+        return left <= 0;
+    }
+
+    public void spend(int units) {
+        left -= units;
+    }
+}

@@ -1,0 +1,57 @@
+package io.tallyhouse.catalog.table;
+
+import io.tallyhouse.catalog.table.proto.Census;
+import io.tallyhouse.catalog.table.proto.TableRow;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.IdLine;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.WritableRows;
+import java.util.Objects;
+
+/** The shard's one row of counts. Each table's share follows from its {@code TableRow} alone. */
+public final class Censuses {
+    private Censuses() {}
+
+    public static Census read(Rows rows) {
+        return Objects.requireNonNullElse(
+                StoredMessages.read(rows, key(), Census.parser()), Census.getDefaultInstance());
+    }
+
+    static void adjust(WritableRows rows, Census stored, TableRow before, TableRow after) {
+        Census.Builder census = stored.toBuilder();
+        add(census, before, -1);
+        add(census, after, 1);
+        write(rows, census);
+    }
+
+    static void write(WritableRows rows, Census.Builder census) {
+        rows.put(key(), census.build().toByteArray());
+    }
+
+    private static void add(Census.Builder census, TableRow table, int sign) {
+        if (!table.hasHead()) {
+            return;
+        }
+        Head head = table.getHead();
+        IdLine ids = IdLine.of(head);
+        long made = ids.position(head.getSnapshotId());
+        long purged = ids.position(Math.max(0, table.getPurgedBelow() - 1));
+        long expired = table.hasTombstone() ? made : ids.position(Math.max(0, head.getFloor() - 1));
+        int dropped = table.hasTombstone() ? sign : 0;
+        int present = sign - dropped;
+        long files = head.getTotals().getDataFiles() + head.getTotals().getDeleteFiles();
+        census.setTables(census.getTables() + present)
+                .setDroppedTables(census.getDroppedTables() + dropped)
+                .setLiveFiles(census.getLiveFiles() + present * files)
+                .setRetainedSnapshots(census.getRetainedSnapshots() + sign * (made - expired))
+                .setExpiredSnapshots(census.getExpiredSnapshots() + sign * (expired - purged))
+                .setHeldSnapshots(census.getHeldSnapshots() + sign * table.getHeldSnapshots())
+                .setRemovedFiles(census.getRemovedFiles() + sign * table.getRemovedFiles())
+                .setDoomedObjects(census.getDoomedObjects() + sign * table.getDoomedObjects());
+    }
+
+    /** Rows of the whole shard belong to tenant 0. */
+    private static byte[] key() {
+        return new Key().addInt(0).addByte(0).bytes();
+    }
+}

@@ -1,0 +1,59 @@
+package io.tallyhouse.catalog.table;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.table.proto.Census;
+import io.tallyhouse.catalog.table.proto.TableRow;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.IdGap;
+import io.tallyhouse.model.catalog.IdLine;
+import io.tallyhouse.replication.IdFloor;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.WritableRows;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Moves each table's counters past all that lost commands could have issued. A rebuild writes one row for the shard.
+ * Every request then sees a table as moved, and the first command that changes it stores it so.
+ */
+public final class Rebuilds {
+
+    private Rebuilds() {}
+
+    public static void record(Duration gap, LogPosition now, WritableRows rows) {
+        Census census = Censuses.read(rows);
+        Censuses.write(
+                rows,
+                census.toBuilder()
+                        .setIdFloor(ByteString.copyFrom(
+                                floor(census).raised(gap, now).toBytes())));
+    }
+
+    static IdFloor floor(Census census) {
+        return IdFloor.of(census.getIdFloor().toByteArray());
+    }
+
+    static void movePast(long floor, TableRow.Builder row) {
+        if (row.getIdFloor() == floor) {
+            return;
+        }
+        if (!row.hasHead()) {
+            // The id of a new table has never been used.
+            row.setIdFloor(floor);
+            return;
+        }
+        row.setLastPinNumber(Math.max(row.getLastPinNumber(), floor));
+        // A commit that is landing has written its ids, and held the same ones in the lost commands.
+        if (row.getLandingStage() == 0) {
+            Head.Builder head = row.getHeadBuilder();
+            if (row.getStoredDefinitionVersion() == 0) {
+                row.setStoredDefinitionVersion(head.getDefinitionVersion());
+            }
+            List<IdGap> gaps =
+                    IdLine.of(head).skipping(head.getSnapshotId(), floor).gaps();
+            // Clients and caches know a version by its number, and must learn of the gap.
+            head.clearGaps().addAllGaps(gaps).setDefinitionVersion(floor).setMetadataVersion(floor);
+            row.setIdFloor(floor);
+        }
+    }
+}

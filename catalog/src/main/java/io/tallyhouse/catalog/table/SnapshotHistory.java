@@ -1,0 +1,113 @@
+package io.tallyhouse.catalog.table;
+
+import io.tallyhouse.catalog.files.PageBudget;
+import io.tallyhouse.catalog.retention.HeldSnapshots;
+import io.tallyhouse.catalog.table.proto.HeldRow;
+import io.tallyhouse.catalog.table.proto.SnapshotRow;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.HeadOrBuilder;
+import io.tallyhouse.model.catalog.IdLine;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.replication.Rows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+
+/** Finds snapshots, and says which of them may still be read. */
+public final class SnapshotHistory {
+    private SnapshotHistory() {}
+
+    public static boolean isRetained(TableView table, long snapshotId) {
+        return !table.isDropped()
+                && snapshotId >= table.head().getFloor()
+                && snapshotId <= table.head().getSnapshotId()
+                && !table.snapshotIds().isSkipped(snapshotId);
+    }
+
+    public static boolean isReadable(TableView table, long snapshotId) {
+        return isRetained(table, snapshotId) || HeldSnapshots.find(table, snapshotId) != null;
+    }
+
+    /** A pin keeps its snapshot for its owner, but does not let others find it: that takes retention or a tag. */
+    public static boolean isListed(TableView table, long snapshotId) {
+        if (isRetained(table, snapshotId)) {
+            return true;
+        }
+        HeldRow held = HeldSnapshots.find(table, snapshotId);
+        return held != null && held.getTags() > 0 && !table.isDropped();
+    }
+
+    public static void require(TableView table, long snapshotId, boolean pinnedWillDo) {
+        if (snapshotId < 0
+                || snapshotId > table.head().getSnapshotId()
+                || table.snapshotIds().isSkipped(snapshotId)) {
+            throw Failure.NOT_FOUND.because("the table has no snapshot " + snapshotId);
+        }
+        if (!(pinnedWillDo ? isReadable(table, snapshotId) : isListed(table, snapshotId))) {
+            throw Failure.EXPIRED.because("snapshot " + snapshotId + " has expired");
+        }
+    }
+
+    /** A snapshot that is known to be readable. Snapshot 0, the empty table, has no row. */
+    public static Snapshot snapshot(TableView table, long snapshotId) {
+        if (snapshotId == 0) {
+            return Snapshot.newBuilder().setSchemaId(table.head().getSchemaId()).build();
+        }
+        return isRetained(table, snapshotId)
+                ? row(table, snapshotId).getSnapshot()
+                : Objects.requireNonNull(HeldSnapshots.find(table, snapshotId)).getSnapshot();
+    }
+
+    public static SnapshotRow row(TableView table, long snapshotId) {
+        return table.require(table.key(RowKind.SNAPSHOT).addLong(snapshotId), SnapshotRow.parser());
+    }
+
+    /** The newest snapshot in {@code [low, high]} that passes, or the one before those. Those that pass must come first. */
+    public static long newestMatching(TableView table, long low, long high, LongPredicate test) {
+        IdLine ids = table.snapshotIds();
+        long passes = ids.position(low - 1);
+        long fails = ids.position(high) + 1;
+        while (fails - passes > 1) {
+            long middle = (passes + fails) >>> 1;
+            if (test.test(ids.idAt(middle))) {
+                passes = middle;
+            } else {
+                fails = middle;
+            }
+        }
+        return ids.idAt(passes);
+    }
+
+    static Snapshot at(TableView table, long wallTimeMs) {
+        table.requireNotDropped();
+        long snapshotId = newestMatching(
+                table,
+                Math.max(1, table.head().getFloor()),
+                table.head().getSnapshotId(),
+                id -> row(table, id).getSnapshot().getTimestampMs() <= wallTimeMs);
+        if (snapshotId < table.head().getFloor()) {
+            throw Failure.EXPIRED.because("the snapshot that was current at that time has expired");
+        }
+        return snapshot(table, snapshotId);
+    }
+
+    static List<Snapshot> page(TableView table, long afterId, int limit) {
+        HeadOrBuilder head = table.head();
+        if (table.isDropped() || afterId >= head.getSnapshotId()) {
+            return List.of();
+        }
+        List<Snapshot> snapshots = new ArrayList<>();
+        PageBudget budget = new PageBudget(limit);
+        byte[] from = table.key(RowKind.SNAPSHOT)
+                .addLong(Math.max(afterId + 1, head.getFloor()))
+                .bytes();
+        try (Rows.Cursor cursor = table.scan(from, table.key(RowKind.SNAPSHOT).end())) {
+            for (; cursor.valid() && budget.hasRoom(); cursor.next()) {
+                snapshots.add(budget.take(StoredMessages.parse(SnapshotRow.parser(), cursor.value())
+                        .getSnapshot()));
+            }
+        }
+        return snapshots;
+    }
+}

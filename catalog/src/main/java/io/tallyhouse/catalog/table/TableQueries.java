@@ -1,0 +1,158 @@
+package io.tallyhouse.catalog.table;
+
+import io.tallyhouse.catalog.commit.Edits;
+import io.tallyhouse.catalog.commit.RequestKeys;
+import io.tallyhouse.catalog.commit.StreamingWriters;
+import io.tallyhouse.catalog.files.ChangeListing;
+import io.tallyhouse.catalog.files.KnownObjects;
+import io.tallyhouse.catalog.files.Narrowing;
+import io.tallyhouse.catalog.files.PageBudget;
+import io.tallyhouse.catalog.files.SnapshotFiles;
+import io.tallyhouse.catalog.retention.Chores;
+import io.tallyhouse.catalog.retention.DueIndex;
+import io.tallyhouse.catalog.retention.HeldSnapshots;
+import io.tallyhouse.catalog.retention.Leases;
+import io.tallyhouse.catalog.retention.PinIndex;
+import io.tallyhouse.catalog.retention.RenderingRows;
+import io.tallyhouse.catalog.retention.Sweeps;
+import io.tallyhouse.catalog.table.proto.ColumnNames;
+import io.tallyhouse.catalog.table.proto.HoldRequest;
+import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.catalog.table.proto.TableRow;
+import io.tallyhouse.catalog.table.proto.Target;
+import io.tallyhouse.catalog.tenants.ShardTenants;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.Rendering;
+import io.tallyhouse.model.catalog.TableDescription;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import java.util.List;
+import java.util.Objects;
+
+/** Hands each query to the class that knows its rows. */
+final class TableQueries {
+    private final SnapshotFiles listing = new SnapshotFiles();
+    private final DueIndex dueIndex = new DueIndex();
+
+    TableReply.Builder answer(TableQuery query, LogPosition now, Rows rows) {
+        Target target = query.getTarget();
+        return switch (query.getQueryCase()) {
+            case NAMING -> naming(target, now, rows);
+            case DUE -> dueIndex.due(rows, target.getShard(), query.getDue(), now);
+            case SURVEY -> TableReply.newBuilder().setSurvey(dueIndex.survey(rows, now));
+            case DOOMED -> Chores.doomed(query, now, rows);
+            case PINS_OF_TENANT ->
+                TableReply.newBuilder().addAllListedPins(PinIndex.page(target, query.getPinsOfTenant(), rows));
+            case TABLES ->
+                TableReply.newBuilder()
+                        .addAllTables(ShardTenants.allTables(
+                                rows, target, PageBudget.cap(query.getTables().getLimit())));
+            default -> {
+                TableRow stored = TableView.stored(target, rows);
+                if (stored == null || !TableView.exists(stored)) {
+                    throw TableView.noSuchTable(target);
+                }
+                TableView table = new TableView(target, stored, query.getPolicy(), now, rows);
+                table.requireReachable(target);
+                yield answer(query, table);
+            }
+        };
+    }
+
+    static TableReply.Builder naming(Target target, LogPosition now, Rows rows) {
+        TableRow stored = TableView.stored(target, rows);
+        TableReply.Builder reply = TableReply.newBuilder()
+                .setTimeMs(now.logTimeMs())
+                .setIdFloor(Rebuilds.floor(Censuses.read(rows)).value());
+        return stored == null ? reply : reply.setHead(stored.getHead());
+    }
+
+    static TableDescription describe(TableView table) {
+        return TableDescription.newBuilder()
+                .setHead(table.row.getHead())
+                .setDefinition(table.definition())
+                .addAllWriterMarkers(StreamingWriters.markers(table))
+                .build();
+    }
+
+    private TableReply.Builder answer(TableQuery query, TableView table) {
+        TableReply.Builder reply = TableReply.newBuilder();
+        boolean byId = !query.getTarget().hasName();
+        return switch (query.getQueryCase()) {
+            case HEAD -> reply.setHead(table.row.getHead());
+            case DESCRIBE -> reply.setDescription(describe(table));
+            case DEFINITION -> reply.setDefinition(DefinitionVersions.version(table, query.getDefinition()));
+            case PARTS -> reply.addAllParts(parts(table, query.getParts()));
+            case LAYOUT -> reply.setDefinition(table.definition()).addAllParts(DefinitionVersions.layoutParts(table));
+            case SNAPSHOTS ->
+                reply.addAllSnapshots(SnapshotHistory.page(
+                        table,
+                        query.getSnapshots().getFrom(),
+                        query.getSnapshots().getLimit()));
+            case SNAPSHOT -> {
+                SnapshotHistory.require(table, query.getSnapshot(), byId);
+                yield reply.addSnapshots(SnapshotHistory.snapshot(table, query.getSnapshot()));
+            }
+            case SNAPSHOT_AT_WALL_MS -> reply.addSnapshots(SnapshotHistory.at(table, query.getSnapshotAtWallMs()));
+            case FILES -> reply.setEncodedFiles(listing.files(table, query.getFiles(), byId));
+            case CHANGES -> reply.setEncodedFiles(ChangeListing.changes(table, query.getChanges()));
+            case EDITS ->
+                reply.setEdits(Edits.check(
+                        table, query.getEdits().getSnapshotId(), listing.rowFilter(table, query.getEdits())));
+            case STATISTICS -> reply.setHead(table.row.getHead()).addAllColumns(Narrowing.shown(table));
+            case LATEST_RENDERING -> {
+                Rendering wanted = query.getLatestRendering();
+                Rendering found = RenderingRows.latest(table, wanted.getName(), wanted.getSnapshotId());
+                yield found == null ? reply : reply.setRendering(found);
+            }
+            case FIRST_ANSWER -> {
+                CommitResult first =
+                        RequestKeys.firstAnswer(table, query.getFirstAnswer().getKeysList());
+                yield first == null ? reply.setLandingStage(table.row.getLandingStage()) : reply.setResult(first);
+            }
+            case PIN -> reply.setPin(Leases.find(table, query.getPin()));
+            case HOLD -> held(table, query.getHold());
+            case ALLOW_WRITES_MS ->
+                Sweeps.areWritesAllowed(table, query.getAllowWritesMs()) ? reply.setHead(table.row.getHead()) : reply;
+            case UNKNOWN_PATHS ->
+                reply.addAllObjects(
+                        KnownObjects.unknownAmong(table, query.getUnknownPaths().getPathsList()));
+            case OBJECTS ->
+                reply.addAllObjects(KnownObjects.page(
+                        table,
+                        query.getObjects().getAfterPath(),
+                        query.getObjects().getLimit()));
+            case HELD_SNAPSHOTS ->
+                reply.addAllSnapshots(HeldSnapshots.below(
+                        table,
+                        query.getHeldSnapshots().getFrom(),
+                        query.getHeldSnapshots().getLimit()));
+            case COLUMN_NAMES ->
+                reply.setColumnNames(Objects.requireNonNullElse(
+                        table.find(table.key(RowKind.COLUMN_NAMES), ColumnNames.parser()),
+                        ColumnNames.getDefaultInstance()));
+            case SWEPT_BEFORE -> reply.setTimeMs(table.row.getSweptWallMs());
+            default -> throw new IllegalArgumentException("unknown table query " + query.getQueryCase());
+        };
+    }
+
+    private static TableReply.Builder held(TableView table, HoldRequest hold) {
+        TableReply.Builder reply = TableReply.newBuilder();
+        if (Leases.isHeld(table, hold)) {
+            reply.setDescription(describe(table));
+        }
+        if (hold.hasKnown()) {
+            LoadDelta.add(table, hold.getKnown(), reply);
+        }
+        return reply;
+    }
+
+    private static List<DefinitionPart> parts(TableView table, TableQuery.Parts wanted) {
+        return wanted.getIdsList().stream()
+                .map(id -> DefinitionVersions.findPart(table, wanted.getKind(), id))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}

@@ -1,0 +1,47 @@
+package io.tallyhouse.catalog.table;
+
+import io.tallyhouse.catalog.files.Narrowing;
+import io.tallyhouse.catalog.retention.Chores;
+import io.tallyhouse.catalog.retention.Retentions;
+import io.tallyhouse.model.catalog.Definitions;
+
+/** Brings a table's row up to this release's rules, with the first command under them that reaches it. */
+public final class Upgrades {
+    private static final int RULES = 2;
+
+    private Upgrades() {}
+
+    /** False for a command that an earlier release logged, which must get the outcome that it got then. */
+    public static boolean isNewCommand(TableView table) {
+        return table.policy.getRules() >= RULES;
+    }
+
+    static void apply(TableEdit table) {
+        if (isNewCommand(table) && !table.row.hasUpgradedAtSnapshot()) {
+            table.row.setUpgradedAtSnapshot(table.head().getSnapshotId());
+            if (table.row.hasHead() && !table.isDropped()) {
+                table.row.setRetention(Retentions.of(table.definition(), table.row.getRetention()));
+                if (table.head().getTotals().getDataFiles() > 0) {
+                    // Earlier releases did not note which files lack bounds.
+                    Narrowing.plan(table);
+                    planRefiling(table);
+                }
+            }
+        }
+    }
+
+    /** A turn of compaction moves the rows that 0.1.0 misfiled, and a table that nobody writes would get none. */
+    private static void planRefiling(TableEdit table) {
+        if (Definitions.edition(table.definition()) > 0) {
+            table.row.setUncompactedFiles(Math.max(1, table.row.getUncompactedFiles()));
+            Chores.planCompaction(table);
+        }
+    }
+
+    /** The snapshots up to this one may be an earlier release's. */
+    public static long lastEarlierSnapshot(TableView table) {
+        return table.row.hasUpgradedAtSnapshot()
+                ? table.row.getUpgradedAtSnapshot()
+                : table.head().getSnapshotId();
+    }
+}

@@ -1,0 +1,56 @@
+package io.tallyhouse.catalog.tenants;
+
+import com.google.common.primitives.Ints;
+import io.tallyhouse.catalog.names.NameRules;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.SecretId;
+import io.tallyhouse.model.access.TenantRole;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Whoever holds a secret of one of a tenant's credentials.
+ *
+ * @param secretSerial which secret; its end ends all that it allowed
+ */
+public record Client(TenantAccount tenant, String credential, TenantRole role, long secretSerial) {
+    /** The credential that a tenant starts with, and whose secret the operator can always set. */
+    public static final String FIRST = "default";
+
+    private static final Pattern ID =
+            Pattern.compile("th-([1-9][0-9]{0,4})-([1-9][0-9]{0,9})(?:-(" + NameRules.SHORT_NAME + "))?");
+
+    /** Where a client id leads. It names the home shard, so that signing in needs no registry. */
+    record Address(int homeShard, int tenant, String credential) {}
+
+    public static String id(TenantAccount tenant, String credential) {
+        return "th-" + tenant.homeShard() + "-" + tenant.id() + (credential.equals(FIRST) ? "" : "-" + credential);
+    }
+
+    public String id() {
+        return id(tenant, credential);
+    }
+
+    public SecretId secretId() {
+        return new SecretId(tenant.homeShard(), tenant.id(), secretSerial);
+    }
+
+    public void require(TenantRole needed) {
+        if (!role.includes(needed)) {
+            throw Failure.FORBIDDEN.because("this needs the role %s, and the credential '%s' has the role %s"
+                    .formatted(needed.key(), credential, role.key()));
+        }
+    }
+
+    static Optional<Address> address(String clientId) {
+        Matcher id = ID.matcher(clientId);
+        return id.matches() && Ints.tryParse(id.group(2)) != null
+                ? Optional.of(new Address(
+                        Integer.parseInt(id.group(1)),
+                        Integer.parseInt(id.group(2)),
+                        Objects.requireNonNullElse(id.group(3), FIRST)))
+                : Optional.empty();
+    }
+}

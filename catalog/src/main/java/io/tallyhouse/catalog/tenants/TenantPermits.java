@@ -1,0 +1,124 @@
+package io.tallyhouse.catalog.tenants;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tallyhouse.catalog.home.HomeSettings;
+import io.tallyhouse.catalog.home.proto.Keyring;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.access.Permit;
+import io.tallyhouse.model.access.Permits;
+import io.tallyhouse.model.access.SecretId;
+import io.tallyhouse.runtime.Settings;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** This node's leases on tenants' keyrings, which all of its ports share. */
+public final class TenantPermits implements Permits {
+    private static final int MAX_CHANGED_TENANTS = 10_000;
+
+    private final Tenants tenants;
+    private final KeyringMemory memory;
+    private final Duration trust;
+    private final InstantSource clock;
+    private final LongSupplier nanoTime;
+
+    /** A lease lasts as long as one of its permits is kept, so the ports' own caches bound them. */
+    private final Cache<Integer, KeyringLease> leases =
+            Caffeine.newBuilder().weakValues().build();
+
+    /** Those that know of a change made here, which pinned reads must heed even if nobody has a permit meanwhile. */
+    private final Cache<Integer, KeyringLease> changed =
+            Caffeine.newBuilder().maximumSize(MAX_CHANGED_TENANTS).build();
+
+    public TenantPermits(
+            Tenants tenants, KeyringMemory memory, Settings settings, InstantSource clock, LongSupplier nanoTime) {
+        this.trust = settings.get(HomeSettings.ACCESS_LEASE);
+        this.tenants = tenants;
+        this.memory = memory;
+        this.clock = clock;
+        this.nanoTime = nanoTime;
+    }
+
+    private record LeasedPermit(KeyringLease lease, long serial) implements Permit {
+        @Override
+        public void screen() {
+            lease.screen(serial);
+        }
+
+        @Override
+        public boolean isConfirmed() {
+            return lease.isConfirmed(serial);
+        }
+
+        @Override
+        public void confirm() {
+            lease.confirm(serial);
+        }
+
+        @Override
+        public void confirmForPin() {
+            lease.confirmForPin(serial);
+        }
+    }
+
+    @Override
+    public Permit of(SecretId secret) {
+        return new LeasedPermit(lease(secret.tenant(), secret.homeShard()), secret.serial());
+    }
+
+    /** Call it regularly. A suspension stops pinned reads in an outage, so its end must be heard of before one. */
+    public void recheckSuspensions() {
+        for (int tenant : memory.tenants()) {
+            Keyring kept = memory.recall(tenant);
+            if (kept.getSuspension().getSuspended() && kept.getHomeShard() > 0) {
+                lease(tenant, kept.getHomeShard()).renew();
+            }
+        }
+    }
+
+    private KeyringLease lease(int tenant, int homeShard) {
+        return leases.get(
+                tenant,
+                _ -> new KeyringLease(
+                        () -> tenants.keyring(homeShard, tenant),
+                        memory.recall(tenant),
+                        news -> memory.keep(
+                                tenant, news.toBuilder().setHomeShard(homeShard).build()),
+                        trust,
+                        clock,
+                        nanoTime));
+    }
+
+    /**
+     * Makes a change to a tenant's access, which this node then follows at once, even if its outcome is unknown. One
+     * that fails may have met an outage, so it spares the pinned reads of the secrets that it cannot have ended.
+     */
+    public <T> T changing(TenantAccount tenant, Reach reach, Supplier<T> change) {
+        Reach doubted = reach;
+        try {
+            T result = change.get();
+            doubted = Reach.TENANT;
+            return result;
+        } catch (RequestException refusal) {
+            if (refusal.failure() == Failure.UNAVAILABLE) {
+                doubted = Reach.NOTHING;
+            }
+            throw refusal;
+        } finally {
+            KeyringLease lease = lease(tenant.id(), tenant.homeShard());
+            changed.put(tenant.id(), lease);
+            lease.distrust(doubted);
+        }
+    }
+
+    static RequestException revoked() {
+        return Failure.UNAUTHENTICATED.because("the credential has been revoked");
+    }
+
+    static RequestException suspended() {
+        return Failure.FORBIDDEN.because("the tenant is suspended");
+    }
+}

@@ -1,0 +1,11 @@
+package io.tallyhouse.membership;
+
+import java.util.function.Consumer;
+
+/** This node's copy of the cluster map. It is kept on disk, so requests go on while the root group is down. */
+public interface Cluster {
+    ClusterMap map();
+
+    /** Calls {@code listener} with the present map, then with each newer one. */
+    void watch(Consumer<ClusterMap> listener);
+}

@@ -1,0 +1,32 @@
+package io.tallyhouse.membership;
+
+import io.tallyhouse.model.RebuildPlan;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** An operator's changes. Each returns once it is in the map, is carried out in the background, and can be repeated. */
+public interface ClusterAdmin {
+    /** Makes the node a member. It is given its share once it runs, and all of {@code replaces}' if that is given. */
+    void add(ClusterNode node, Optional<String> replaces);
+
+    /** Drains the node, removes it once it is drained, or takes either back. */
+    void setState(String node, ClusterNode.State state);
+
+    /** Adds shards until there are this many. */
+    void setShardCount(int count);
+
+    /** Gives the operator's word that the node's disk is no old copy. It needs that node, and not the root group. */
+    void vouch(String node);
+
+    /** How each stopped part would go on from the best copy that is left. It changes nothing. */
+    List<RebuildPlan> planRebuild();
+
+    /**
+     * Rebuilds those of these parts that are still stopped, and returns them once that is done.
+     *
+     * @param accepted by part, the last write of the plan that the operator saw; an older copy is refused
+     */
+    List<RebuildPlan> rebuild(Map<String, Instant> accepted);
+}

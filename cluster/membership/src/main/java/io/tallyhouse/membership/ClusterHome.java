@@ -1,0 +1,19 @@
+package io.tallyhouse.membership;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** The disk on which a node keeps its part of one cluster. */
+public interface ClusterHome {
+    Path mapFile();
+
+    /** Empty for a new disk, and for one of an earlier release. */
+    Optional<String> cluster();
+
+    /** Binds the disk to this cluster for good. It fails if the disk is another's. */
+    void enter(String cluster) throws IOException;
+
+    /** Whether the disk is known to be no old copy, by proof or by an operator's word. */
+    boolean isCurrent();
+}

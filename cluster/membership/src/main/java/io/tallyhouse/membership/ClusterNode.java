@@ -1,0 +1,50 @@
+package io.tallyhouse.membership;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A member of the cluster, and where it is reached.
+ *
+ * @param peerAddress {@code host:port} for other nodes
+ * @param zone nodes that may fail together share one; empty if the node shares its fate with none
+ */
+public record ClusterNode(
+        String id, Set<Role> roles, String peerAddress, URI url, URI s3Url, String zone, State state) {
+    /** What the operator wants of a node. */
+    public enum State {
+        ACTIVE,
+        /** To hold nothing, and start no work. */
+        DRAINING,
+        /** To be drained and then removed. */
+        LEAVING
+    }
+
+    public ClusterNode {
+        roles = Set.copyOf(roles);
+    }
+
+    public ClusterNode(String id, Set<Role> roles, String peerAddress, URI url, URI s3Url) {
+        this(id, roles, peerAddress, url, s3Url, "", State.ACTIVE);
+    }
+
+    /** Whether the node may be given new work. */
+    public boolean isActive() {
+        return state == State.ACTIVE;
+    }
+
+    /** Each as {@code host:port}. */
+    public List<String> addresses() {
+        return List.of(peerAddress, url.getAuthority(), s3Url.getAuthority());
+    }
+
+    /** The same for two nodes only if they are in one zone. */
+    public String failureDomain() {
+        return zone.isEmpty() ? "node " + id : "zone " + zone;
+    }
+
+    ClusterNode in(State newState) {
+        return new ClusterNode(id, roles, peerAddress, url, s3Url, zone, newState);
+    }
+}

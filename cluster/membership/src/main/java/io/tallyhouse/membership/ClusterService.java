@@ -1,0 +1,263 @@
+package io.tallyhouse.membership;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.MoreCollectors;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.membership.placement.CommandRates;
+import io.tallyhouse.membership.placement.Conditions;
+import io.tallyhouse.membership.placement.Controller;
+import io.tallyhouse.membership.placement.LeaderBalancer;
+import io.tallyhouse.membership.placement.Planner;
+import io.tallyhouse.membership.placement.Reconciler;
+import io.tallyhouse.membership.root.MapKeeper;
+import io.tallyhouse.membership.root.Root;
+import io.tallyhouse.membership.root.RootMachine;
+import io.tallyhouse.membership.root.Topology;
+import io.tallyhouse.membership.wire.Heartbeat;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.replication.Groups;
+import io.tallyhouse.replication.Replicas;
+import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.transport.Transport;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's part in the cluster: it follows the map, hosts its replicas, and takes its turn at rebalancing. */
+public final class ClusterService implements Cluster, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterService.class);
+    private static final Duration ROUND = Duration.ofMillis(500);
+    private static final Duration SLOW_ROUND = Duration.ofSeconds(1);
+
+    private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
+            Thread.ofVirtual().name("cluster").factory());
+    private final Liveness liveness = new Liveness();
+    private final CommandRates rates = new CommandRates();
+    private final String self;
+    private final MapKeeper keeper;
+    private final ClusterMap mapAtStart;
+    private final Root root;
+    private final Reconciler reconciler;
+    private final Conditions conditions;
+    private final Survey survey;
+    private volatile Optional<LocalParts> parts = Optional.empty();
+
+    private ClusterService(
+            MapKeeper keeper,
+            Transport transport,
+            Groups groups,
+            Replicas replicas,
+            IntFunction<StateMachine> shardMachines,
+            Settings settings) {
+        this.self = transport.self();
+        this.keeper = keeper;
+        this.mapAtStart = keeper.map();
+        this.root = new Root(groups, keeper, new Gossip(transport, keeper, liveness, threads));
+        this.reconciler = new Reconciler(
+                self,
+                replicas,
+                group -> group == Groups.ROOT ? new RootMachine() : rates.counting(group, shardMachines.apply(group)));
+        this.conditions = new Conditions(liveness, settings.get(ClusterSettings.REPLACE_AFTER));
+        this.survey = new Survey(transport, replicas, liveness, new Planner(conditions));
+    }
+
+    /**
+     * Returns at once if {@code home} has a map that names this node and cannot mislead it. Otherwise it waits for one,
+     * founding the cluster if need be. The map lacks this node if it has been removed.
+     *
+     * @param configured this node and all the other founders, or any members, at their present addresses
+     */
+    public static ClusterService start(
+            ClusterHome home,
+            List<ClusterNode> configured,
+            Transport transport,
+            Groups groups,
+            Replicas replicas,
+            IntFunction<StateMachine> shardMachines,
+            Settings settings)
+            throws IOException, InterruptedException {
+        MapKeeper keeper = new MapKeeper(home);
+        ClusterService service = new ClusterService(keeper, transport, groups, replicas, shardMachines, settings);
+        try {
+            service.root.gossip().serve(service::vouch, service::ownStoppages);
+            new Joining(service.self, configured, home.isCurrent(), service.root, service.reconciler, settings).await();
+            service.run(configured.stream()
+                    .filter(node -> node.id().equals(service.self))
+                    .collect(MoreCollectors.onlyElement()));
+            return service;
+        } catch (InterruptedException | RuntimeException problem) {
+            service.close();
+            throw problem;
+        }
+    }
+
+    /** Until this is called, and once its result is closed, the node tells the others that it is not fit. */
+    public Closeable attach(LocalParts local) {
+        parts = Optional.of(local);
+        return () -> parts = Optional.empty();
+    }
+
+    @Override
+    public ClusterMap map() {
+        return keeper.map();
+    }
+
+    @Override
+    public void watch(Consumer<ClusterMap> listener) {
+        keeper.watch(listener);
+    }
+
+    /** What this node's disk had before it heard from any other. */
+    public ClusterMap mapAtStart() {
+        return mapAtStart;
+    }
+
+    /** Whether this node's disk fails or hangs on a newer map, so that it acts on an old one. */
+    public boolean cannotSaveMap() {
+        return keeper.cannotSave();
+    }
+
+    /** Asks the root group, and so fails while that is down. */
+    public ClusterMap latestMap() {
+        return root.latest().toMap();
+    }
+
+    public ClusterIdentity identity() {
+        return keeper.topology().identity();
+    }
+
+    public boolean wasRemoved(String node) {
+        return keeper.topology().removed().contains(node);
+    }
+
+    public ClusterAdmin admin() {
+        return new Membership(root, conditions, new ClusterRebuilder(keeper, survey.replicas(), this::localParts));
+    }
+
+    /** Asks every group's leader at once, and blocks until each has answered or timed out. */
+    public ClusterReport status() {
+        return survey.of(keeper.topology(), this::stoppedAnywhere);
+    }
+
+    /** Why parts are stopped and what to do, by what every node that answers knows. Blocks. */
+    public List<String> stoppedAnywhere() {
+        return Stoppages.explain(root.gossip().fetchStoppages());
+    }
+
+    /** The same for the parts on this node, unless only the root is stopped, which no request needs. It never blocks. */
+    public List<String> stoppedForRequests() {
+        List<Stoppage> own = ownStoppages();
+        return own.stream().allMatch(stoppage -> stoppage.part().equals(PartNames.ROOT))
+                ? List.of()
+                : Stoppages.explain(own);
+    }
+
+    public List<Stoppage> ownStoppages() {
+        return Stream.concat(
+                        survey.replicas().stoppages().stream(),
+                        parts.stream().flatMap(local -> local.storeStoppages().stream()))
+                .toList();
+    }
+
+    /** Passes an operator's word for this node's disk to the store and to each replica. */
+    public void vouch() {
+        localParts().vouch();
+        reconciler.vouch();
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private LocalParts localParts() {
+        return parts.orElseThrow(() -> Failure.UNAVAILABLE.because(self + " is starting"));
+    }
+
+    private void run(ClusterNode configured) {
+        Set<Role> roles = map().node(self).orElse(configured).roles();
+        if (!roles.equals(configured.roles())) {
+            throw new IllegalArgumentException("node %s cannot change its roles, which are %s".formatted(self, roles));
+        }
+        watch(_ -> reconciler.follow(
+                keeper.topology().groups(),
+                keeper.topology().openShards(),
+                keeper.topology().established()));
+        LeaderBalancer leaders = new LeaderBalancer(self, root.groups(), survey.replicas(), rates::latest);
+        repeat(ROUND, this::beat);
+        repeat(ROUND, this::learnIdentity);
+        repeat(ROUND, new Controller(root, survey.replicas(), survey.planner())::runRound);
+        repeat(SLOW_ROUND, () -> leaders.runRound(keeper.topology().groups()));
+        repeat(SLOW_ROUND, reconciler::retireUnwanted);
+        StoppageLog log = new StoppageLog();
+        repeat(SLOW_ROUND, () -> log.runRound(Stoppages.explain(ownStoppages())));
+        repeat(SLOW_ROUND, () -> announce(configured));
+    }
+
+    private void learnIdentity() {
+        if (keeper.awaitsIdentity()) {
+            root.latest();
+        }
+    }
+
+    private void beat() {
+        ClusterMap map = map();
+        List<String> members = Lists.transform(map.nodes(), ClusterNode::id);
+        liveness.listened(ROUND, members);
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                .setMapVersion(map.version())
+                .putAllCommandsPerSecond(rates.advance(ROUND, root.groups().ledHere()));
+        parts.ifPresent(local -> heartbeat
+                .setFit(local.isFit())
+                .setFull(local.isFull())
+                .setWork(local.work())
+                .putAllCompletePlacementGroups(local.completePlacementGroups())
+                .addAllAwaitedHolders(local.awaitedHolders())
+                .putAllFigures(local.figures()));
+        for (String node : members) {
+            var _ = root.gossip().beat(node, heartbeat.build());
+        }
+    }
+
+    /** Tells the root group this node's addresses and zone, if it has them wrong. */
+    private void announce(ClusterNode configured) {
+        UnaryOperator<Topology> corrected = topology -> topology.node(self)
+                .map(known -> topology.with(configured.in(known.state())))
+                .orElse(topology);
+        Topology known = keeper.topology();
+        if (!corrected.apply(known).equals(known)) {
+            root.change(corrected);
+        }
+    }
+
+    private void repeat(Duration pause, Runnable round) {
+        threads.execute(() -> {
+            while (!threads.isShutdown()) {
+                try {
+                    round.run();
+                } catch (RequestException unavailable) {
+                    LOG.debug("Trying again next round: {}", unavailable.getMessage());
+                } catch (RuntimeException problem) {
+                    if (!threads.isShutdown()) {
+                        LOG.warn("A round of cluster upkeep failed", problem);
+                    }
+                }
+                Uninterruptibles.sleepUninterruptibly(pause);
+            }
+        });
+    }
+}

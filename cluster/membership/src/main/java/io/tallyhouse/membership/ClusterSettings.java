@@ -1,0 +1,30 @@
+package io.tallyhouse.membership;
+
+import io.tallyhouse.membership.placement.InitialLayout;
+import io.tallyhouse.runtime.Setting;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Options of the root group. */
+public final class ClusterSettings {
+    private static final String AUTOMATIC = "auto";
+
+    public static final Setting<Optional<Integer>> SHARDS = new Setting<>(
+            "cluster.shards",
+            AUTOMATIC,
+            "Catalog shards that a new cluster starts with; auto is 8 for each catalog node, and at least 24.",
+            text -> text.equals(AUTOMATIC)
+                    ? Optional.empty()
+                    : Optional.of(Integer.valueOf(text)).map(InitialLayout::checkedCount));
+
+    public static final Setting<Integer> PLACEMENT_GROUPS = Setting.count(
+            "cluster.placement-groups", 216, "Groups that a new cluster's objects are hashed into; never changes.");
+
+    public static final Setting<Duration> REPLACE_AFTER = Setting.seconds(
+            "cluster.replace-after-seconds", 600, "Silence after which what a node holds is rebuilt on the others.");
+
+    public static final List<Setting<?>> ALL = List.of(SHARDS, PLACEMENT_GROUPS, REPLACE_AFTER);
+
+    private ClusterSettings() {}
+}

@@ -1,0 +1,27 @@
+package io.tallyhouse.membership;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+
+/** Small files that a crash leaves either old or new. */
+public final class DurableFiles {
+    private DurableFiles() {}
+
+    /** The file is readable by its owner alone. */
+    public static void replace(Path file, byte[] content) throws IOException {
+        Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+        Path draft = Files.createTempFile(Files.createDirectories(directory), ".", ".draft");
+        Files.write(draft, content, WRITE, SYNC);
+        Files.move(draft, file, ATOMIC_MOVE);
+        try (FileChannel entries = FileChannel.open(directory)) {
+            entries.force(true);
+        }
+    }
+}

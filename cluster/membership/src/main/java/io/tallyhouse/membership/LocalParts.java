@@ -1,0 +1,41 @@
+package io.tallyhouse.membership;
+
+import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.Stoppage;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** What the cluster needs of the rest of this node. Any call may block briefly. */
+public interface LocalParts {
+    /** Whether the node has caught up and has room, so that more can be moved to it. */
+    boolean isFit();
+
+    /** Whether the node lacks room, which moving groups off it would give it. */
+    boolean isFull();
+
+    /** How many queries a drain must still wait for. */
+    int work();
+
+    /** By moving placement group: the epoch in which this node has all of its rows and bytes. */
+    Map<Integer, Long> completePlacementGroups();
+
+    /** The nodes that may have the last copies of objects, since a rebuild or a vouch went on without them. */
+    List<String> awaitedHolders();
+
+    /** Sizes and backlogs, for operators. */
+    Map<String, Double> figures();
+
+    /** Takes an operator's word that the disk is no old copy. */
+    void vouch();
+
+    /** Why the store does not serve, as this node sees it. It never blocks. */
+    List<Stoppage> storeStoppages();
+
+    /** Empty unless the store is stopped. */
+    CompletableFuture<Optional<RebuildPlan>> planStoreRebuild();
+
+    /** @param otherShards those that are not being rebuilt, and so must be told that the store may lack their files */
+    CompletableFuture<Optional<RebuildPlan>> rebuildStore(List<Integer> otherShards);
+}

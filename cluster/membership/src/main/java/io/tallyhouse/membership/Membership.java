@@ -1,0 +1,118 @@
+package io.tallyhouse.membership;
+
+import io.tallyhouse.membership.placement.Conditions;
+import io.tallyhouse.membership.placement.InitialLayout;
+import io.tallyhouse.membership.root.Root;
+import io.tallyhouse.membership.root.Topology;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RebuildPlan;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/** Checks an operator's changes against the latest map, and commits them. */
+record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) implements ClusterAdmin {
+    @Override
+    public void add(ClusterNode node, Optional<String> replaces) {
+        if (replaces.equals(Optional.of(node.id()))) {
+            throw Failure.INVALID.because("a node cannot replace itself; to replace its disk, just start it");
+        }
+        root.change(before -> {
+            Topology added = added(before, node);
+            return replaces.map(old -> inState(added, old, ClusterNode.State.LEAVING))
+                    .orElse(added);
+        });
+    }
+
+    @Override
+    public void setState(String node, ClusterNode.State state) {
+        root.change(before -> inState(before, node, state));
+    }
+
+    @Override
+    public void setShardCount(int count) {
+        root.change(before -> {
+            int present = before.groups().size() - 1;
+            if (count < present) {
+                throw Failure.INVALID.because("the cluster has %d shards, and none can be removed".formatted(present));
+            }
+            List<ClusterNode> hosts = before.nodesWith(Role.CATALOG).stream()
+                    .filter(node -> node.isActive() && conditions.isUp(node.id()))
+                    .toList();
+            if (count > present && hosts.size() < copies(before.groups())) {
+                throw Failure.UNAVAILABLE.because("too few catalog nodes are up to hold a new shard");
+            }
+            List<Assignment> groups = new ArrayList<>(before.groups());
+            try {
+                groups.addAll(InitialLayout.spread(present, count, hosts, before.nextVersion()));
+            } catch (IllegalArgumentException tooMany) {
+                throw Failure.INVALID.because(String.valueOf(tooMany.getMessage()), tooMany);
+            }
+            return before.withGroups(groups, before.openShards());
+        });
+    }
+
+    @Override
+    public void vouch(String node) {
+        root.gossip().vouch(member(root.keeper().topology(), node).id());
+    }
+
+    @Override
+    public List<RebuildPlan> planRebuild() {
+        return rebuilder.plan();
+    }
+
+    @Override
+    public List<RebuildPlan> rebuild(Map<String, Instant> accepted) {
+        return rebuilder.rebuild(accepted);
+    }
+
+    private static Topology added(Topology before, ClusterNode node) {
+        if (before.removed().contains(node.id())) {
+            throw Failure.ALREADY_EXISTS.because(
+                    "node %s was removed, and its id cannot be used again".formatted(node.id()));
+        }
+        for (ClusterNode member : before.nodes()) {
+            if (member.in(node.state()).equals(node)) {
+                return before;
+            }
+            if (member.id().equals(node.id())) {
+                throw Failure.ALREADY_EXISTS.because("another node has the id " + node.id());
+            }
+            if (!Collections.disjoint(member.addresses(), node.addresses())) {
+                throw Failure.ALREADY_EXISTS.because("node %s has one of these addresses".formatted(member.id()));
+            }
+        }
+        return before.with(node);
+    }
+
+    private static Topology inState(Topology before, String id, ClusterNode.State state) {
+        if (state == ClusterNode.State.LEAVING && before.removed().contains(id)) {
+            return before;
+        }
+        Topology after = before.with(member(before, id).in(state));
+        requireRoom(after, Role.CATALOG, copies(after.groups()));
+        requireRoom(after, Role.STORE, copies(after.placementGroups()));
+        requireRoom(after, Role.WORKER, Math.min(1, after.nodesWith(Role.WORKER).size()));
+        return after;
+    }
+
+    private static void requireRoom(Topology topology, Role role, int needed) {
+        if (topology.nodesWith(role).stream().filter(ClusterNode::isActive).count() < needed) {
+            throw Failure.CONFLICT.because("that would leave fewer than %d active nodes with the role %s; add one first"
+                    .formatted(needed, role.name().toLowerCase(Locale.ROOT)));
+        }
+    }
+
+    private static int copies(List<Assignment> groups) {
+        return groups.stream().mapToInt(group -> group.target().size()).max().orElseThrow();
+    }
+
+    private static ClusterNode member(Topology topology, String id) {
+        return topology.node(id).orElseThrow(() -> Failure.NOT_FOUND.because("the cluster has no node " + id));
+    }
+}

@@ -1,0 +1,61 @@
+package io.tallyhouse.membership.placement;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.WritableRows;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/** How many commands each replica here applies a second, averaged over minutes so that a burst moves nothing. */
+public final class CommandRates {
+    private static final Duration MEMORY = Duration.ofMinutes(2);
+
+    private record Counted(StateMachine machine, LongAdder commands) implements StateMachine {
+        @Override
+        public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
+            commands.increment();
+            return machine.apply(command, position, rows);
+        }
+
+        @Override
+        public ByteString query(ByteString query, LogPosition position, Rows rows) {
+            return machine.query(query, position, rows);
+        }
+
+        @Override
+        public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
+            machine.rebuilt(gap, position, rows);
+        }
+    }
+
+    private final Map<Integer, LongAdder> counts = new ConcurrentHashMap<>();
+    private final Map<Integer, Double> latest = new ConcurrentHashMap<>();
+    private final Map<Integer, Double> rates = new HashMap<>();
+
+    public StateMachine counting(int group, StateMachine machine) {
+        return new Counted(machine, counts.computeIfAbsent(group, _ -> new LongAdder()));
+    }
+
+    /** In the last round alone. */
+    public double latest(int group) {
+        return latest.getOrDefault(group, 0.0);
+    }
+
+    /** Call once a {@code round}, from one thread. Followers keep count too, so a new leader knows its load at once. */
+    public Map<Integer, Double> advance(Duration round, Set<Integer> wanted) {
+        double kept = 1 - (double) round.toMillis() / MEMORY.toMillis();
+        counts.forEach((group, count) -> {
+            double commands = (double) count.sumThenReset();
+            latest.put(group, commands * 1000 / round.toMillis());
+            rates.put(group, kept * rates.getOrDefault(group, 0.0) + commands / MEMORY.toSeconds());
+        });
+        return Map.copyOf(Maps.filterKeys(rates, wanted::contains));
+    }
+}

@@ -1,0 +1,139 @@
+package io.tallyhouse.membership.placement;
+
+import io.tallyhouse.membership.Assignment;
+import io.tallyhouse.membership.ClusterNode;
+import io.tallyhouse.membership.Role;
+import io.tallyhouse.membership.root.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Decides the map's next version from the present one and the nodes' condition. It does no I/O. */
+public final class Planner {
+    /** A node's copies of rows share one throttle, so more at once would only hold more logs for longer. */
+    private static final int ARRIVING_SHARDS = 4;
+    /** Groups that arrive together share one pass over their holders' indexes. */
+    private static final int ARRIVING_PLACEMENT_GROUPS = 64;
+
+    private final Conditions conditions;
+
+    public Planner(Conditions conditions) {
+        this.conditions = conditions;
+    }
+
+    /** @param arrived the replicated groups whose voters are just their target */
+    public Topology next(Topology now, Set<Integer> arrived) {
+        Topology next = now.withGroups(planGroups(now, arrived), openShards(now, arrived))
+                .withPlacementGroups(planPlacementGroups(now));
+        for (ClusterNode node : now.nodes()) {
+            if (node.state() == ClusterNode.State.LEAVING && isDrained(now, node)) {
+                next = next.without(node.id());
+            }
+        }
+        return next;
+    }
+
+    /** A holder is fit only after the store's founding, for which every other holder has made its disk too. */
+    boolean seesTheStoreServe(Topology now) {
+        return now.placementGroups().stream()
+                .flatMap(group -> group.members().stream())
+                .anyMatch(node -> conditions.liveness().of(node).getFit());
+    }
+
+    public boolean isDrained(Topology topology, ClusterNode node) {
+        return !node.isActive()
+                && topology.isEmptied(node.id())
+                && conditions.liveness().isIdle(node.id(), topology.version());
+    }
+
+    /** Whether nothing is moving, and nothing would be. */
+    public boolean isSettled(Topology topology) {
+        return topology.assignments().noneMatch(Assignment::isMoving)
+                && topology.openShards() == topology.groups().size() - 1
+                && topology.nodes().stream()
+                        .allMatch(node -> node.isActive()
+                                ? conditions.canTakeMore(node) || conditions.isDead(node.id())
+                                : isDrained(topology, node))
+                && next(topology, Set.of()).equals(topology);
+    }
+
+    private static int openShards(Topology now, Set<Integer> arrived) {
+        int open = now.openShards();
+        while (arrived.contains(open + 1)) {
+            open++;
+        }
+        return open;
+    }
+
+    private List<Assignment> planGroups(Topology now, Set<Integer> arrived) {
+        List<Assignment> groups = new ArrayList<>(now.groups());
+        for (int group : arrived) {
+            Assignment assignment = groups.get(group);
+            if (assignment.isMoving()) {
+                groups.set(group, assignment.settledOn(assignment.target(), now.nextVersion()));
+            }
+        }
+        Balancer.Kind kind = new Balancer.Kind(Role.CATALOG, 1, ARRIVING_SHARDS, true, conditions::traffic);
+        groups = new Balancer(kind, groups, now, conditions).plan();
+        if (groups.stream().noneMatch(Assignment::isMoving) && conditions.areCalm(now.nodesWith(Role.CATALOG))) {
+            spreadLeaders(groups, now.nextVersion());
+        }
+        return groups;
+    }
+
+    private void spreadLeaders(List<Assignment> groups, long version) {
+        Loads loads = new Loads();
+        for (int shard = 1; shard < groups.size(); shard++) {
+            loads.add(groups.get(shard).members().getFirst(), conditions.traffic(shard));
+        }
+        for (int shard = 1; shard < groups.size(); shard++) {
+            List<String> members = new ArrayList<>(groups.get(shard).members());
+            String leader = members.getFirst();
+            String lightest = members.stream()
+                    .filter(conditions::isUp)
+                    .min(Comparator.comparingDouble(loads::of))
+                    .orElse(leader);
+            double traffic = conditions.traffic(shard);
+            if (!lightest.equals(leader)
+                    && (!conditions.isUp(leader) || loads.isWorthShifting(traffic, leader, lightest))) {
+                loads.remove(leader, traffic);
+                loads.add(lightest, traffic);
+                Collections.swap(members, 0, members.indexOf(lightest));
+                groups.set(shard, groups.get(shard).settledOn(members, version));
+            }
+        }
+    }
+
+    /** A version takes a group only one step, so that the quorums of one epoch overlap those of the next. */
+    private List<Assignment> planPlacementGroups(Topology now) {
+        List<Assignment> ended = IntStream.range(0, now.placementGroups().size())
+                .mapToObj(group -> endMove(now, group))
+                .toList();
+        Balancer.Kind kind = new Balancer.Kind(Role.STORE, 0, ARRIVING_PLACEMENT_GROUPS, false, _ -> 0);
+        return ended.equals(now.placementGroups()) ? new Balancer(kind, ended, now, conditions).plan() : ended;
+    }
+
+    /** A move can be called off at any time, since all that it decides has a majority of the old members too. */
+    private Assignment endMove(Topology now, int group) {
+        Assignment move = now.placementGroups().get(group);
+        if (!move.isMoving()) {
+            return move;
+        }
+        if (move.members().stream()
+                .filter(node -> !move.target().contains(node))
+                .anyMatch(leaver -> conditions.mustKeep(now.node(leaver).orElseThrow(), move))) {
+            return move.settledOn(move.members(), now.nextVersion());
+        }
+        if (move.target().stream().allMatch(node -> conditions.hasAllOf(node, group, move.epoch()))) {
+            return move.settledOn(move.target(), now.nextVersion());
+        }
+        boolean hopeless = move.target().stream()
+                .anyMatch(node -> conditions.stallsMoves(node)
+                        || (move.isArriving(node)
+                                && conditions.stallsArrivals(now.node(node).orElseThrow())));
+        return hopeless ? move.settledOn(move.members(), now.nextVersion()) : move;
+    }
+}

@@ -1,0 +1,81 @@
+package io.tallyhouse.membership.placement;
+
+import com.google.common.collect.Maps;
+import io.tallyhouse.membership.Assignment;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.replication.Replicas;
+import io.tallyhouse.replication.StateMachine;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** Makes this node route to every group, and hold a replica of just those that name it. */
+public final class Reconciler {
+    private final String self;
+    private final Replicas replicas;
+    private final IntFunction<StateMachine> machines;
+    private final Set<Integer> hosted = new HashSet<>();
+    /** The groups that do not name this node, but of which its disk may have rows. */
+    private final Set<Integer> unwanted = new HashSet<>();
+
+    private final Set<Integer> seen = new HashSet<>();
+
+    public Reconciler(String self, Replicas replicas, IntFunction<StateMachine> machines) {
+        this.self = self;
+        this.replicas = replicas;
+        this.machines = machines;
+    }
+
+    public synchronized void follow(List<Assignment> groups, int openShards, boolean established) {
+        for (int group = 0; group < groups.size(); group++) {
+            Assignment assignment = groups.get(group);
+            // Founding waits for every node in the list, so one that is being replaced must be left out.
+            List<String> nodes = group > openShards ? assignment.target() : assignment.everyone();
+            boolean first = seen.add(group);
+            if (established && group <= openShards) {
+                replicas.forbidFounding(group);
+            }
+            replicas.route(group, nodes);
+            if (nodes.contains(self)) {
+                unwanted.remove(group);
+                if (hosted.add(group)) {
+                    replicas.host(group, nodes, machines.apply(group));
+                }
+            } else if (first || hosted.contains(group)) {
+                unwanted.add(group);
+            }
+        }
+    }
+
+    /** Rows are deleted only when the group's leader agrees with the map, of which this node's copy may be old. */
+    public void retireUnwanted() {
+        Map<Integer, CompletableFuture<Optional<Replicas.Status>>> asked;
+        synchronized (this) {
+            asked = Maps.toMap(unwanted, replicas::status);
+        }
+        asked.forEach((group, answer) -> Futures.await(answer)
+                .filter(status ->
+                        !status.voters().contains(self) && !status.learners().contains(self))
+                .ifPresent(_ -> retire(group)));
+    }
+
+    /** Passes an operator's word for this node's disk to each replica on it; see {@link Replicas#vouch}. */
+    public void vouch() {
+        List<CompletableFuture<Void>> words;
+        synchronized (this) {
+            words = hosted.stream().map(replicas::vouch).toList();
+        }
+        Futures.await(CompletableFuture.allOf(words.toArray(CompletableFuture<?>[]::new)));
+    }
+
+    private synchronized void retire(int group) {
+        if (unwanted.remove(group)) {
+            hosted.remove(group);
+            replicas.retire(group);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.tallyhouse.membership.root;
+
+import io.tallyhouse.membership.Assignment;
+import io.tallyhouse.membership.ClusterIdentity;
+import io.tallyhouse.membership.ClusterMap;
+import io.tallyhouse.membership.ClusterNode;
+import io.tallyhouse.membership.Role;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The whole of the root group's state, of which a {@link ClusterMap} is the part that other modules see.
+ *
+ * @param established whether the root and the first shards have all run; a later shard has once it is open
+ * @param groups the root group, then each shard
+ * @param openShards how many shards may be used; later ones are still being founded
+ * @param removed ids that are never used again, so that a removed node cannot come back as another
+ */
+public record Topology(
+        ClusterIdentity identity,
+        boolean established,
+        boolean storeHasRun,
+        long version,
+        List<ClusterNode> nodes,
+        List<Assignment> groups,
+        int openShards,
+        List<Assignment> placementGroups,
+        List<String> removed) {
+    /** What a node knows before it has heard from any other. */
+    public static final Topology NONE =
+            new Topology(ClusterIdentity.NONE, false, false, 0, List.of(), List.of(), 0, List.of(), List.of());
+
+    public Topology {
+        nodes = List.copyOf(nodes);
+        groups = List.copyOf(groups);
+        placementGroups = List.copyOf(placementGroups);
+        removed = List.copyOf(removed);
+    }
+
+    public ClusterMap toMap() {
+        return new ClusterMap(
+                version,
+                nodes,
+                IntStream.rangeClosed(1, openShards)
+                        .boxed()
+                        .collect(Collectors.toMap(
+                                shard -> shard, shard -> groups.get(shard).everyone())),
+                placementGroups,
+                storeHasRun);
+    }
+
+    public Optional<ClusterNode> node(String id) {
+        return nodes.stream().filter(node -> node.id().equals(id)).findAny();
+    }
+
+    public List<ClusterNode> nodesWith(Role role) {
+        return nodes.stream().filter(node -> node.roles().contains(role)).toList();
+    }
+
+    public Stream<Assignment> assignments() {
+        return Stream.concat(groups.stream(), placementGroups.stream());
+    }
+
+    /** True of every later map of the same cluster. */
+    boolean accountsForNodesOf(Topology earlier) {
+        return earlier.nodes.stream().map(ClusterNode::id).allMatch(id -> node(id).isPresent() || removed.contains(id));
+    }
+
+    public boolean isEmptied(String node) {
+        return assignments().noneMatch(group -> group.has(node));
+    }
+
+    /** The version that a change made to this one will have. */
+    public long nextVersion() {
+        return version + 1;
+    }
+
+    public Topology asNextVersion() {
+        return new Topology(
+                identity, established, storeHasRun, nextVersion(), nodes, groups, openShards, placementGroups, removed);
+    }
+
+    /** Adds the node, or replaces the one with its id. */
+    public Topology with(ClusterNode node) {
+        List<ClusterNode> changed = Stream.concat(othersThan(node.id()).stream(), Stream.of(node))
+                .sorted(Comparator.comparing(ClusterNode::id))
+                .toList();
+        return new Topology(
+                identity, established, storeHasRun, version, changed, groups, openShards, placementGroups, removed);
+    }
+
+    public Topology withIdentity(ClusterIdentity drawn) {
+        return new Topology(
+                drawn, established, storeHasRun, version, nodes, groups, openShards, placementGroups, removed);
+    }
+
+    public Topology asEstablished() {
+        return new Topology(identity, true, storeHasRun, version, nodes, groups, openShards, placementGroups, removed);
+    }
+
+    public Topology withStoreHavingRun() {
+        return new Topology(identity, established, true, version, nodes, groups, openShards, placementGroups, removed);
+    }
+
+    public Topology without(String node) {
+        List<String> gone = Stream.concat(removed.stream(), Stream.of(node)).toList();
+        return new Topology(
+                identity,
+                established,
+                storeHasRun,
+                version,
+                othersThan(node),
+                groups,
+                openShards,
+                placementGroups,
+                gone);
+    }
+
+    public Topology withGroups(List<Assignment> changed, int open) {
+        return new Topology(
+                identity, established, storeHasRun, version, nodes, changed, open, placementGroups, removed);
+    }
+
+    public Topology withPlacementGroups(List<Assignment> changed) {
+        return new Topology(identity, established, storeHasRun, version, nodes, groups, openShards, changed, removed);
+    }
+
+    private List<ClusterNode> othersThan(String id) {
+        return nodes.stream().filter(node -> !node.id().equals(id)).toList();
+    }
+}

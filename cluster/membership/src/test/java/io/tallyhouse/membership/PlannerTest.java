@@ -1,0 +1,381 @@
+package io.tallyhouse.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.tallyhouse.membership.placement.Conditions;
+import io.tallyhouse.membership.placement.InitialLayout;
+import io.tallyhouse.membership.placement.Planner;
+import io.tallyhouse.membership.root.StoredMaps;
+import io.tallyhouse.membership.root.Topology;
+import io.tallyhouse.membership.wire.Heartbeat;
+import io.tallyhouse.runtime.Settings;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The planner against nodes that finish every move in one round. */
+class PlannerTest {
+    private static final Duration ROUND = Duration.ofSeconds(1);
+    private static final Duration REPLACE_AFTER = Duration.ofMinutes(10);
+
+    private final Liveness liveness = new Liveness();
+    private final Planner planner = new Planner(new Conditions(liveness, REPLACE_AFTER));
+    private final Set<String> down = new HashSet<>();
+    private final Set<String> unfit = new HashSet<>();
+    private final Set<String> full = new HashSet<>();
+    private final Set<String> awaited = new HashSet<>();
+    private final Map<Integer, Double> rates = new HashMap<>();
+    private final Map<String, Integer> queries = new HashMap<>();
+    private Topology topology = Topology.NONE;
+    private int moves;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 9, 27})
+    void aNewClusterHasNothingToMove(int size) {
+        found(TestMembers.numbered(size, 1));
+        settle();
+
+        assertThat(topology.version()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "3, 4", "3, 9", "9, 27"})
+    void addedNodesGetAnEvenShareWithFewMoves(int before, int after) {
+        found(TestMembers.numbered(before, 1));
+        TestMembers.numbered(after, 1).forEach(node -> topology = topology.with(node));
+        settle();
+
+        assertThat(topology.assignments())
+                .allSatisfy(group -> assertThat(group.members()).hasSize(3));
+        assertThat(spread(shards(), Assignment::members)).isLessThanOrEqualTo(1);
+        assertThat(spread(topology.placementGroups(), Assignment::members)).isLessThanOrEqualTo(1);
+        assertThat(spread(shards(), group -> group.members().subList(0, 1))).isLessThanOrEqualTo(2);
+        long leastMoves = 3 * topology.assignments().count() * (after - before) / after;
+        assertThat(moves).isLessThanOrEqualTo((int) (1.1 * leastMoves));
+    }
+
+    @Test
+    void aReplacementTakesJustWhatTheOldNodeHeld() {
+        found(TestMembers.numbered(3, 1));
+        topology = topology.with(TestMembers.numbered(4, 1).getLast());
+        setState("n1", ClusterNode.State.LEAVING);
+        settle();
+
+        assertThat(topology.removed()).containsExactly("n1");
+        assertThat(topology.assignments())
+                .allSatisfy(group -> assertThat(group.members()).containsOnly("n2", "n3", "n4"));
+        assertThat(moves).isEqualTo(topology.assignments().count());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aNodeOfAClusterWithFewerThanThreeIsReplacedToo(int size) {
+        found(TestMembers.numbered(size, 1));
+        topology = topology.with(TestMembers.numbered(size + 1, 1).getLast());
+        setState("n1", ClusterNode.State.LEAVING);
+        settle();
+
+        assertThat(topology.removed()).containsExactly("n1");
+        assertThat(topology.assignments())
+                .allSatisfy(group -> assertThat(group.members()).hasSize(size));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void anAddedNodeRelievesEachFullOne(int fullNodes) {
+        found(TestMembers.numbered(3, 1));
+        TestMembers.numbered(fullNodes, 1).forEach(node -> full.add(node.id()));
+        topology = topology.with(TestMembers.numbered(4, 1).getLast());
+        rounds(100);
+
+        List<Assignment> groups = topology.placementGroups();
+        assertThat(groups)
+                .noneMatch(Assignment::isMoving)
+                .allMatch(group -> full.size() == 3 || (group.has("n2") && group.has("n3")));
+        assertThat(full)
+                .allSatisfy(node -> assertThat(groups)
+                        .filteredOn(group -> group.has(node))
+                        .hasSizeLessThanOrEqualTo(groups.size() * 3 / 4));
+    }
+
+    @Test
+    void objectsOnTheirWayToANodeThatStaysFullGoToAnother() {
+        found(TestMembers.numbered(5, 1));
+        setState("n1", ClusterNode.State.DRAINING);
+        rounds(1);
+        full.add("n4");
+        rounds(30);
+        assertThat(topology.placementGroups()).anyMatch(group -> group.isArriving("n4"));
+
+        rounds(100);
+
+        assertThat(topology.placementGroups()).noneMatch(group -> group.isMoving() || group.has("n1"));
+    }
+
+    @Test
+    void soDoThoseOnTheirWayToOneThatIsUnfitButNotFull() {
+        found(TestMembers.numbered(5, 1));
+        setState("n1", ClusterNode.State.DRAINING);
+        rounds(1);
+        unfit.add("n4");
+        rounds(30);
+        assertThat(topology.placementGroups()).anyMatch(group -> group.isArriving("n4"));
+
+        rounds(100);
+
+        assertThat(topology.placementGroups()).noneMatch(group -> group.isMoving() || group.has("n1"));
+    }
+
+    @Test
+    void eveningOutWaitsForANodeThatIsUnfitButNotFull() {
+        found(TestMembers.numbered(3, 1));
+        unfit.add("n1");
+        topology = topology.with(TestMembers.numbered(4, 1).getLast());
+        rounds(100);
+        assertThat(moves).isZero();
+
+        unfit.clear();
+        settle();
+
+        assertThat(topology.placementGroups()).anyMatch(group -> group.has("n4"));
+    }
+
+    /** It missed what the others took meanwhile, and has no room to catch up, so no move that it stays in can end. */
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2", "n3"})
+    void theNodeThatFilledFirstIsRelievedFirst(String first) {
+        found(TestMembers.numbered(3, 1));
+        full.add(first);
+        rounds(10);
+        full.addAll(List.of("n1", "n2", "n3"));
+        topology = topology.with(TestMembers.numbered(4, 1).getLast());
+        rounds(1);
+
+        assertThat(topology.placementGroups())
+                .filteredOn(Assignment::isMoving)
+                .isNotEmpty()
+                .noneMatch(group -> group.target().contains(first));
+    }
+
+    @Test
+    void aDeadNodeThatMayHaveLastCopiesKeepsItsObjectsUntilAnOperatorRemovesIt() {
+        found(TestMembers.numbered(4, 1));
+        rounds(1);
+        down.add("n2");
+        List<List<String>> holders = Lists.transform(topology.placementGroups(), Assignment::everyone);
+        while (topology.placementGroups().stream().noneMatch(Assignment::isMoving)) {
+            rounds(1);
+        }
+
+        awaited.add("n2");
+        settle();
+        assertThat(Lists.transform(topology.placementGroups(), Assignment::everyone))
+                .isEqualTo(holders);
+
+        setState("n2", ClusterNode.State.LEAVING);
+        settle();
+        assertThat(topology.removed()).containsExactly("n2");
+    }
+
+    @Test
+    void aNodeLeavesOnlyWhenItsQueriesHaveEnded() {
+        found(TestMembers.numbered(4, 1));
+        queries.put("n4", 1);
+        setState("n4", ClusterNode.State.LEAVING);
+        rounds(100);
+        assertThat(topology.isEmptied("n4")).isTrue();
+        assertThat(topology.node("n4")).isPresent();
+
+        queries.clear();
+        settle();
+        assertThat(topology.node("n4")).isEmpty();
+    }
+
+    @Test
+    void aNodeIsReplacedOnlyIfItStaysDeadAndGetsItsShareBackOnItsReturn() {
+        found(TestMembers.numbered(5, 1));
+        rounds(1);
+        down.add("n2");
+        rounds(590);
+        assertThat(topology.version()).isOne();
+
+        rounds(20);
+        settle();
+        assertThat(topology.isEmptied("n2")).isTrue();
+
+        down.clear();
+        rounds(1);
+        settle();
+        assertThat(spread(topology.placementGroups(), Assignment::members)).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void aMoveToANodeThatDiesGoesElsewhere() {
+        found(TestMembers.numbered(5, 1));
+        setState("n1", ClusterNode.State.DRAINING);
+        rounds(1);
+        down.add(topology.groups().getFirst().target().getFirst());
+        rounds(620);
+        settle();
+
+        assertThat(List.of("n1", Iterables.getOnlyElement(down))).allMatch(topology::isEmptied);
+    }
+
+    @Test
+    void everyGroupSpansThreeZonesFromTheStartOrOnceThereAreThree() {
+        found(inZones("a", "a", "a", "b", "b", "b", "c", "c", "c"));
+        settle();
+        assertThat(topology.version()).isOne();
+        assertSpansThreeZones();
+
+        found(inZones("a", "a", "b", "b"));
+        inZones("a", "a", "b", "b", "c").forEach(node -> topology = topology.with(node));
+        settle();
+        assertSpansThreeZones();
+    }
+
+    @Test
+    void busyShardsEndUpOnDifferentNodesAndNoiseMovesNothing() {
+        found(TestMembers.numbered(9, 1));
+        List<Integer> busy = List.of(1, 10, 19);
+        busy.forEach(shard -> rates.put(shard, 3_000.0));
+        settle();
+        assertThat(busy)
+                .map(shard -> topology.groups().get(shard).members().getFirst())
+                .doesNotHaveDuplicates();
+        assertThat(busy)
+                .flatMap(shard -> topology.groups().get(shard).members())
+                .filteredOn("n1"::equals)
+                .hasSizeLessThan(3);
+
+        rates.clear();
+        found(TestMembers.numbered(3, 1));
+        Random random = new Random(1);
+        for (int round = 0; round < 200; round++) {
+            IntStream.rangeClosed(1, 24).forEach(shard -> rates.put(shard, 2_000 * random.nextDouble(0.8, 1.2)));
+            rounds(1);
+        }
+        assertThat(topology.version()).isOne();
+    }
+
+    private void found(List<ClusterNode> nodes) {
+        topology = InitialLayout.firstMap(nodes, Settings.DEFAULTS).asNextVersion();
+    }
+
+    private static List<ClusterNode> inZones(String... zones) {
+        Iterator<String> zone = List.of(zones).iterator();
+        return TestMembers.numbered(zones.length, 1).stream()
+                .map(node -> new ClusterNode(
+                        node.id(),
+                        node.roles(),
+                        node.peerAddress(),
+                        node.url(),
+                        node.s3Url(),
+                        zone.next(),
+                        node.state()))
+                .toList();
+    }
+
+    private void assertSpansThreeZones() {
+        assertThat(topology.assignments())
+                .allSatisfy(group -> assertThat(group.members())
+                        .map(node -> topology.node(node).orElseThrow().zone())
+                        .containsExactlyInAnyOrder("a", "b", "c"));
+    }
+
+    private void setState(String node, ClusterNode.State state) {
+        topology = topology.with(topology.node(node).orElseThrow().in(state));
+    }
+
+    private List<Assignment> shards() {
+        return topology.groups().subList(1, topology.groups().size());
+    }
+
+    /** Between the node that has the most and the one that has the fewest. */
+    private long spread(List<Assignment> groups, Function<Assignment, List<String>> nodesOf) {
+        LongSummaryStatistics counts = topology.nodes().stream()
+                .mapToLong(node -> groups.stream()
+                        .filter(group -> nodesOf.apply(group).contains(node.id()))
+                        .count())
+                .summaryStatistics();
+        return counts.getMax() - counts.getMin();
+    }
+
+    private void settle() {
+        rounds(1);
+        for (int round = 0; !planner.isSettled(topology); round++) {
+            assertThat(round).isLessThan(200);
+            rounds(1);
+        }
+    }
+
+    private void rounds(int count) {
+        for (int round = 0; round < count; round++) {
+            liveness.listened(ROUND, Lists.transform(topology.nodes(), ClusterNode::id));
+            Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                    .setMapVersion(topology.version())
+                    .addAllAwaitedHolders(awaited)
+                    .putAllCommandsPerSecond(rates);
+            finishable(topology.placementGroups())
+                    .forEach(group -> heartbeat.putCompletePlacementGroups(
+                            group, topology.placementGroups().get(group).epoch()));
+            topology.nodes().stream()
+                    .map(ClusterNode::id)
+                    .filter(node -> !down.contains(node))
+                    .forEach(node -> liveness.hear(
+                            node,
+                            heartbeat
+                                    .setFit(!full.contains(node) && !unfit.contains(node))
+                                    .setFull(full.contains(node))
+                                    .setWork(queries.getOrDefault(node, 0))
+                                    .build()));
+            Topology next = planner.next(topology, finishable(topology.groups()));
+            if (!next.equals(topology)) {
+                moves += (int) next.assignments()
+                        .filter(group -> group.isMoving() && group.epoch() > topology.version())
+                        .count();
+                assertOneStep(topology.placementGroups(), next.placementGroups());
+                topology = StoredMaps.parse(
+                        StoredMaps.toStored(next.asNextVersion()).toByteString());
+            }
+        }
+    }
+
+    private Set<Integer> finishable(List<Assignment> groups) {
+        return IntStream.range(0, groups.size())
+                .filter(group -> groups.get(group).isMoving()
+                        && Collections.disjoint(groups.get(group).target(), down)
+                        && Streams.concat(full.stream(), unfit.stream()).noneMatch(groups.get(group)::isArriving))
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
+    /** What the store's safety rests on. */
+    private static void assertOneStep(List<Assignment> before, List<Assignment> after) {
+        Streams.forEachPair(before.stream(), after.stream(), (old, now) -> {
+            if (!now.equals(old)) {
+                assertThat(now.epoch()).isGreaterThan(old.epoch());
+                assertThat(now.isMoving()).isNotEqualTo(old.isMoving());
+                assertThat(now.members()).isIn(old.members(), old.target());
+                assertThat(now.everyone().size() - now.members().size()).isLessThanOrEqualTo(1);
+            }
+        });
+    }
+}

@@ -1,0 +1,23 @@
+package io.tallyhouse.membership;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+record TestHome(Path directory, boolean isCurrent) implements ClusterHome {
+    @Override
+    public Path mapFile() {
+        return directory.resolve("cluster/map");
+    }
+
+    @Override
+    public Optional<String> cluster() {
+        return Optional.ofNullable(directory.resolve("entered").toFile().list()).map(names -> names[0]);
+    }
+
+    @Override
+    public void enter(String cluster) throws IOException {
+        Files.createDirectories(directory.resolve("entered").resolve(cluster));
+    }
+}

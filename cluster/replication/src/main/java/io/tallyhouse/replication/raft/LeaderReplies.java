@@ -1,0 +1,25 @@
+package io.tallyhouse.replication.raft;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.wire.Reply;
+
+/** The answers of a replica that was asked as the leader. */
+public final class LeaderReplies {
+    public static final Reply NOT_LEADER = Reply.newBuilder().setRedirect("").build();
+    public static final Reply DONE = result(ByteString.EMPTY);
+
+    private LeaderReplies() {}
+
+    public static Reply result(ByteString result) {
+        return Reply.newBuilder().setResult(result).build();
+    }
+
+    public static Reply redirect(String node) {
+        return Reply.newBuilder().setRedirect(node).build();
+    }
+
+    public static Reply failure(Failure failure, String message) {
+        return Reply.newBuilder().setFailure(failure.name()).setMessage(message).build();
+    }
+}

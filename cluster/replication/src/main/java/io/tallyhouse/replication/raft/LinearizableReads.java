@@ -1,0 +1,142 @@
+package io.tallyhouse.replication.raft;
+
+import com.google.protobuf.ByteString;
+import io.microraft.QueryPolicy;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.statemachine.NoOp;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.platform.DamagedException;
+import io.tallyhouse.replication.rows.RowSnapshot;
+import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.wire.Applied;
+import io.tallyhouse.replication.wire.Reply;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Confirms with a majority that this replica still leads, then runs the queries that arrived before it asked. */
+final class LinearizableReads {
+    private static final Logger LOG = LoggerFactory.getLogger(LinearizableReads.class);
+
+    private final GroupContext context;
+    private final RaftNodeImpl node;
+    private final RowStore rows;
+    private final LeaderClock clock;
+    private final RequestQueue queue;
+    private final Consumer<Throwable> halt;
+    private final ApplyQueue applying;
+    private final ReadExecutor readers;
+    /** For their confirmation, or for the rows to catch up with it. */
+    private final Queue<List<RequestQueue.Request>> waiting = new ConcurrentLinkedQueue<>();
+
+    LinearizableReads(
+            GroupContext context,
+            RaftNodeImpl node,
+            RowStore rows,
+            ApplyQueue applying,
+            ReadExecutor readers,
+            LeaderClock clock,
+            Consumer<Throwable> halt) {
+        this.readers = readers;
+        this.applying = applying;
+        this.context = context;
+        this.node = node;
+        this.rows = rows;
+        this.clock = clock;
+        this.queue = new RequestQueue(context);
+        this.halt = halt;
+    }
+
+    RequestQueue queue() {
+        return queue;
+    }
+
+    void confirmWaiting() {
+        if (queue.isEmpty()) {
+            return;
+        }
+        List<RequestQueue.Request> requests = queue.take(Integer.MAX_VALUE, Long.MAX_VALUE);
+        waiting.add(requests);
+        var _ = node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+                .whenComplete((confirmed, _) -> {
+                    if (confirmed == null) {
+                        redirect(requests);
+                    } else {
+                        LogPosition confirmedAt = clock.now();
+                        var _ = applying.caughtUp().thenRunAsync(() -> runAll(requests, confirmedAt), readers);
+                    }
+                });
+    }
+
+    /** MicroRaft lets a leader that hears only from learners stay, with its queries unconfirmed. */
+    void expire() {
+        queue.refuseOverdue();
+        waiting.stream().filter(requests -> queue.isOverdue(requests.getLast())).forEach(this::redirect);
+    }
+
+    void close() {
+        queue.close();
+        waiting.forEach(this::redirect);
+    }
+
+    private void redirect(List<RequestQueue.Request> requests) {
+        if (waiting.remove(requests)) {
+            queue.answer(requests, LeaderReplies.NOT_LEADER);
+        }
+    }
+
+    private void runAll(List<RequestQueue.Request> requests, LogPosition confirmedAt) {
+        if (!waiting.remove(requests)) {
+            return;
+        }
+        RowStore.Moment moment;
+        try {
+            moment = rows.moment();
+        } catch (RuntimeException problem) {
+            context.loop().execute(() -> halt.accept(problem));
+            queue.answer(requests, LeaderReplies.NOT_LEADER);
+            return;
+        }
+        RowSnapshot snapshot = moment.rows();
+        Applied reached = moment.applied();
+        LogPosition position = new LogPosition(
+                reached.getIndex(),
+                Math.max(confirmedAt.logTimeMs(), reached.getLogTimeMs()),
+                Math.max(confirmedAt.wallTimeMs(), reached.getWallTimeMs()));
+        AtomicInteger running = new AtomicInteger(requests.size());
+        Consumer<RequestQueue.Request> answer = request -> {
+            Reply reply = queue.isOverdue(request) ? queue.overloaded() : run(request.payload(), position, snapshot);
+            if (running.decrementAndGet() == 0) {
+                snapshot.close();
+            }
+            queue.answer(request, reply);
+        };
+        for (RequestQueue.Request request : requests.subList(1, requests.size())) {
+            readers.execute(() -> answer.accept(request));
+        }
+        answer.accept(requests.getFirst());
+    }
+
+    private Reply run(ByteString query, LogPosition position, RowSnapshot snapshot) {
+        try {
+            return LeaderReplies.result(snapshot.read(view -> context.machine().query(query, position, view)));
+        } catch (RequestException refusal) {
+            return LeaderReplies.failure(refusal.failure(), refusal.getMessage());
+        } catch (DamagedException | UncheckedIOException damage) {
+            rows.setDamage(damage);
+            return LeaderReplies.NOT_LEADER;
+        } catch (RuntimeException | Error problem) {
+            LOG.error("A query of group {} failed", context.group(), problem);
+            return LeaderReplies.failure(
+                    Failure.UNKNOWN, "a query of group " + context.group() + " failed; its leader's log has the cause");
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package io.tallyhouse.replication.raft;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.DistributionSummary;
+import io.microraft.Ordered;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.platform.StepTimer;
+import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.wire.Batch;
+import io.tallyhouse.replication.wire.Reply;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a leader's waiting commands into entries. */
+final class Proposals {
+    private static final int ENTRY_COMMANDS = 256;
+    /** With more, a busy group would pay for many small entries, and gain no time. */
+    private static final int MAX_REPLICATING = 3;
+    /** Past this, commands wait where they can still be refused. */
+    private static final int MAX_UNAPPLIED_ENTRIES = 3;
+    /** An idle group records the time this often, which bounds what a failover adds to a lease. */
+    private static final long IDLE_ENTRY_MS = 10_000;
+
+    /** A follower's log records a commit two entries later, and recovery must know that a change was committed. */
+    private static final int ENTRIES_AFTER_CHANGE = 2;
+
+    private record Sent(List<RequestQueue.Request> requests, long atNanos) {
+        boolean isAnswered() {
+            return requests.isEmpty() || requests.getLast().reply().isDone();
+        }
+    }
+
+    private final GroupContext context;
+    private final RaftNodeImpl node;
+    private final RowStore rows;
+    private final LeaderClock clock;
+    private final RequestQueue queue;
+    private final DistributionSummary entrySizes;
+    private final StepTimer queuedTimes;
+    private final StepTimer replicatingTimes;
+    private final StepTimer applyingTimes;
+    private final Reply unknown;
+    private final ApplyQueue applying;
+    private final Followers followers;
+    private final Runnable wake;
+    /** Those that are in the log, oldest first. */
+    private final Deque<Sent> unanswered = new ArrayDeque<>();
+
+    private final AtomicInteger replicating = new AtomicInteger();
+    private int termThatMovedIds;
+
+    Proposals(
+            GroupContext context,
+            RaftNodeImpl node,
+            RowStore rows,
+            ApplyQueue applying,
+            Followers followers,
+            LeaderClock clock,
+            Runnable wake) {
+        this.applying = applying;
+        this.followers = followers;
+        this.wake = wake;
+        this.context = context;
+        this.node = node;
+        this.rows = rows;
+        this.clock = clock;
+        this.queue = new RequestQueue(context);
+        this.entrySizes = context.metrics().summary("replication.entry.commands");
+        this.queuedTimes = new StepTimer("replication.entry.queued", context.metrics(), context.platform());
+        this.replicatingTimes = new StepTimer("replication.entry.replicating", context.metrics(), context.platform());
+        this.applyingTimes = new StepTimer("replication.entry.applying", context.metrics(), context.platform());
+        this.unknown = LeaderReplies.failure(
+                Failure.UNKNOWN, "group " + context.group() + " did not confirm the command, which may yet be applied");
+    }
+
+    RequestQueue queue() {
+        return queue;
+    }
+
+    /** From any thread: whether {@link #appendNext} has work that it will not be called for anyway. */
+    boolean isReady() {
+        return replicating.get() < MAX_REPLICATING && !queue.isEmpty();
+    }
+
+    void appendNext() {
+        RaftState state = node.state();
+        boolean lacksRoom = followers.lackRoom();
+        if (lacksRoom) {
+            queue.answer(
+                    queue.take(Integer.MAX_VALUE, Long.MAX_VALUE),
+                    LeaderReplies.failure(
+                            Failure.UNAVAILABLE, "too many of the disks of group " + context.group() + " are full"));
+        }
+        // Around a change of members, each entry must tell the followers that the one before it is committed.
+        boolean settled = state.commitIndex() - state.effectiveGroupMembers().getLogIndex() >= ENTRIES_AFTER_CHANGE;
+        long uncommitted = state.log().lastLogOrSnapshotIndex() - state.commitIndex();
+        if (uncommitted >= (settled && !queue.isEmpty() ? MAX_REPLICATING : 1)
+                || applying.size() >= MAX_UNAPPLIED_ENTRIES
+                || context.log().isBacklogged()) {
+            return;
+        }
+        LogPosition now = clock.now();
+        boolean afterBackup =
+                termThatMovedIds != state.term() && context.log().state().getCopied();
+        if (!afterBackup
+                && queue.isEmpty()
+                && settled
+                && now.logTimeMs() - rows.applied().getLogTimeMs() < IDLE_ENTRY_MS) {
+            return;
+        }
+        List<RequestQueue.Request> requests = queue.take(lacksRoom ? 0 : ENTRY_COMMANDS, Feed.APPEND_BYTES);
+        Batch.Builder batch = Batch.newBuilder().setLogTimeMs(now.logTimeMs()).setWallTimeMs(now.wallTimeMs());
+        if (afterBackup) {
+            batch.setAfterBackup(true);
+            termThatMovedIds = state.term();
+        }
+        requests.forEach(request -> batch.addCommands(request.payload()));
+        entrySizes.record(requests.size());
+        forgetAnswered();
+        replicating.incrementAndGet();
+        long sentNanos = requests.isEmpty()
+                ? context.platform().nanoTime()
+                : queuedTimes.finish(requests.getFirst().arrivalNanos());
+        unanswered.add(new Sent(requests, sentNanos));
+        var _ = node.<CompletableFuture<List<ByteString>>>replicate(batch.build())
+                .whenComplete((committed, _) -> {
+                    if (afterBackup && committed != null) {
+                        context.log().settleCopy();
+                    }
+                    replicated(requests, sentNanos, committed);
+                });
+    }
+
+    /** An entry's time counts from its append. Behind a long queue, its commands have already used all of theirs. */
+    void expire() {
+        queue.refuseOverdue();
+        forgetAnswered();
+        while (!unanswered.isEmpty() && queue.isOverdue(unanswered.getFirst().atNanos())) {
+            queue.answer(unanswered.removeFirst().requests(), unknown);
+        }
+    }
+
+    void close() {
+        queue.close();
+        List.copyOf(unanswered).forEach(sent -> queue.answer(sent.requests(), unknown));
+    }
+
+    private void forgetAnswered() {
+        while (!unanswered.isEmpty() && unanswered.getFirst().isAnswered()) {
+            unanswered.removeFirst();
+        }
+    }
+
+    private void replicated(
+            List<RequestQueue.Request> requests,
+            long sentNanos,
+            @Nullable Ordered<CompletableFuture<List<ByteString>>> committed) {
+        replicating.decrementAndGet();
+        if (committed == null) {
+            queue.answer(requests, unknown);
+        } else {
+            long committedNanos = replicatingTimes.finish(sentNanos);
+            var _ = committed.getResult().thenAccept(replies -> {
+                applyingTimes.finish(committedNanos);
+                for (int i = 0; i < requests.size(); i++) {
+                    queue.answer(requests.get(i), LeaderReplies.result(replies.get(i)));
+                }
+            });
+        }
+        wake.run();
+    }
+}

@@ -1,0 +1,108 @@
+package io.tallyhouse.replication.replica;
+
+import io.tallyhouse.replication.platform.Disk;
+import io.tallyhouse.replication.rows.Databases;
+import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.wire.Applied;
+import io.tallyhouse.replication.wire.Members;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** One group's directory. New rows are built beside the old and renamed in, so a crash leaves one or the other. */
+final class GroupDirectory {
+    private final Path directory;
+    private final Databases databases;
+    private final Path incoming;
+
+    GroupDirectory(Path directory, Databases databases) {
+        this(directory, databases, "incoming");
+    }
+
+    private GroupDirectory(Path directory, Databases databases, String incoming) {
+        this.incoming = directory.resolve(incoming);
+        this.directory = directory;
+        this.databases = databases;
+    }
+
+    /** The same files, with another place for an incoming copy, which {@link #open} leaves alone. */
+    GroupDirectory forMending() {
+        return new GroupDirectory(directory, databases, "mending");
+    }
+
+    /** Finishes a swap that was prepared or cut short. Empty if there are no rows. */
+    Optional<RowStore> open() throws IOException {
+        Path rows = directory.resolve("rows");
+        Disk.createDirectories(directory);
+        Disk.deleteTree(outgoing());
+        Disk.deleteTree(incoming);
+        if (Files.exists(ready())) {
+            Disk.deleteTree(rows);
+            Disk.rename(ready(), rows);
+        }
+        return Files.exists(rows) ? Optional.of(RowStore.open(rows, databases)) : Optional.empty();
+    }
+
+    /** For rows that are closed. */
+    boolean showASoleVoter() throws IOException {
+        Optional<RowStore> rows = open();
+        rows.ifPresent(RowStore::closeNow);
+        return rows.filter(found -> found.applied().getMembers().getVotersCount() == 1)
+                .isPresent();
+    }
+
+    void setRowsAside() throws IOException {
+        Disk.setAside(directory.resolve("rows"));
+    }
+
+    /** An empty directory for rows that {@link #accept} may make this replica's. */
+    Path beginIncoming() throws IOException {
+        discardIncoming();
+        Disk.createDirectories(incoming);
+        return incoming;
+    }
+
+    void discardIncoming() throws IOException {
+        Disk.deleteTree(incoming);
+    }
+
+    Applied appliedByIncoming() {
+        RowStore rows = RowStore.open(incoming, databases);
+        rows.closeNow();
+        return rows.applied();
+    }
+
+    void found(Members founders) throws IOException {
+        RowStore.create(beginIncoming(), databases, founders);
+    }
+
+    void verifyIncoming() {
+        RowStore.verify(incoming, databases);
+    }
+
+    void accept() throws IOException {
+        Disk.sync(incoming);
+        Disk.rename(incoming, ready());
+    }
+
+    /** Rows first take names that {@link #open} discards, since half of them would pass for damage after a crash. */
+    void delete() throws IOException {
+        for (Path rows : List.of(ready(), directory.resolve("rows"))) {
+            Disk.deleteTree(incoming);
+            if (Files.exists(rows)) {
+                Disk.rename(rows, incoming);
+            }
+        }
+        Disk.deleteTree(directory);
+    }
+
+    Path outgoing() {
+        return directory.resolve("outgoing");
+    }
+
+    private Path ready() {
+        return directory.resolve("ready");
+    }
+}

@@ -1,0 +1,151 @@
+package io.tallyhouse.replication.rows;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.replication.WritableRows;
+import io.tallyhouse.runtime.FlushWatch;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+
+/** One group's RocksDB, with its own log off. */
+final class RocksDatabase implements Database {
+    private final RocksDB database;
+    private final ReadOptions readOptions;
+    private final BatchRows rows;
+    private final FlushWatch flushes = new FlushWatch();
+    private boolean closed;
+
+    RocksDatabase(Path directory, Options options) {
+        try {
+            database = RocksDB.open(options, directory.toString());
+        } catch (RocksDBException problem) {
+            throw RocksErrors.unchecked(problem);
+        }
+        readOptions = new ReadOptions();
+        rows = new BatchRows(database, readOptions);
+    }
+
+    @Override
+    public ByteString run(Function<WritableRows, ByteString> command) {
+        return rows.run(() -> command.apply(rows));
+    }
+
+    @Override
+    public boolean isFull() {
+        return rows.isFull();
+    }
+
+    @Override
+    public void store(byte[] reservedKey, byte[] value) {
+        try {
+            rows.store(reservedKey, value);
+        } catch (RocksDBException problem) {
+            throw RocksErrors.unchecked(problem);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] stored(byte[] key) {
+        try {
+            return database.get(key);
+        } catch (RocksDBException problem) {
+            throw RocksErrors.unchecked(problem);
+        }
+    }
+
+    @Override
+    public RowSnapshot snapshot(Runnable onClose) {
+        return new RocksSnapshot(database, onClose);
+    }
+
+    @Override
+    public long sizeBytes() {
+        try {
+            return database.getLongProperty("rocksdb.live-sst-files-size")
+                    + database.getLongProperty("rocksdb.size-all-mem-tables");
+        } catch (RocksDBException problem) {
+            throw RocksErrors.unchecked(problem);
+        }
+    }
+
+    @Override
+    public void flush() {
+        try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+            database.flush(options);
+        } catch (RocksDBException problem) {
+            throw RocksErrors.unchecked(problem);
+        }
+    }
+
+    @Override
+    public void checkpoint(Path directory) {
+        try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(directory.toString());
+        } catch (RocksDBException problem) {
+            throw RocksErrors.unchecked(problem);
+        }
+    }
+
+    @Override
+    public void verify(Runnable betweenFiles) {
+        for (String file : liveFiles()) {
+            betweenFiles.run();
+            try (Options options = new Options();
+                    SstFileReader reader = new SstFileReader(options)) {
+                reader.open(file);
+                reader.verifyChecksum();
+            } catch (RocksDBException problem) {
+                // A compaction may have replaced the file meanwhile.
+                if (liveFiles().contains(file)) {
+                    throw RocksErrors.unchecked(problem);
+                }
+            }
+        }
+    }
+
+    /** Flushes that no compaction has merged yet. From any thread, also after closing. */
+    synchronized int uncompactedFiles() {
+        try {
+            return closed ? 0 : Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
+        } catch (RocksDBException problem) {
+            throw RocksErrors.unchecked(problem);
+        }
+    }
+
+    /** From any thread, also after closing. */
+    synchronized boolean flushIsStuck(long nowNanos) {
+        try {
+            return !closed && flushes.isStuck(database.getLongProperty("rocksdb.num-entries-imm-mem-tables"), nowNanos);
+        } catch (RocksDBException problem) {
+            throw RocksErrors.unchecked(problem);
+        }
+    }
+
+    synchronized boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        database.close();
+        rows.close();
+        readOptions.close();
+    }
+
+    private List<String> liveFiles() {
+        return database.getLiveFilesMetaData().stream()
+                .map(file -> file.path() + file.fileName())
+                .toList();
+    }
+}

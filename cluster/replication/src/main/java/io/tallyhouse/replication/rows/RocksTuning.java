@@ -1,0 +1,162 @@
+package io.tallyhouse.replication.rows;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.replication.ReplicationSettings;
+import io.tallyhouse.replication.platform.DamagedException;
+import io.tallyhouse.runtime.FlushWatch;
+import io.tallyhouse.runtime.Scheduling;
+import io.tallyhouse.runtime.Settings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.Priority;
+import org.rocksdb.RocksDB;
+import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.WriteBufferManager;
+
+/** The options and the memory that all of a node's databases share. */
+public final class RocksTuning implements Databases {
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    private static final int FLUSH_THREADS = 2;
+    private static final int COMPACTION_THREADS = 2 * CompactionPace.AT_ONCE;
+    private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final int DELETION_WINDOW_KEYS = 50_000;
+    private static final int DELETIONS_TO_COMPACT = 49_000;
+
+    private final Cache cache;
+    private final WriteBufferManager writeBuffers;
+    private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    private final CompressionOptions fastCompression =
+            new CompressionOptions().setLevel(1).setEnabled(true);
+    private final CompactionPace pace = new CompactionPace();
+    private final Set<RocksDatabase> databases = ConcurrentHashMap.newKeySet();
+    private final Options options;
+
+    public RocksTuning(Settings settings, MeterRegistry metrics) {
+        startThreads();
+        long writeBufferBytes = settings.get(ReplicationSettings.WRITE_BUFFER_BYTES);
+        // Write buffers are charged to the cache, so its size is the whole budget.
+        cache = new LRUCache(settings.get(ReplicationSettings.CACHE_BYTES) + writeBufferBytes, -1, false, 0.5);
+        writeBuffers = new WriteBufferManager(writeBufferBytes, cache);
+        options = new Options()
+                .setCreateIfMissing(true)
+                .setTableFormatConfig(tableFormat())
+                .setWriteBufferManager(writeBuffers)
+                .setWriteBufferSize(32 << 20)
+                .setMaxWriteBufferNumber(4)
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                .setMemtableWholeKeyFiltering(true)
+                .setAllowConcurrentMemtableWrite(false)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setBottommostCompressionOptions(fastCompression)
+                .setMaxBytesForLevelBase(128 << 20)
+                // Commits land all over the keys, so a level is rewritten whole. Nearer sizes rewrite less.
+                .setMaxBytesForLevelMultiplier(4)
+                .setTargetFileSizeBase(32 << 20)
+                .setMaxBackgroundJobs(4)
+                // A file synced all at once would hold up the shared log's syncs.
+                .setBytesPerSync(1 << 20)
+                .setAllowFAllocate(false)
+                .setMaxFileOpeningThreads(2)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setKeepLogFileNum(2);
+        pace.govern(options);
+        // A scan would step over a long run of tombstones. Shorter runs are in every flush, and pushing each of those
+        // to the bottom would rewrite all the idle tables' rows.
+        options.setTablePropertiesCollectorFactory(
+                List.of(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                        DELETION_WINDOW_KEYS, DELETIONS_TO_COMPACT, 0)));
+        Gauge.builder(
+                        FlushWatch.GAUGE,
+                        () -> anyFlushIsStuck(metrics.config().clock().monotonicTime()) ? 1 : 0)
+                .tag("of", "rows")
+                .register(metrics);
+    }
+
+    @Override
+    public Database create(Path directory) {
+        RocksDatabase database = new RocksDatabase(directory, options);
+        databases.add(database);
+        return database;
+    }
+
+    @Override
+    public Database open(Path directory) {
+        if (!Files.exists(directory.resolve("CURRENT"))) {
+            throw new DamagedException(directory + " holds no database");
+        }
+        return create(directory);
+    }
+
+    @Override
+    public void tidy() {
+        databases.removeIf(RocksDatabase::isClosed);
+        pace.adjust(databases.stream()
+                .mapToInt(RocksDatabase::uncompactedFiles)
+                .max()
+                .orElse(0));
+    }
+
+    @Override
+    public void close() {
+        options.close();
+        fastCompression.close();
+        pace.close();
+        filter.close();
+        writeBuffers.close();
+        cache.close();
+    }
+
+    private boolean anyFlushIsStuck(long nowNanos) {
+        boolean stuck = false;
+        // Each must be looked at every time, to see its progress.
+        for (RocksDatabase database : databases) {
+            stuck |= database.flushIsStuck(nowNanos);
+        }
+        return stuck;
+    }
+
+    /** RocksDB's threads would otherwise inherit the scheduling of whichever thread first opened a database. */
+    private static void startThreads() {
+        Thread starter = Scheduling.PATIENT.threads(Thread::new).newThread(() -> {
+            Env.getDefault().setBackgroundThreads(FLUSH_THREADS, Priority.HIGH);
+            Env.getDefault().setBackgroundThreads(COMPACTION_THREADS, Priority.LOW);
+        });
+        starter.start();
+        Uninterruptibles.joinUninterruptibly(starter);
+    }
+
+    /** Indexes and filters are split and cached like data, so memory does not grow with the rows. */
+    private BlockBasedTableConfig tableFormat() {
+        return new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(8 << 10)
+                .setFilterPolicy(filter)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinTopLevelIndexAndFilter(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+    }
+}

@@ -1,0 +1,109 @@
+package io.tallyhouse.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void aGroupMovesOffItsLeaderAndBackWithoutFailingARequest() throws IOException {
+        try (ReplicaCluster cluster = ReplicaCluster.ofThree(directory, Map.of());
+                LedgerClients load = new LedgerClients(cluster, "b", "c")) {
+            cluster.start("d");
+            move(cluster, "b", "c", "d");
+            cluster.node("a").replicas().retire(ReplicaCluster.GROUP);
+            ReplicaCluster.eventually()
+                    .until(() -> !Files.exists(cluster.node("a").directory.resolve("groups/1")));
+            load.awaitMore(20);
+            move(cluster, "a", "b", "c");
+
+            load.verifyOn("a");
+            assertThat(load.failures()).isZero();
+        }
+    }
+
+    @Test
+    void aDeadNodeIsReplacedAndTheNewMembershipSurvivesARestart() throws IOException {
+        try (ReplicaCluster cluster = ReplicaCluster.ofThree(directory, Map.of())) {
+            cluster.fill("a", 10);
+            cluster.node("a").losePower();
+            cluster.start("d");
+            move(cluster, "b", "c", "d");
+            for (ReplicaNode node : cluster.running()) {
+                node.losePower();
+            }
+            cluster.start("b", "c", "d");
+
+            assertThat(cluster.countOn("d")).isEqualTo(10);
+        }
+    }
+
+    @Test
+    void aGroupGrowsFromOneAndShrinksToAnother() throws IOException {
+        try (ReplicaCluster cluster = new ReplicaCluster(directory, 1, Map.of(), "a")) {
+            cluster.start("b", "c");
+            try (LedgerClients load = new LedgerClients(cluster, "b")) {
+                move(cluster, "a", "b", "c");
+                move(cluster, "c");
+                load.awaitMore(20);
+                load.verifyOn("c");
+            }
+        }
+    }
+
+    @Test
+    void aDiskFromBeforeTheGroupGrewDoesNotServeAlone() throws IOException {
+        try (ReplicaCluster cluster = new ReplicaCluster(directory, 1, Map.of(), "a")) {
+            ReplicaNode a = cluster.node("a");
+            cluster.awaitHealthy();
+            a.stop();
+            Path alone = a.copyOfDisk();
+            cluster.start("a", "b", "c");
+            move(cluster, "a", "b", "c");
+            cluster.fill("b", 5);
+
+            a.losePower();
+            a.restoreDisk(alone);
+            cluster.network.partition(List.of("a"), List.of("b", "c"));
+            cluster.start("a");
+            assertThat(ReplicationTest.failureOf(a.groups().query(ReplicaCluster.GROUP, ByteString.EMPTY)))
+                    .isEqualTo(Failure.UNAVAILABLE);
+
+            cluster.network.heal();
+            assertThat(cluster.countOn("a")).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void aRemovedNodeThatKeptItsRowsCanBeAddedAgain() throws IOException {
+        try (ReplicaCluster cluster = ReplicaCluster.ofThree(directory, Map.of())) {
+            cluster.fill("a", 3);
+            move(cluster, "a", "b");
+            move(cluster, "a", "b", "c");
+
+            assertThat(cluster.countOn("c")).isEqualTo(3);
+        }
+    }
+
+    private static void move(ReplicaCluster cluster, String... members) {
+        cluster.setMembers(members);
+        Futures.await(cluster.node("b")
+                .replicas()
+                .changeMembers(ReplicaCluster.GROUP, List.of(members))
+                .orTimeout(60, TimeUnit.SECONDS));
+        assertThat(cluster.awaitHealthy().getFirst().voters()).containsExactlyInAnyOrder(members);
+    }
+}

@@ -1,0 +1,104 @@
+package io.tallyhouse.replication.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MockClock;
+import io.micrometer.core.instrument.simple.SimpleConfig;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.runtime.FlushWatch;
+import io.tallyhouse.runtime.Settings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.rocksdb.Env;
+import org.rocksdb.Priority;
+
+/** RocksDB's background work. Its threads belong to the whole process, and one test takes them away. */
+@Isolated
+class RocksTuningTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final int VALUE_BYTES = 1 << 10;
+
+    private final MockClock clock = new MockClock();
+    private final MeterRegistry metrics = new SimpleMeterRegistry(SimpleConfig.DEFAULT, clock);
+    private final Random random = new Random(1);
+    private final RocksTuning tuning = new RocksTuning(Settings.DEFAULTS, metrics);
+    private RocksDatabase database;
+
+    @BeforeEach
+    void open(@TempDir Path directory) {
+        database = (RocksDatabase) tuning.create(directory);
+    }
+
+    @AfterEach
+    void close() {
+        database.close();
+        tuning.close();
+    }
+
+    /** Only a least time is asked, which no slow machine can break. */
+    @Test
+    void aCompactionIsNoFasterThanThePace() {
+        Stopwatch sinceLastFlush = Stopwatch.createUnstarted();
+        for (int file = 0; file < 4; file++) {
+            write(CompactionPace.LEAST_BYTES_PER_SECOND / 2);
+            sinceLastFlush.reset().start();
+            database.flush();
+        }
+
+        await().atMost(PATIENCE).until(() -> database.uncompactedFiles() == 0);
+
+        assertThat(sinceLastFlush.elapsed()).isGreaterThan(Duration.ofMillis(1800));
+    }
+
+    @Test
+    void aFlushThatMakesNoProgressShowsUntilItEnds() {
+        clock.add(FlushWatch.STUCK_AFTER);
+        write(VALUE_BYTES);
+        assertThat(isStuckAfter(FlushWatch.STUCK_AFTER)).isFalse();
+
+        CompletableFuture<Void> flushed;
+        Env threads = Env.getDefault();
+        int flushers = threads.getBackgroundThreads(Priority.HIGH);
+        int compactors = threads.getBackgroundThreads(Priority.LOW);
+        threads.setBackgroundThreads(0, Priority.HIGH).setBackgroundThreads(0, Priority.LOW);
+        try {
+            flushed = CompletableFuture.runAsync(database::flush);
+            await().atMost(PATIENCE).until(() -> isStuckAfter(FlushWatch.STUCK_AFTER));
+        } finally {
+            threads.setBackgroundThreads(flushers, Priority.HIGH).setBackgroundThreads(compactors, Priority.LOW);
+        }
+
+        flushed.join();
+        assertThat(isStuckAfter(FlushWatch.STUCK_AFTER)).isFalse();
+    }
+
+    private boolean isStuckAfter(Duration time) {
+        clock.add(time);
+        return metrics.get(FlushWatch.GAUGE).gauge().value() > 0;
+    }
+
+    /** Of values that do not compress, all over the keys. */
+    private void write(long bytes) {
+        database.run(rows -> {
+            for (long written = 0; written < bytes; written += VALUE_BYTES) {
+                byte[] value = new byte[VALUE_BYTES];
+                random.nextBytes(value);
+                rows.put(Ints.toByteArray(random.nextInt(1 << 30)), value);
+            }
+            return ByteString.EMPTY;
+        });
+        database.store(new byte[] {(byte) 0xFF}, new byte[1]);
+    }
+}

@@ -1,7 +1,0 @@
-package io.tallyhouse.gateway.auth;
-
-import io.tallyhouse.catalog.home.Client;
-import io.tallyhouse.model.access.Permit;
-
-/** The bearer of a valid token. Call {@code permit().confirm()} before acting for it. */
-public record SignedIn(Client client, Permit permit) {}

@@ -1,16 +1,0 @@
-# A creating post from 0.2.0 made its table again when it was resent after the upgrade
-
-**Found by** an independent tester (a model), on the operator's tools.
-
-**How it showed.** A keyed post with `create=true` landed on 0.2.0. After the upgrade its table was dropped or renamed, and the post was resent. It got 200, and the name was back with the rows.
-After a rename they were in both tables. A post that first landed on this release gets 410 instead.
-
-**Cause.** [The fix for late posts](bug-creating-post-revives-a-table.md) has the home shard note each such key. Release 0.2.0 wrote no such note, so the key lives only in the table that has lost the name.
-
-**What was done.** The code is unchanged, and no fix was tried. The case needs a resend, an upgrade and a drop or rename within one key's lifetime, which is an hour by default, and 0.2.0 behaved the same.
-The changelog's steps for upgrading say to let such posts finish first, or to wait that long before a drop or rename.
-
-We weighed two fixes later, and built neither. Copying every table's keys to its home shard at the upgrade is a migration across shards, and 0.2.0 did not record which keys were of creating posts.
-Refusing to make a table for a key that is dated before the upgrade would also refuse the first posts of senders that retried through the upgrade, and would miss undated keys.
-
-**Test.** `FinalAnswersIT#norDoesOneThatLandedBeforeTheUpgrade` is expected to fail. It runs no node of 0.2.0: a post without `create` stands in, since that too leaves its key only in the table.

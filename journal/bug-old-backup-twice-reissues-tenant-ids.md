@@ -1,22 +1,0 @@
-# An old backup that was brought back twice issued a tenant's id again
-
-**Found by** an independent tester (a model), from the code. A reviewer (a model) showed it in a unit test. It was not run on real nodes.
-
-**How it showed.** The registry went back twice to one copy that was over 27.5 hours old, and the first tenant after each got the same id. The ids had to be ahead of the clock, as they are for months after a rebuild.
-
-**Cause.** A rebuild skips 100 ids for each second of its gap, but at most ten million, from the later of the last id and the clock. Past that bound, and ahead of the clock, nothing in the sum depended on the time.
-
-**Fix.** The rest of the gap now counts at one id a second, so the ids keep their lead. A clock that is far ahead still adds at most a billion in all.
-
-The first attempt added this to the last id. A registration that 0.2.0 had logged after a rebuild could then have been replayed with another id than was acknowledged. So the sum is a floor in a row of its own, which only this release's registrations heed.
-
-**Cost.** The registry gains a row. A clock that is behind the copy still gives the same ids, as [for snapshots](bug-two-rebuilds-issue-the-same-ids.md).
-
-**Tests.** `TenantIdsTest#aCopyOfAnyAgeThatIsBroughtBackTwiceIssuesNoIdAgain` failed for 28 hours and for 100 days without the fix. Two more tests there guard the replay and the bound.
-
-## Still open: more tenants than seconds
-
-An independent tester (a model), on the operator's tools, brought a backup of 30 hours back twice on real nodes, 40 to 80 s apart, with 200 new tenants after each. In two runs 159 and 118 ids were issued again.
-Past 27.5 hours the floor moves by one id a second, and not by a hundred. A hundred a second for any age would use up the 31 bits in 250 days, so only a rate between the two is left to try; it was not tried.
-Whether an old token reaches the new tenant was not tested. Its secrets' serials are drawn at random, which should prevent it.
-`TenantIdsTest#evenIfMoreTenantsThanSecondsCameBetweenTheTwo` is the expected failure.

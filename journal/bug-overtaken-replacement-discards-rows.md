@@ -1,76 +1,0 @@
-# An overtaken create-or-replace discarded acknowledged rows
-
-## Who found it
-It was a known issue, kept on purpose because Iceberg's own catalogs let a replacement win.
-
-## How it showed
-Rows that were acknowledged while an engine wrote its replacement left the table, even when the replacement was selected from that table. A copy of the request that came after its key had
-expired emptied the table again.
-
-## The cause
-Such a request asserts nothing about `main`, and the catalog renumbered its snapshots past any commits that had overtaken it.
-
-## The fix
-The first snapshot's sequence number says which head the engine loaded. The catalog reads the snapshots since then, and answers 409 unless each is a rewrite or an empty append. One that has expired
-counts as a change. The commit is then a compare-and-swap on the head that was checked. A late copy is refused by the same rule, since its first landing is among those snapshots.
-
-A replacement with no snapshot removes `main` only if the table that it loaded had one. If not, it used to pass for a change of schema and keep the rows that had overtaken it. It now gets the same 409, as
-`EmptyReplacementIT#isRefusedIfTheTableWasEmpty` shows.
-
-## A replacement with no snapshot, of a table with rows
-This still took effect at its commit, and we had argued that it had no fix. We went through Iceberg's client for anything that tells of the load.
-
-| sign | why it does not serve |
-|---|---|
-| The request | `UpdateRequirements.forReplaceTable` asserts only the UUID and the highest ids. An overtaken request has the same body as a fresh one. |
-| The sender's last load | The client loads the table again just before it commits, and may reach another node each time. |
-| A 409 if the table changed a moment ago | The client sends the same request again, which then lands. Refusing for longer would refuse an `INSERT` followed by a `REPLACE`. |
-| A token for each load, which the commit would bring back | Clients would keep and renew a session for each snapshot that they load. Not built. |
-
-Refusing every such replacement of a table with rows would stop plain use.
-
-We had missed that the client's HTTP library keeps cookies. The client also begins each replacement by asking whether a view has the name. So that 404 sets a cookie, the next load of the table
-writes its snapshot into it, and the commit brings it back to whichever node it reaches. The rule above then applies. The server keeps nothing, and the cookie is no credential.
-
-A cookie for every load would be overwritten by the client's later loads, and a client that lists many tables would hold one for each. So only that load sets it, and tables share a few names.
-
-The check is skipped, as before, if the cookie is missing. That happens if a proxy drops it, or if an hour passes.
-The statement reads no rows, so its result is then that of running it at its commit, and the rows stay in the history.
-
-An independent tester (a model), on the fixes, found that the cookie can also be wrong. If another thread of the client loads the table while the replacement's load is under way, both replies set the cookie, and the
-later one wins. With a proxy that held a `SELECT`'s load back, Spark's `REPLACE TABLE` discarded a post that it had not loaded, in both of two runs. Without a proxy, that happened in none of 276 tries.
-The same tester lost the check by replacing other tables, which shared 16 cookies, and by calling `viewExists`, which cleared the cookie.
-
-Now each noted load is a cookie of its own, and the oldest counts. A question about a view clears them only once a replacement of that table has been answered. The answer itself cannot clear them, because the client sends a
-refused commit again. A table takes a slot that no running replacement has, out of 32. If all are taken it takes another table's, and that table's replacement is refused. We did not scope cookies by `Path`, since
-a proxy that adds a prefix would then silently turn the check off. `EmptyReplacementIT#isRefusedThoughItsCookieIsLost` and `#isRefusedThoughASlowLoadOfAnotherThreadIsAnsweredLater` failed before this change.
-
-A replacement that follows an abandoned one, or a `viewExists` and a load, gets one needless 409 if rows have changed since. A client that keeps cookies, and replaces a table without asking for the view first, is refused for up to an hour
-if it has asked for a view that took that table's first slot. We know of no such client.
-
-A client could also lose the check with three replacements of one table. While the first ran, a second landed and ended the slot, and the third cleared the first one's load.
-Now a slot is marked as shared when a replacement begins in it after another has loaded the table, and a replacement that lands does not end a shared slot. Only a refusal does.
-`EmptyReplacementIT#isRefusedThoughItsClientEndedASecondAndBeganAThird` and `#andThoughSeveralOthersLandedMeanwhile` failed before this change.
-The one needless 409 after an abandoned replacement can now come later, after others have landed. Nine replacements in a row in Spark, with and without a query, got none.
-
-One case is still open. If a replacement of the table has been refused, and the client begins another while an earlier one still runs or retries, the earlier one is checked against the newer load.
-`EmptyReplacementIT#andThoughASecondWasRefusedAndItsClientBeganAThird` shows it, and is expected to fail. No cookie can mend it: its requests are those of a client that abandoned the first and runs the refused one again,
-which must land, as `#isRefusedThoughItsCookieIsLost` requires. Counting refusals does not tell them apart either, since the client sends each refused commit several times.
-By reading, the mark is also missed if the second begins before the first one's load is answered, and overwritten by the answer to a commit that was sent before it. Only the token for each load would end all of these.
-
-`EmptyReplacementIT#isRefusedIfTheTableHadRows` failed before the fix. The cost is that such a replacement, too, needs a gap between commits, and that a client may send about 3 KB of cookies.
-
-## The cost
-An engine's replacement of a busy table needs a gap between commits. So did SQL's `CREATE OR REPLACE TABLE`, which then [starved](bug-sql-replacement-starves.md). An overtaken replacement reads the later snapshots' rows.
-Speed was not measured.
-
-## The test
-`StockClientIT#aReplacementThatNewRowsOvertookIsRefusedAndLosesNothing`. Three tests that had appends overtake a replacement now have rewrites do so.
-Seven tests of Iceberg's compatibility kit expect the old behaviour, and the manual now lists them.
-
-## A replacement that keeps its columns
-An independent tester (a model), checking a record of clients' requests, raced two replacements and got one's columns with the other's rows. Iceberg's builder sends no
-`set-current-schema` if the columns are those that it loaded, and a replacement asserts no schema. The rule above refuses it only if the winner made a snapshot. So a replacement
-that sets no schema now also gets 409 unless its snapshot names the current one.
-`StockClientIT#aReplacementThatSetsNoSchemaIsRefusedOnceAnotherHasChangedTheColumns` shows it. The first version of that test used the stock client, and was wrong: its
-replacement landed, with or without the fix. That client adds `set-current-schema` itself, so it restores its own columns.

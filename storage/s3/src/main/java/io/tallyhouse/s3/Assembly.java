@@ -1,0 +1,93 @@
+package io.tallyhouse.s3;
+
+import com.google.common.io.ByteSource;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.s3.payload.VerifiedStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins an upload's parts into their object. Any node may run it, any number of times, also at once. */
+record Assembly(ObjectStore store, Completion completion) {
+    private static final Logger LOG = LoggerFactory.getLogger(Assembly.class);
+
+    StoredObject run() throws IOException {
+        List<String> keys = new ArrayList<>();
+        completion.parts().forEach(part -> keys.add(part.key()));
+        keys.add(completion.key());
+        List<Optional<StoredObject>> found = store.findAll(keys);
+        if (found.getLast()
+                .filter(existing -> existing.size() != completion.size())
+                .isPresent()) {
+            throw S3Exception.keyTaken();
+        }
+        List<StoredObject> parts = found.subList(0, completion.parts().size()).stream()
+                .flatMap(Optional::stream)
+                .toList();
+        StoredObject object = parts.size() == completion.parts().size() ? join(parts) : earlierResult();
+        try {
+            store.deleteAll(parts.stream().map(StoredObject::version).toList());
+        } catch (RequestException failed) {
+            LOG.debug("Left the parts of {} to the orphan sweep: {}", object.key(), failed.getMessage());
+        }
+        return object;
+    }
+
+    private StoredObject join(List<StoredObject> parts) throws IOException {
+        try (InputStream content = verified(
+                index -> store.read(parts.get(index), 0, parts.get(index).size()))) {
+            return store.put(completion.key(), content);
+        } catch (RequestException failed) {
+            if (failed.failure() != Failure.NOT_FOUND) {
+                throw failed;
+            }
+            // A resend of this request has finished first and deleted the parts under us.
+            return earlierResult();
+        }
+    }
+
+    /** Without the parts, the object is ours if its bytes are those that their tags describe. */
+    private StoredObject earlierResult() throws IOException {
+        StoredObject object = store.stat(completion.key())
+                .orElseThrow(
+                        () -> S3Error.INVALID_PART.because("a part was never uploaded, or the upload was aborted"));
+        long[] offsets = new long[completion.parts().size() + 1];
+        for (int index = 0; index < completion.parts().size(); index++) {
+            offsets[index + 1] = offsets[index] + completion.parts().get(index).size();
+        }
+        if (object.size() != completion.size()) {
+            throw S3Exception.keyTaken();
+        }
+        try (InputStream content =
+                verified(index -> store.read(object, offsets[index], offsets[index + 1] - offsets[index]))) {
+            content.transferTo(OutputStream.nullOutputStream());
+        } catch (S3Exception otherBytes) {
+            throw S3Exception.keyTaken();
+        }
+        return object;
+    }
+
+    /** All parts in order, opened one at a time. */
+    private InputStream verified(IntFunction<InputStream> openPart) throws IOException {
+        List<ByteSource> sources = IntStream.range(0, completion.parts().size())
+                .<ByteSource>mapToObj(index -> new ByteSource() {
+                    @Override
+                    public InputStream openStream() {
+                        Completion.Part part = completion.parts().get(index);
+                        return new VerifiedStream(openPart.apply(index), part.size(), part.checksums());
+                    }
+                })
+                .toList();
+        return new VerifiedStream(ByteSource.concat(sources).openStream(), completion.size(), completion.checksums());
+    }
+}

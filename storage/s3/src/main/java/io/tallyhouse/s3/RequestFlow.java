@@ -1,0 +1,232 @@
+package io.tallyhouse.s3;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.Throwables;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.tallyhouse.admission.Pass;
+import io.tallyhouse.admission.Seat;
+import io.tallyhouse.admission.Work;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.Permit;
+import io.tallyhouse.s3.http.RequestMemory;
+import io.tallyhouse.s3.http.RequestTarget;
+import io.tallyhouse.s3.http.S3Exchange;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one request through authentication and admission to its operation, and turns any failure into S3's error reply.
+ * One thread at a time uses it.
+ */
+public final class RequestFlow {
+    /** A longer body outlasts its turn, and only the limit on bytes paces it from then on. */
+    private static final long MAX_WEIGHED_BYTES = 16 << 20;
+
+    private final S3Dispatcher dispatcher;
+    private final S3Exchange exchange;
+    private final Seat seat;
+    private final long startNanos = System.nanoTime();
+    private @Nullable Call authenticated;
+    private @Nullable Operation operation;
+    /** Zero for a stranger. */
+    private int tenant;
+
+    private long memoryBytes;
+    private @Nullable Pass turn;
+
+    RequestFlow(S3Dispatcher dispatcher, S3Exchange exchange, Seat seat) {
+        this.dispatcher = dispatcher;
+        this.exchange = exchange;
+        this.seat = seat;
+    }
+
+    /** Serves the request on a thread that may block. */
+    public void run() {
+        Throwable failure = null;
+        try {
+            Call call = authenticated == null ? authenticate() : authenticated;
+            Permit permit = call.caller().permit();
+            // All credentials come with a pin or a hold. A node that is cut off reads nothing, for want of a majority.
+            Runnable confirm = readsObject(call) ? permit::confirmForPin : permit::confirm;
+            confirm.run();
+            turn = Futures.await(admit(call));
+            exchange.moveBytesUnder(turn, confirm);
+            dispatcher.run(requireNonNull(operation), call);
+        } catch (IOException | RuntimeException | Error problem) {
+            failure = problem;
+        }
+        exchange.moveBytesUnder(Pass.FREE, () -> {});
+        end(failure);
+    }
+
+    /**
+     * Serves a PUT whose whole body has arrived, on its socket's loop and without blocking.
+     *
+     * @return false if it must be {@link #run} instead
+     */
+    public boolean begin(EventLoop loop, Runnable done) {
+        Executor onLoop = task -> {
+            if (loop.inEventLoop()) {
+                task.run();
+            } else {
+                loop.execute(task);
+            }
+        };
+        CompletableFuture<?> served;
+        try {
+            Call call = authenticate();
+            if (!ObjectWrites.isPlain(call) || !call.caller().permit().isConfirmed()) {
+                return false;
+            }
+            served = admit(call)
+                    .thenComposeAsync(pass -> payForBody(pass, loop), onLoop)
+                    .thenCompose(_ -> dispatcher.writes().beginPut(call, onLoop));
+        } catch (RuntimeException problem) {
+            served = CompletableFuture.failedFuture(problem);
+        }
+        var _ = served.whenCompleteAsync(
+                (_, failure) -> {
+                    try {
+                        end(failure instanceof CompletionException wrapper ? wrapper.getCause() : failure);
+                    } finally {
+                        // As a task of its own, so that pipelined requests do not deepen the stack.
+                        loop.execute(done);
+                    }
+                },
+                onLoop);
+        return true;
+    }
+
+    private boolean readsObject(Call call) {
+        HttpMethod method = exchange.request().method();
+        return (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD))
+                && !call.target().key().isEmpty();
+    }
+
+    private Call authenticate() {
+        try {
+            if (exchange.request().decoderResult().isFailure()) {
+                throw S3Error.INVALID_REQUEST.because("the request is not HTTP, or its line or headers exceed 16 KiB");
+            }
+            RequestTarget target = RequestTarget.parse(exchange.request().uri());
+            authenticated =
+                    new Call(exchange, target, dispatcher.authenticator().authenticate(exchange.request(), target));
+            return authenticated;
+        } catch (S3Exception | RequestException stranger) {
+            exchange.closeAfterReply();
+            throw stranger;
+        }
+    }
+
+    /** Completes when the request's turn has come. */
+    private CompletableFuture<Pass> admit(Call call) {
+        tenant = call.grant().table().tenant();
+        takeSeat();
+        operation = Operation.of(exchange.request(), call.target());
+        checkNames(call.target());
+        long neededBytes = RequestMemory.estimateBytes(operation, exchange.request());
+        dispatcher.memory().take(tenant, neededBytes);
+        memoryBytes = neededBytes;
+        Pass pass;
+        try {
+            pass = dispatcher.admission().admit(tenant, Work.STORE, Math.min(bodyBytes(), MAX_WEIGHED_BYTES));
+        } catch (RequestException refusal) {
+            throw S3Error.SLOW_DOWN.because(refusal.getMessage());
+        }
+        return pass.turn().handle((_, refusal) -> {
+            if (refusal != null) {
+                throw S3Error.SLOW_DOWN.because(
+                        String.valueOf(Throwables.getRootCause(refusal).getMessage()));
+            }
+            return pass;
+        });
+    }
+
+    private void takeSeat() {
+        try {
+            seat.take(tenant);
+        } catch (RequestException refusal) {
+            exchange.closeAfterReply();
+            throw S3Error.SLOW_DOWN.because(refusal.getMessage());
+        }
+    }
+
+    private static void checkNames(RequestTarget target) {
+        if (!target.bucket().equals(TableId.BUCKET)) {
+            throw S3Error.NO_SUCH_BUCKET.because("the only bucket is " + TableId.BUCKET + ", addressed in path style");
+        }
+        if (!target.key().isEmpty()) {
+            ObjectKeys.check(target.key());
+        }
+    }
+
+    /** Completes, on the loop, once the tenant's limit on bytes allows the body. */
+    private CompletableFuture<?> payForBody(Pass pass, EventLoop loop) {
+        turn = pass;
+        CompletableFuture<Void> paid = new CompletableFuture<>();
+        long pauseNanos = pass.moved(bodyBytes());
+        if (pauseNanos > 0) {
+            var _ = loop.schedule(() -> paid.complete(null), pauseNanos, NANOSECONDS);
+        } else {
+            paid.complete(null);
+        }
+        return paid;
+    }
+
+    private long bodyBytes() {
+        return HttpUtil.getContentLength(exchange.request(), 0L);
+    }
+
+    private void end(@Nullable Throwable failure) {
+        if (turn != null) {
+            turn.finish(failure == null ? Pass.Outcome.DONE : Pass.Outcome.FAILED, 0);
+        }
+        if (memoryBytes > 0) {
+            dispatcher.memory().giveBack(tenant, memoryBytes);
+        }
+        if (failure != null) {
+            refuse(S3Exception.from(failure));
+        }
+        dispatcher.record(operation, exchange.status(), System.nanoTime() - startNanos);
+    }
+
+    private void refuse(S3Exception refusal) {
+        if (tenant != 0) {
+            HttpRequest request = exchange.request();
+            dispatcher
+                    .admission()
+                    .refusals()
+                    .note(
+                            tenant,
+                            exchange.id(),
+                            request.method().name(),
+                            request.uri(),
+                            refusal.error().status().code(),
+                            String.valueOf(refusal.getMessage()));
+        }
+        if (exchange.status() != null) {
+            exchange.abort();
+            return;
+        }
+        exchange.replyHeaders().clear();
+        if (refusal.error() == S3Error.SLOW_DOWN) {
+            exchange.replyHeaders().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+        }
+        try {
+            exchange.send(refusal.error().status(), refusal.toXml());
+        } catch (S3Exception clientGone) {
+            exchange.abort();
+        }
+    }
+}

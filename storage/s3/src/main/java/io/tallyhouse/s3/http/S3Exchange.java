@@ -1,0 +1,204 @@
+package io.tallyhouse.s3.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.tallyhouse.admission.Pass;
+import io.tallyhouse.admission.RecentRefusals;
+import io.tallyhouse.s3.S3Error;
+import io.tallyhouse.s3.Xml;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP request and its reply, as blocking calls. A reply is either sent whole, or begun, written and ended. On the
+ * socket's event loop, sending does not wait, and {@link #finish} does instead.
+ */
+public final class S3Exchange {
+    private final String id = RecentRefusals.newRequestId();
+    private final HttpRequest request;
+    private final SocketChannel channel;
+    private final Duration stall;
+    private final ClientTimeout patience;
+    private final RequestBody body;
+    private final HttpHeaders replyHeaders = new DefaultHttpHeaders();
+    private @Nullable HttpResponseStatus status;
+    private boolean reusable;
+    private @Nullable ChannelFuture written;
+    private Pass pass = Pass.FREE;
+    private Runnable accessCheck = () -> {};
+
+    S3Exchange(HttpRequest request, SocketChannel channel, Inbound inbound, Duration stall) {
+        this.request = request;
+        this.channel = channel;
+        this.stall = stall;
+        this.patience = new ClientTimeout(stall);
+        this.body = new RequestBody(
+                inbound, patience, this::pace, HttpUtil.is100ContinueExpected(request) ? this::invite : null);
+        this.reusable = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
+    }
+
+    public String id() {
+        return id;
+    }
+
+    public HttpRequest request() {
+        return request;
+    }
+
+    public @Nullable String header(CharSequence name) {
+        return request.headers().get(name);
+    }
+
+    public InputStream body() {
+        return body;
+    }
+
+    public HttpHeaders replyHeaders() {
+        return replyHeaders;
+    }
+
+    /** Null until the reply has begun. */
+    public @Nullable HttpResponseStatus status() {
+        return status;
+    }
+
+    public void send(HttpResponseStatus replyStatus) {
+        send(replyStatus, new byte[0]);
+    }
+
+    public void send(HttpResponseStatus replyStatus, Xml document) {
+        replyHeaders.set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_XML);
+        send(replyStatus, (Xml.DECLARATION + document).getBytes(UTF_8));
+    }
+
+    public void send(HttpResponseStatus replyStatus, byte[] content) {
+        if (!replyHeaders.contains(HttpHeaderNames.CONTENT_LENGTH)) {
+            replyHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
+        }
+        settle(replyStatus);
+        transmit(
+                new DefaultFullHttpResponse(
+                        HttpVersion.HTTP_1_1,
+                        replyStatus,
+                        Unpooled.wrappedBuffer(content),
+                        replyHeaders,
+                        LastHttpContent.EMPTY_LAST_CONTENT.trailingHeaders()),
+                content.length);
+    }
+
+    public void begin(HttpResponseStatus replyStatus) {
+        if (!replyHeaders.contains(HttpHeaderNames.CONTENT_LENGTH)) {
+            replyHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
+        settle(replyStatus);
+        transmit(new DefaultHttpResponse(HttpVersion.HTTP_1_1, replyStatus, replyHeaders), 0);
+    }
+
+    /** Returns once the socket has taken the bytes, so the array can be used again. */
+    public void write(byte[] content, int length) {
+        transmit(new DefaultHttpContent(Unpooled.wrappedBuffer(content, 0, length)), length);
+    }
+
+    public void end() {
+        transmit(LastHttpContent.EMPTY_LAST_CONTENT, 0);
+    }
+
+    /** @param check runs for each piece of a body, so that a slow transfer does not outlast its credentials' revocation */
+    public void moveBytesUnder(Pass charged, Runnable check) {
+        accessCheck = check;
+        pass = charged;
+    }
+
+    public void closeAfterReply() {
+        reusable = false;
+    }
+
+    /** The only way left to say that a reply which has begun is not whole. */
+    public void abort() {
+        reusable = false;
+        var _ = channel.close();
+    }
+
+    /** Whether {@link #finish} would not block. */
+    boolean canFinishAtOnce() {
+        return body.hasArrived() && (written == null || written.isDone());
+    }
+
+    /**
+     * Tells whether another request may follow. An unread body is taken first even if none may: closing on it would
+     * reset the connection, and the client would see that instead of our reply.
+     */
+    boolean finish() {
+        if (written != null && channel.isActive() && !hasLeft(written)) {
+            abort();
+        }
+        if (!reusable && channel.isActive()) {
+            var _ = channel.shutdownOutput();
+        }
+        return body.discard(stall) && reusable;
+    }
+
+    /** A stream cannot be refused halfway, so it sleeps off its tenant's debt. */
+    private void pace(int bytes) {
+        if (bytes > 0) {
+            long pauseNanos = pass.moved(bytes);
+            if (pauseNanos > 0) {
+                Uninterruptibles.sleepUninterruptibly(pauseNanos, TimeUnit.NANOSECONDS);
+            }
+            accessCheck.run();
+        }
+    }
+
+    private void invite() {
+        transmit(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), 0);
+    }
+
+    private void settle(HttpResponseStatus replyStatus) {
+        status = replyStatus;
+        replyHeaders.set("x-amz-request-id", id);
+        reusable = reusable && (body.hasArrived() || !announcesBody());
+        if (!reusable) {
+            replyHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        }
+    }
+
+    private boolean announcesBody() {
+        return HttpUtil.isTransferEncodingChunked(request) || HttpUtil.getContentLength(request, 0L) > 0;
+    }
+
+    private void transmit(HttpObject message, int bytes) {
+        pace(bytes);
+        long startNanos = System.nanoTime();
+        written = channel.writeAndFlush(message);
+        // The piece earns its time beforehand, as we cannot see it leave bit by bit.
+        patience.waited(0, bytes);
+        if (!channel.eventLoop().inEventLoop() && !hasLeft(written)) {
+            abort();
+            throw S3Error.REQUEST_TIMEOUT.because("the client stopped reading");
+        }
+        patience.waited(System.nanoTime() - startNanos, 0);
+    }
+
+    private boolean hasLeft(ChannelFuture write) {
+        return write.awaitUninterruptibly(patience.remainingNanos(), TimeUnit.NANOSECONDS) && write.isSuccess();
+    }
+}

@@ -1,0 +1,90 @@
+package io.tallyhouse.s3.payload;
+
+import com.google.common.primitives.Longs;
+import io.tallyhouse.s3.S3Error;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.zip.Checksum;
+
+/** The checksums that a client can declare, named as S3 names them. */
+public enum ChecksumAlgorithm {
+    CRC32,
+    CRC32C,
+    CRC64NVME,
+    MD5,
+    SHA1,
+    SHA256,
+    SHA512;
+
+    public static final String HEADER_PREFIX = "x-amz-checksum-";
+
+    /** A checksum being computed. */
+    public interface Running {
+        void update(byte[] bytes, int offset, int length);
+
+        byte[] finish();
+    }
+
+    /** One that we do not know is refused, because the client counts on it being verified. */
+    static ChecksumAlgorithm named(String name) {
+        try {
+            return valueOf(name.toUpperCase(Locale.ROOT));
+        } catch (IllegalArgumentException unknown) {
+            throw S3Error.INVALID_REQUEST.because("the checksum must be one of " + Arrays.toString(values()));
+        }
+    }
+
+    String header() {
+        return HEADER_PREFIX + name().toLowerCase(Locale.ROOT);
+    }
+
+    public Running start() {
+        return switch (this) {
+            case CRC32 -> running(new java.util.zip.CRC32(), Integer.BYTES);
+            case CRC32C -> running(new java.util.zip.CRC32C(), Integer.BYTES);
+            case CRC64NVME -> running(new Crc64Nvme(), Long.BYTES);
+            case MD5 -> running(messageDigest("MD5"));
+            case SHA1 -> running(messageDigest("SHA-1"));
+            case SHA256 -> running(messageDigest("SHA-256"));
+            case SHA512 -> running(messageDigest("SHA-512"));
+        };
+    }
+
+    public static MessageDigest messageDigest(String name) {
+        try {
+            return MessageDigest.getInstance(name);
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+
+    private static Running running(Checksum crc, int widthBytes) {
+        return new Running() {
+            @Override
+            public void update(byte[] bytes, int offset, int length) {
+                crc.update(bytes, offset, length);
+            }
+
+            @Override
+            public byte[] finish() {
+                return Arrays.copyOfRange(Longs.toByteArray(crc.getValue()), Long.BYTES - widthBytes, Long.BYTES);
+            }
+        };
+    }
+
+    private static Running running(MessageDigest digest) {
+        return new Running() {
+            @Override
+            public void update(byte[] bytes, int offset, int length) {
+                digest.update(bytes, offset, length);
+            }
+
+            @Override
+            public byte[] finish() {
+                return digest.digest();
+            }
+        };
+    }
+}

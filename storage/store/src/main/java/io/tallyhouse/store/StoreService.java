@@ -1,0 +1,111 @@
+package io.tallyhouse.store;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.membership.Cluster;
+import io.tallyhouse.membership.Role;
+import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.store.agreement.Coordinator;
+import io.tallyhouse.store.agreement.Placement;
+import io.tallyhouse.store.disk.StoreDisk;
+import io.tallyhouse.store.disk.Syncer;
+import io.tallyhouse.store.repair.StoreRebuilder;
+import io.tallyhouse.transport.Transport;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The object store on one node: a client always, and a holder of copies if it has the role. */
+public final class StoreService implements AutoCloseable {
+    private final ObjectStore objects;
+    private final StoreRebuilder rebuilder;
+    private final @Nullable Holder holder;
+
+    private StoreService(Coordinator coordinator, @Nullable Holder holder) {
+        this.objects = new ReplicatedStore(coordinator);
+        this.rebuilder = new StoreRebuilder(coordinator);
+        this.holder = holder;
+    }
+
+    /** Returns without waiting for other nodes. Only a node that holds copies touches {@code directory}. */
+    public static StoreService start(
+            Path directory,
+            Transport transport,
+            Cluster cluster,
+            Settings settings,
+            InstantSource clock,
+            MeterRegistry meters) {
+        Coordinator coordinator = Coordinator.create(transport, Placement.following(cluster), settings, clock);
+        Holder holder = null;
+        if (cluster.map()
+                .node(transport.self())
+                .filter(node -> node.roles().contains(Role.STORE))
+                .isPresent()) {
+            holder = new Holder(
+                    StoreDisk.open(directory, cluster.map().storeHasRun(), coordinator, settings, Syncer.REAL),
+                    coordinator,
+                    settings,
+                    meters);
+        }
+        return new StoreService(coordinator, holder);
+    }
+
+    public ObjectStore objects() {
+        return objects;
+    }
+
+    /** False while this node may have lost writes or its partners keep it out, and so it cannot stand in for another. */
+    public boolean isCaughtUp() {
+        return holder == null || holder.isCaughtUp();
+    }
+
+    /** False while this node's disk fails or hangs. */
+    public boolean isWritable() {
+        return holder == null || holder.isWritable();
+    }
+
+    /** By moving placement group: the epoch in which this node has all of its rows and bytes. */
+    public Map<Integer, Long> completeGroups() {
+        return holder == null ? Map.of() : holder.completeGroups();
+    }
+
+    /** The nodes that may have the last copies of objects, since an operator had this one go on without them. */
+    public List<String> awaitedNodes() {
+        return holder == null ? List.of() : holder.awaited();
+    }
+
+    /** Stops waiting for a node that is gone for good. If this disk is in fact an old copy, objects may be lost. */
+    public void vouch() {
+        if (holder != null) {
+            holder.vouch();
+        }
+    }
+
+    /** Why some of this node's placement groups do not serve. Empty during an ordinary short recovery. */
+    public List<Stoppage> stoppages() {
+        return holder == null ? List.of() : holder.stoppages();
+    }
+
+    /** What {@link #rebuild} would do. Empty if nothing is stopped; it fails unless a majority of each group answers. */
+    public CompletableFuture<Optional<RebuildPlan>> planRebuild() {
+        return CompletableFuture.supplyAsync(rebuilder::plan, Thread::startVirtualThread);
+    }
+
+    /** Has the stopped groups go on from all the copies that are left, and returns what it did. */
+    public CompletableFuture<Optional<RebuildPlan>> rebuild() {
+        return CompletableFuture.supplyAsync(rebuilder::rebuild, Thread::startVirtualThread);
+    }
+
+    @Override
+    public void close() {
+        if (holder != null) {
+            holder.close();
+        }
+    }
+}

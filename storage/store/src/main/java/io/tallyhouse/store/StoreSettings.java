@@ -1,0 +1,53 @@
+package io.tallyhouse.store;
+
+import io.tallyhouse.runtime.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The options of the object store. */
+public final class StoreSettings {
+    public static final Setting<Duration> REQUEST_TIMEOUT = Setting.millis(
+            "store.request-timeout-ms", 5_000, "How long a store call waits without progress for a majority of nodes");
+    public static final Setting<Duration> ABSENCE = Setting.millis(
+            "store.absence-ms",
+            1_500,
+            "How long a node is down before it is recorded as out; 6 times that if it only hangs");
+    public static final Setting<Duration> RELAY_GAP = Setting.millis(
+            "store.relay-gap-ms", 2, "The least time between a node's sends of small uploads, so that more share each");
+    public static final Setting<Long> RESERVED_BYTES =
+            Setting.bytes("store.reserved-bytes", 1L << 30, "Free disk space below which a node takes no new objects");
+    public static final Setting<Long> LOG_BYTES =
+            Setting.bytes("store.log-bytes", 128L << 20, "The size of the redo log, which a restart replays up to");
+    public static final Setting<Duration> SYNC_SPACING = Setting.millis(
+            "store.sync-spacing-ms", 2, "The least time between a busy store's syncs, so that more uploads share each");
+    public static final Setting<Duration> MAINTENANCE_INTERVAL = Setting.millis(
+            "store.maintenance-interval-ms", 500, "The pause between rounds of repair, purging and compaction");
+    public static final Setting<Long> REPAIR_RATE = Setting.bytes(
+            "store.repair-bytes-per-second", 100L << 20, "How fast a node fetches missing or damaged copies");
+    public static final Setting<Integer> MOVE_RATE = Setting.count(
+            "store.move-objects-per-second", 5_000, "How fast a node takes on, or drops, objects of groups that move");
+
+    public static final Setting<Long> SCRUB_RATE = Setting.bytes(
+            "store.scrub-bytes-per-second", 16L << 20, "How fast a node reads its copies to look for damage");
+    public static final Setting<Duration> SCRUB_INTERVAL = Setting.seconds(
+            "store.scrub-interval-seconds", 86_400, "The pause between the end of one scrub and the next");
+
+    public static final Setting<Duration> ERASE = Setting.seconds(
+            "store.erase-seconds", 86_400, "The longest that a deleted small object's bytes stay on a disk");
+
+    public static final List<Setting<?>> ALL = List.of(
+            REQUEST_TIMEOUT,
+            ABSENCE,
+            RELAY_GAP,
+            RESERVED_BYTES,
+            LOG_BYTES,
+            SYNC_SPACING,
+            MAINTENANCE_INTERVAL,
+            REPAIR_RATE,
+            MOVE_RATE,
+            SCRUB_RATE,
+            SCRUB_INTERVAL,
+            ERASE);
+
+    private StoreSettings() {}
+}

@@ -1,0 +1,195 @@
+package io.tallyhouse.store.agreement;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.store.disk.Blocks;
+import io.tallyhouse.store.disk.DiskThreads;
+import io.tallyhouse.store.disk.Index;
+import io.tallyhouse.store.disk.IndexBatch;
+import io.tallyhouse.store.disk.RecentRows;
+import io.tallyhouse.store.disk.StoreDisk;
+import io.tallyhouse.store.format.Accept;
+import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.Pact;
+import io.tallyhouse.store.format.Prepare;
+import io.tallyhouse.store.format.Proposal;
+import io.tallyhouse.store.format.Response;
+import io.tallyhouse.store.format.Row;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
+/**
+ * A holder's side of Paxos. Promises stay in memory, so a put costs one sync and not two: the disk has only a ceiling
+ * over all of them, which a restart takes as its promise for every key. Keys share promises by hash, so memory is
+ * fixed; a promise that is too high only costs a retry. The ballots of tombstones are kept in the same way.
+ */
+public final class Acceptor {
+    private static final int PROMISE_BITS = 20;
+    /** More keys than this would hold up other messages on an I/O thread, even if they were all in memory. */
+    private static final int INLINE_KEYS = 16;
+
+    private final StoreDisk disk;
+    private final BallotClock ballots;
+    private final DiskThreads lookupThreads;
+    private final DiskThreads indexThreads;
+    private final long[] promises = new long[1 << PROMISE_BITS];
+    private final long[] deletions = new long[1 << PROMISE_BITS];
+    private final Multiset<String> unsyncedKeys = ConcurrentHashMultiset.create();
+    private long floor;
+
+    public Acceptor(StoreDisk disk, BallotClock ballots, DiskThreads lookupThreads, DiskThreads indexThreads) {
+        this.disk = disk;
+        this.ballots = ballots;
+        this.lookupThreads = lookupThreads;
+        this.indexThreads = indexThreads;
+        raiseFloor(disk.index().state().getBallotCeiling());
+    }
+
+    /** Refuses every ballot up to this one from now on. Votes admitted before are ahead in the writer's queue. */
+    public synchronized void raiseFloor(long ballot) {
+        ballots.observe(ballot);
+        floor = Math.max(floor, ballot);
+    }
+
+    /** Completes once every vote that was admitted before the call is on disk. */
+    public synchronized CompletableFuture<DiskState> afterAdmittedVotes() {
+        return disk.writer().flush();
+    }
+
+    /** This node's synced votes, without leaving the calling thread if memory can tell. */
+    public CompletableFuture<Response> votes(List<String> keys, Response.Builder response) {
+        Index index = disk.index();
+        boolean few = keys.size() <= INLINE_KEYS;
+        DiskThreads threads = few ? lookupThreads : indexThreads;
+        for (String key : keys) {
+            Row row = few ? index.rowInMemory(key) : null;
+            if (row == null) {
+                List<String> rest = keys.subList(response.getVotesCount(), keys.size());
+                return threads.run(rest.stream().mapToInt(String::length).sum(), () -> {
+                    rest.forEach(other -> response.addVotes(index.row(other).getVote()));
+                    return response.build();
+                });
+            }
+            response.addVotes(row.getVote());
+        }
+        return CompletableFuture.completedFuture(response.build());
+    }
+
+    /** False on a node that is idle, or whose disk hangs or fails. */
+    public boolean canPromiseAtOnce(long ballot) {
+        return ballot <= disk.index().state().getBallotCeiling()
+                && !disk.writer().isFailing();
+    }
+
+    public CompletableFuture<Response> prepare(Prepare prepare) {
+        if (prepare.getCreating()) {
+            disk.space().requireRoom(prepare.getKeysList().stream().allMatch(Acceptor::isResult));
+        }
+        List<String> keys = prepare.getKeysList();
+        long ballot = prepare.getBallot();
+        Response.Builder response = Response.newBuilder();
+        synchronized (this) {
+            // Strictly above, so that of two proposers who drew the same ballot only one can get a majority.
+            keys.forEach(key -> response.addGranted(ballot > promised(key)));
+            promise(keys, ballot);
+            response.setFloor(floor);
+        }
+        response.setClock(ballots.next()).setUnsureThrough(disk.index().state().getUnsureThrough());
+        boolean diskIsBehind = !canPromiseAtOnce(ballot) || keys.stream().anyMatch(unsyncedKeys::contains);
+        CompletableFuture<Response> votes =
+                diskIsBehind ? disk.writer().flush().thenCompose(_ -> votes(keys, response)) : votes(keys, response);
+        return prepare.getCreating()
+                ? votes.thenApply(
+                        read -> read.toBuilder().setDeletedBy(deletedBy(keys)).build())
+                : votes;
+    }
+
+    /**
+     * @param admit throws unless this node may vote on the keys; nothing comes between that and the votes' queueing
+     * @param binding whether a pact concerns a key's holders
+     */
+    public CompletableFuture<Response> accept(
+            Accept accept, Consumer<List<String>> admit, BiPredicate<String, Pact> binding) {
+        List<Proposal> proposals =
+                accept.getProposalsList().stream().map(this::checked).toList();
+        List<String> keys = Lists.transform(proposals, Proposal::getKey);
+        Response.Builder response = Response.newBuilder();
+        CompletableFuture<DiskState> synced;
+        synchronized (this) {
+            admit.accept(keys);
+            for (int position = 0; position < proposals.size(); position++) {
+                response.addGranted(admit(proposals.get(position), ballotOf(accept, position), accept.getRelayed()));
+            }
+            unsyncedKeys.addAll(keys);
+            synced = disk.writer().submit(accept.getSerializedSize(), batch -> {
+                for (int position = 0; position < proposals.size(); position++) {
+                    Proposal proposal = proposals.get(position);
+                    boolean granted = response.getGranted(position)
+                            && (!accept.getRelayed() || completesPromise(batch, proposal.getKey(), binding));
+                    response.setGranted(position, granted && batch.vote(ballotOf(accept, position), proposal));
+                }
+            });
+        }
+        return synced.whenComplete((_, _) -> keys.forEach(unsyncedKeys::remove))
+                .thenApply(state -> response.setClock(state.getStamp()).build());
+    }
+
+    private static long ballotOf(Accept accept, int position) {
+        return accept.getBallotsCount() == 0 ? accept.getBallot() : accept.getBallots(position);
+    }
+
+    /** A relayed proposal is a prepare as well, so its ballot must be new here. */
+    private boolean admit(Proposal proposal, long ballot, boolean relayed) {
+        String key = proposal.getKey();
+        boolean granted = relayed ? ballot > promised(key) : ballot > floor && ballot >= promised(key);
+        promise(List.of(key), ballot);
+        if (!proposal.hasWrite()) {
+            raise(deletions, key, ballot);
+        }
+        return granted;
+    }
+
+    /** With the sender's, this node's promise shows that nothing was decided before, if the two are a quorum. */
+    private static boolean completesPromise(IndexBatch batch, String key, BiPredicate<String, Pact> binding) {
+        return !batch.row(key).hasVote()
+                && batch.state().getPactsList().stream().noneMatch(pact -> binding.test(key, pact));
+    }
+
+    private Proposal checked(Proposal proposal) {
+        if (!proposal.getPayload().hasBlocks()) {
+            return proposal;
+        }
+        Blocks.requireIntact(proposal.getKey(), 0, proposal.getPayload().getBlocks());
+        return disk.space().hasRoom(proposal.getCompleting() || isResult(proposal.getKey()))
+                ? proposal
+                : proposal.toBuilder().clearPayload().build();
+    }
+
+    private static boolean isResult(String key) {
+        return key.startsWith(ObjectStore.QUERY_RESULTS);
+    }
+
+    private long promised(String key) {
+        return Math.max(floor, promises[RecentRows.slotOf(key, PROMISE_BITS)]);
+    }
+
+    private void promise(List<String> keys, long ballot) {
+        ballots.observe(ballot);
+        keys.forEach(key -> raise(promises, key, ballot));
+    }
+
+    private synchronized long deletedBy(List<String> keys) {
+        return keys.stream()
+                .mapToLong(key -> deletions[RecentRows.slotOf(key, PROMISE_BITS)])
+                .reduce(floor, Math::max);
+    }
+
+    private static void raise(long[] ballots, String key, long ballot) {
+        int slot = RecentRows.slotOf(key, PROMISE_BITS);
+        ballots[slot] = Math.max(ballots[slot], ballot);
+    }
+}

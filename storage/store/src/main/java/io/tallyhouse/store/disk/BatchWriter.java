@@ -1,0 +1,166 @@
+package io.tallyhouse.store.disk;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.runtime.DiskHealth;
+import io.tallyhouse.runtime.DiskMark;
+import io.tallyhouse.runtime.Scheduling;
+import io.tallyhouse.store.format.DiskState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The one thread that changes the index and the packs. Whatever gathers during one sync shares the next. */
+public final class BatchWriter implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(BatchWriter.class);
+    private static final int MAX_STEPS = 1_024;
+    /** A batch of more rows keeps a core for long enough that commits' threads should be able to take it. */
+    private static final int PROMPT_ROWS = 64;
+
+    private record Step(Consumer<IndexBatch> action, CompletableFuture<DiskState> done) {}
+
+    private static final Step STOP = new Step(_ -> {}, new CompletableFuture<>());
+
+    private final Supplier<IndexBatch> batches;
+    private final DiskMark mark;
+    private final DiskSpace space;
+    private final DiskHealth health;
+    private final long spacingNanos;
+    private final ByteBudget budget = new ByteBudget();
+    private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
+    private final Thread thread;
+    private Scheduling scheduling = Scheduling.PROMPT;
+    /** Stays open from a failed batch until a good one. */
+    private DiskHealth.@Nullable Io unfinished;
+
+    private boolean closed;
+    private volatile boolean failing;
+
+    BatchWriter(Supplier<IndexBatch> batches, DiskMark mark, DiskSpace space, DiskHealth health, Duration spacing) {
+        this.spacingNanos = spacing.toNanos();
+        this.batches = batches;
+        this.mark = mark;
+        this.space = space;
+        this.health = health;
+        thread = Thread.ofPlatform().name("store-writer").daemon().start(this::run);
+    }
+
+    /** Runs {@code action} after all that were submitted before, and completes once its batch is synced. */
+    public CompletableFuture<DiskState> submit(int bytes, Consumer<IndexBatch> action) {
+        return budget.admit(bytes, () -> enqueue(new Step(action, new CompletableFuture<>())));
+    }
+
+    public DiskState commit(Consumer<IndexBatch> action) {
+        return Futures.await(submit(0, action));
+    }
+
+    public CompletableFuture<DiskState> flush() {
+        return submit(0, _ -> {});
+    }
+
+    /** After a failed batch and until a good one, the disk may hold votes that reads do not show. */
+    public boolean isFailing() {
+        return failing;
+    }
+
+    /** Call now and then, since a node that is kept out for its disk is asked to write nothing. */
+    public void retryIfFailing() {
+        if (failing) {
+            Futures.await(flush());
+        }
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+            steps.add(STOP);
+        }
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    private synchronized CompletableFuture<DiskState> enqueue(Step step) {
+        if (closed) {
+            return CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("the store is stopping"));
+        }
+        steps.add(step);
+        return step.done();
+    }
+
+    private void run() {
+        for (boolean stop = false; !stop; ) {
+            List<Step> taken = new ArrayList<>();
+            taken.add(Uninterruptibles.takeUninterruptibly(steps));
+            long startNanos = System.nanoTime();
+            steps.drainTo(taken, MAX_STEPS);
+            stop = taken.remove(STOP);
+            if (!taken.isEmpty()) {
+                write(taken);
+            }
+            // A sync costs the CPU of many uploads. A lone caller has nobody to share one with, and is not held up.
+            if (taken.size() > 1 && taken.size() <= MAX_STEPS) {
+                LockSupport.parkNanos(startNanos + spacingNanos - System.nanoTime());
+            }
+        }
+    }
+
+    private void write(List<Step> taken) {
+        DiskHealth.Io io = unfinished == null ? health.begin() : unfinished;
+        unfinished = io;
+        try {
+            DiskState state = commitAll(taken);
+            io.close();
+            unfinished = null;
+            failing = false;
+            taken.forEach(step -> step.done().complete(state));
+        } catch (IOException | RuntimeException | Error problem) {
+            if (!failing) {
+                LOG.error(
+                        "The store cannot write, and refuses changes until it can: {}",
+                        Throwables.getRootCause(problem).getMessage(),
+                        problem);
+            }
+            failing = true;
+            RequestException failure = Failure.UNKNOWN.because("the store cannot write to its disk");
+            space.refresh();
+            taken.forEach(step -> step.done().completeExceptionally(failure));
+        }
+    }
+
+    private void schedule(Scheduling wanted) {
+        if (wanted != scheduling) {
+            scheduling = wanted;
+            wanted.applyToThisThread();
+        }
+    }
+
+    private DiskState commitAll(List<Step> taken) throws IOException {
+        IndexBatch batch = batches.get();
+        try {
+            taken.forEach(step -> step.action().accept(batch));
+            schedule(batch.changedRows() > PROMPT_ROWS ? Scheduling.PATIENT : Scheduling.PROMPT);
+            DiskState state = batch.commit();
+            space.wrote(batch.packedBytes());
+            if (!state.getRecovering()) {
+                mark.moveTo(state.getStamp());
+            }
+            return state;
+        } finally {
+            batch.end();
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package io.tallyhouse.store.disk;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.UncheckedIOException;
+
+/** Parses what the store wrote itself, so a failure means damage. */
+public final class Formats {
+    private Formats() {}
+
+    public static <T> T parse(Parser<T> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException damage) {
+            throw new UncheckedIOException(damage);
+        }
+    }
+
+    static <T> T parse(Parser<T> parser, byte[] bytes) {
+        return parse(parser, UnsafeByteOperations.unsafeWrap(bytes));
+    }
+}

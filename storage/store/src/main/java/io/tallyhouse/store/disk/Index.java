@@ -1,0 +1,194 @@
+package io.tallyhouse.store.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.store.agreement.Placement;
+import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.Extent;
+import io.tallyhouse.store.format.FeedEntry;
+import io.tallyhouse.store.format.Row;
+import io.tallyhouse.store.format.Tenures;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads this node's rows and the queues derived from them. Only a {@link IndexBatch} changes them. */
+public final class Index {
+    public record Wanted(long sinceMs, String key) {}
+
+    private final IndexDatabase database;
+    private final Overlay overlay;
+    private final RedoLog log;
+    private final RecentRows recent = new RecentRows();
+    private volatile DiskState state;
+    private volatile Tenures tenures;
+
+    Index(IndexDatabase database, Overlay overlay, RedoLog log) {
+        this.database = database;
+        this.overlay = overlay;
+        this.log = log;
+        this.state = overlay.get(Section.STATE.key())
+                .map(bytes -> Formats.parse(DiskState.parser(), bytes))
+                .orElse(DiskState.getDefaultInstance());
+        this.tenures = overlay.get(Section.GROUPS.key())
+                .map(bytes -> Formats.parse(Tenures.parser(), bytes))
+                .orElse(Tenures.getDefaultInstance());
+    }
+
+    public Tenures tenures() {
+        return tenures;
+    }
+
+    /** As of the last synced batch. */
+    public DiskState state() {
+        return state;
+    }
+
+    public boolean flushIsStuck(long nowNanos) {
+        return database.flushIsStuck(nowNanos);
+    }
+
+    public long cursorInto(String peer) {
+        return state.getCursorsOrDefault(peer, 0);
+    }
+
+    /** Null if only the disk can tell. */
+    public @Nullable Row rowInMemory(String key) {
+        Row row = recent.get(key);
+        if (row != null) {
+            return row;
+        }
+        IndexDatabase.Edit edit = overlay.peek(Section.ROWS.key(key));
+        return edit == null ? null : parse(Optional.ofNullable(edit.value()));
+    }
+
+    /** The default row if there is none. */
+    public Row row(String key) {
+        Row row = recent.get(key);
+        return row != null ? row : parse(overlay.get(Section.ROWS.key(key)));
+    }
+
+    public List<Map.Entry<String, Row>> rows(String prefix, String after, int limit) {
+        byte[] first = Section.ROWS.key(prefix);
+        byte[] next = Section.after(Section.ROWS.key(after));
+        // No UTF-8 text has this byte.
+        byte[] end = Bytes.concat(first, new byte[] {(byte) 0xFF});
+        return overlay.scan(
+                Arrays.compareUnsigned(first, next) > 0 ? first : next,
+                end,
+                limit,
+                (key, row) -> Map.entry(new String(key, 1, key.length - 1, UTF_8), Formats.parse(Row.parser(), row)));
+    }
+
+    /** All rows. Each page is read when it is needed. */
+    public Stream<List<Map.Entry<String, Row>>> pagesOfRows() {
+        return Stream.iterate(
+                rows("", "", Placement.BATCH_KEYS),
+                page -> !page.isEmpty(),
+                page -> rows("", page.getLast().getKey(), Placement.BATCH_KEYS));
+    }
+
+    /** Entries of the feed, or of its tombstones. */
+    public List<FeedEntry> entries(Section section, long after, long through, int limit) {
+        if (section == Section.TOMBSTONES && state.getTombstones() == 0) {
+            return List.of();
+        }
+        return overlay.scan(
+                section.key(after + 1),
+                Section.after(section.key(through)),
+                limit,
+                (_, entry) -> Formats.parse(FeedEntry.parser(), entry));
+    }
+
+    /** The keys on which a partner's entries show a later vote than this node has. */
+    public List<String> missed(List<FeedEntry> entries) {
+        return entries.stream()
+                .filter(entry -> row(entry.getKey()).getVote().getBallot() < entry.getBallot())
+                .map(FeedEntry::getKey)
+                .toList();
+    }
+
+    /** Oldest first. */
+    public List<Wanted> wanted(@Nullable Wanted after, int limit) {
+        if (state.getWanted() == 0) {
+            return List.of();
+        }
+        return overlay.scan(
+                after == null ? Section.WANTED.key() : Section.after(Section.WANTED.key(after.key(), after.sinceMs())),
+                Section.WANTED.end(),
+                limit,
+                (entry, key) -> new Wanted(Section.firstNumber(entry), new String(key, UTF_8)));
+    }
+
+    /** The keys in a pack, by the offset of their bytes. */
+    List<Map.Entry<Long, String>> packed(long pack, long fromOffset, int limit) {
+        return overlay.scan(
+                Section.PACKED.key(pack, fromOffset),
+                Section.PACKED.key(pack + 1),
+                limit,
+                (entry, key) -> Map.entry(ByteBuffer.wrap(entry).getLong(1 + Long.BYTES), new String(key, UTF_8)));
+    }
+
+    List<Map.Entry<Long, Long>> liveBytesByPack() {
+        return overlay.scan(
+                Section.PACK_USE.key(),
+                Section.PACK_USE.end(),
+                Integer.MAX_VALUE,
+                (pack, bytes) -> Map.entry(Section.firstNumber(pack), Longs.fromByteArray(bytes)));
+    }
+
+    public List<Long> looseFiles(long after, int limit) {
+        return overlay.scan(
+                Section.LOOSE_FILES.key(after + 1),
+                Section.LOOSE_FILES.end(),
+                limit,
+                (file, _) -> Section.firstNumber(file));
+    }
+
+    public boolean isLoose(long file) {
+        return overlay.get(Section.LOOSE_FILES.key(file)).isPresent();
+    }
+
+    /** Syncs {@code edits} and {@code extents} with new rows, of which a default one is a removal, and the new state. */
+    void commit(
+            List<IndexDatabase.Edit> edits,
+            List<Extent> extents,
+            Map<String, Row> rows,
+            DiskState next,
+            Tenures nextTenures)
+            throws IOException {
+        Map<String, ByteString> encoded = new HashMap<>();
+        rows.forEach((key, row) -> {
+            ByteString bytes = row.toByteString();
+            edits.add(new IndexDatabase.Edit(Section.ROWS.key(key), row.hasVote() ? bytes.toByteArray() : null));
+            // Collection's tombstones would push out the uploads that commits are about to check.
+            if (row.getVote().hasWrite()) {
+                encoded.put(key, bytes);
+            }
+            // Or a look-up could see the old row after a scan has seen the new.
+            recent.forget(key);
+        });
+        edits.add(new IndexDatabase.Edit(Section.STATE.key(), next.toByteArray()));
+        if (!nextTenures.equals(tenures)) {
+            edits.add(new IndexDatabase.Edit(Section.GROUPS.key(), nextTenures.toByteArray()));
+        }
+        log.commit(edits, extents);
+        encoded.forEach(recent::put);
+        // In this order, so that a group never shows as held before the recovery that it needs does.
+        state = next;
+        tenures = nextTenures;
+    }
+
+    private static Row parse(Optional<byte[]> row) {
+        return row.map(bytes -> Formats.parse(Row.parser(), bytes)).orElse(Row.getDefaultInstance());
+    }
+}

@@ -1,0 +1,284 @@
+package io.tallyhouse.store.disk;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.runtime.FlushWatch;
+import io.tallyhouse.store.format.Redo;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The RocksDB under the index. Any thread may use it, even while it closes. RocksDB refuses every write after one that has
+ * failed, so the next write opens it again, and an instance that only reads stands in until that succeeds.
+ */
+public final class IndexDatabase implements Closeable {
+    private static final long BLOCK_CACHE_BYTES = 128L << 20;
+    private static final long WRITE_BUFFER_BYTES = 32L << 20;
+    private static final long REOPEN_PAUSE_NANOS = 1_000_000_000;
+
+    @FunctionalInterface
+    private interface Access<T> {
+        T run() throws RocksDBException;
+    }
+
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES);
+    private final BloomFilter filter = new BloomFilter(10);
+    // Scans would otherwise wade through what a large collection deleted. A steady load's files are about half deletes,
+    // and must not count: each would have most of the index rewritten.
+    private final TablePropertiesCollectorFactory compactDeletions =
+            TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(0, 0, 0.8);
+    private final Options options = new Options();
+    private final WriteOptions synced = new WriteOptions().setSync(true);
+    private final StampedLock closing = new StampedLock();
+    private final FlushWatch flushes = new FlushWatch();
+    private final Path directory;
+    private RocksDB rocks;
+    private boolean closed;
+    private boolean readOnly;
+    private @Nullable UncheckedIOException writeFailure;
+    private long reopenAtNanos = System.nanoTime();
+    private long syncedSequence;
+
+    public IndexDatabase(Path directory) throws IOException {
+        this.directory = directory;
+        options.setCreateIfMissing(true)
+                .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                .setMaxWriteBufferNumber(4)
+                .setMemtablePrefixBloomSizeRatio(0.05)
+                .setMemtableWholeKeyFiltering(true)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setBytesPerSync(1 << 20)
+                .setAllowFAllocate(false)
+                .setMaxLogFileSize(4 << 20)
+                .setKeepLogFileNum(2)
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockCache(cache)
+                        .setFilterPolicy(filter)
+                        // A large file's whole filter outgrows a shard of the cache, and each look-up reads it again.
+                        .setIndexType(IndexType.kTwoLevelIndexSearch)
+                        .setPartitionFilters(true)
+                        .setPinTopLevelIndexAndFilter(true)
+                        .setCacheIndexAndFilterBlocks(true)
+                        .setPinL0FilterAndIndexBlocksInCache(true))
+                .setTablePropertiesCollectorFactory(List.of(compactDeletions));
+        try {
+            rocks = RocksDB.open(options, directory.toString());
+        } catch (RocksDBException problem) {
+            closeOptions();
+            throw new IOException(
+                    "cannot open the store's index in " + directory + ": " + problem.getMessage(), problem);
+        }
+        options.setCreateIfMissing(false);
+        syncedSequence = rocks.getLatestSequenceNumber();
+    }
+
+    public Optional<byte[]> get(byte[] key) {
+        return access(() -> Optional.ofNullable(rocks.get(key)));
+    }
+
+    /** False if the filters in memory rule the key out. Never touches the disk. */
+    boolean mayHave(byte[] key) {
+        // Not while another instance takes over, which waits for reads that may hang.
+        long stamp = closing.tryReadLock();
+        if (stamp == 0) {
+            return true;
+        }
+        try {
+            return closed || rocks.keyMayExist(key, null);
+        } finally {
+            closing.unlockRead(stamp);
+        }
+    }
+
+    /** Up to {@code limit} entries from {@code from} and below {@code to}, as they were at one moment. */
+    public List<Edit> scan(byte[] from, byte[] to, int limit) {
+        return access(() -> {
+            List<Edit> found = new ArrayList<>();
+            try (Slice bound = new Slice(to);
+                    ReadOptions bounded = new ReadOptions().setIterateUpperBound(bound);
+                    RocksIterator entries = rocks.newIterator(bounded)) {
+                for (entries.seek(from); entries.isValid(); entries.next()) {
+                    found.add(new Edit(entries.key(), entries.value()));
+                    if (found.size() == limit) {
+                        break;
+                    }
+                }
+                entries.status();
+            }
+            return found;
+        });
+    }
+
+    /** Applies and syncs all of the edits or none. RocksDB inserts them fastest in order. */
+    public void write(Iterator<Edit> edits) {
+        change(() -> {
+            try (WriteBatch batch = new WriteBatch()) {
+                while (edits.hasNext()) {
+                    Edit edit = edits.next();
+                    if (edit.value == null) {
+                        batch.delete(edit.key);
+                    } else {
+                        batch.put(edit.key, edit.value);
+                    }
+                }
+                rocks.write(synced, batch);
+            }
+            return edits;
+        });
+    }
+
+    void deleteRange(byte[] from, byte[] to) {
+        change(() -> {
+            rocks.deleteRange(synced, from, to);
+            return from;
+        });
+    }
+
+    boolean flushIsStuck(long nowNanos) {
+        return flushes.isStuck(access(() -> rocks.getLongProperty("rocksdb.num-entries-imm-mem-tables")), nowNanos);
+    }
+
+    @Override
+    public synchronized void close() {
+        long stamp = closing.writeLock();
+        try {
+            closed = true;
+            rocks.close();
+            closeOptions();
+        } finally {
+            closing.unlockWrite(stamp);
+        }
+    }
+
+    private synchronized void change(Access<?> change) {
+        if (writeFailure != null && System.nanoTime() - reopenAtNanos < 0) {
+            throw writeFailure;
+        }
+        try {
+            if (writeFailure != null && !closed) {
+                reopen();
+            }
+            access(change);
+            syncedSequence = rocks.getLatestSequenceNumber();
+            writeFailure = null;
+        } catch (UncheckedIOException problem) {
+            writeFailure = problem;
+            throw problem;
+        }
+    }
+
+    private void reopen() {
+        try {
+            if (!readOnly) {
+                handOverTo(RocksDB.openReadOnly(options, directory.toString()));
+                readOnly = true;
+            }
+            handOverTo(RocksDB.open(options, directory.toString()));
+            readOnly = false;
+        } catch (RocksDBException problem) {
+            throw failure(problem);
+        } finally {
+            reopenAtNanos = System.nanoTime() + REOPEN_PAUSE_NANOS;
+        }
+    }
+
+    private void handOverTo(RocksDB next) throws RocksDBException {
+        if (next.getLatestSequenceNumber() < syncedSequence) {
+            next.close();
+            throw new RocksDBException("its files have lost changes; restart the node");
+        }
+        RocksDB previous = rocks;
+        long stamp = closing.writeLock();
+        rocks = next;
+        closing.unlockWrite(stamp);
+        previous.close();
+    }
+
+    private static UncheckedIOException failure(RocksDBException cause) {
+        return new UncheckedIOException(new IOException("the store's index failed", cause));
+    }
+
+    private void closeOptions() {
+        synced.close();
+        options.close();
+        compactDeletions.close();
+        filter.close();
+        cache.close();
+    }
+
+    private <T> T access(Access<T> access) {
+        long stamp = closing.readLock();
+        try {
+            if (closed) {
+                throw Failure.UNAVAILABLE.because("the store is stopping");
+            }
+            return access.run();
+        } catch (RocksDBException problem) {
+            throw failure(problem);
+        } finally {
+            closing.unlockRead(stamp);
+        }
+    }
+
+    /** A put, or a delete if there is no value. */
+    public static final class Edit {
+        private final byte[] key;
+        private final byte @Nullable [] value;
+
+        public Edit(byte[] key, byte @Nullable [] value) {
+            this.key = key;
+            this.value = value;
+        }
+
+        static Edit of(Redo.Edit record) {
+            return new Edit(
+                    record.getKey().toByteArray(),
+                    record.hasValue() ? record.getValue().toByteArray() : null);
+        }
+
+        public byte[] key() {
+            return key;
+        }
+
+        byte @Nullable [] value() {
+            return value;
+        }
+
+        <T> T decode(BiFunction<byte[], byte[], T> decoder) {
+            return decoder.apply(key, Objects.requireNonNull(value));
+        }
+
+        Redo.Edit toRecord() {
+            Redo.Edit.Builder record = Redo.Edit.newBuilder().setKey(UnsafeByteOperations.unsafeWrap(key));
+            return (value == null ? record : record.setValue(UnsafeByteOperations.unsafeWrap(value))).build();
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package io.tallyhouse.store.disk;
+
+import com.google.common.collect.Iterators;
+import io.tallyhouse.store.disk.IndexDatabase.Edit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The edits that only the {@link RedoLog} has synced, laid over the database. It takes them a lap at a time, so no
+ * batch waits for it, and it never sees what lived for less than a lap. Any thread may read.
+ */
+final class Overlay {
+    private record Laps(RedoEdits open, RedoEdits ended) {
+        @Nullable
+        Edit latest(byte[] bytes) {
+            RedoEdits.Key key = new RedoEdits.Key(bytes);
+            Edit edit = open.get(key);
+            return edit != null ? edit : ended.get(key);
+        }
+    }
+
+    private final IndexDatabase database;
+    private final StampedLock applying = new StampedLock();
+    private volatile Laps laps = new Laps(new RedoEdits(0), new RedoEdits(0));
+
+    Overlay(IndexDatabase database) {
+        this.database = database;
+    }
+
+    Optional<byte[]> get(byte[] key) {
+        Edit edit = laps.latest(key);
+        return edit != null ? Optional.ofNullable(edit.value()) : database.get(key);
+    }
+
+    /** The key's last edit, which is a delete if it has had none. Null if only the disk can tell. */
+    @Nullable
+    Edit peek(byte[] key) {
+        Edit edit = laps.latest(key);
+        return edit != null || database.mayHave(key) ? edit : new Edit(key, null);
+    }
+
+    /** Up to {@code limit} entries of one section, from {@code from} and below {@code to}, as they were at one moment. */
+    <T> List<T> scan(byte[] from, byte[] to, int limit, BiFunction<byte[], byte[], T> decode) {
+        if (Arrays.compareUnsigned(from, to) >= 0) {
+            return List.of();
+        }
+        for (int wanted = limit; ; ) {
+            Laps before = laps;
+            List<Edit> stored = database.scan(from, to, wanted);
+            boolean isAll = stored.size() < wanted;
+            byte[] end = isAll ? to : Section.after(stored.getLast().key());
+            List<Edit> found = mergeBetweenBatches(before, stored, from, end, limit);
+            if (laps.open() != before.open()) {
+                // The database may have moved on past these laps.
+                continue;
+            }
+            if (isAll || found.size() == limit) {
+                return found.stream().map(edit -> edit.decode(decode)).toList();
+            }
+            wanted *= 2;
+        }
+    }
+
+    /** The writer's thread only. */
+    void apply(List<Edit> edits) {
+        long stamp = applying.writeLock();
+        try {
+            edits.forEach(laps.open()::add);
+        } finally {
+            applying.unlockWrite(stamp);
+        }
+    }
+
+    int openKeys() {
+        return laps.open().size();
+    }
+
+    /** The writer's thread only, once the lap before has been stored. */
+    void endLap() {
+        laps = new Laps(new RedoEdits(openKeys()), laps.open());
+    }
+
+    /** Syncs the ended lap to the database, together with {@code checkpoint}. */
+    void storeEndedLap(Edit checkpoint) {
+        database.write(Iterators.concat(
+                Iterators.singletonIterator(checkpoint),
+                new CheckpointChain(database).next().iterator(),
+                laps.ended().all()));
+        laps = new Laps(laps.open(), new RedoEdits(0));
+    }
+
+    /** Locks only on a second try, since the writer should not wait for a thread of lower priority. */
+    private List<Edit> mergeBetweenBatches(Laps over, List<Edit> stored, byte[] from, byte[] to, int limit) {
+        long stamp = applying.tryOptimisticRead();
+        List<Edit> found = merge(over, stored, from, to, limit);
+        if (applying.validate(stamp)) {
+            return found;
+        }
+        stamp = applying.readLock();
+        try {
+            return merge(over, stored, from, to, limit);
+        } finally {
+            applying.unlockRead(stamp);
+        }
+    }
+
+    private static List<Edit> merge(Laps over, List<Edit> stored, byte[] from, byte[] to, int limit) {
+        Iterator<byte[]> keys = Iterators.mergeSorted(
+                List.of(
+                        over.open().keysPut(from, to),
+                        over.ended().keysPut(from, to),
+                        Iterators.transform(stored.iterator(), Edit::key)),
+                Arrays::compareUnsigned);
+        List<Edit> found = new ArrayList<>();
+        int next = 0;
+        for (byte[] previous = {}; found.size() < limit && keys.hasNext(); ) {
+            byte[] key = keys.next();
+            if (!Arrays.equals(key, previous)) {
+                Edit old =
+                        next < stored.size() && Arrays.equals(stored.get(next).key(), key) ? stored.get(next++) : null;
+                Edit recent = over.latest(key);
+                Edit edit = recent != null ? recent : old;
+                if (edit != null && edit.value() != null) {
+                    found.add(edit);
+                }
+            }
+            previous = key;
+        }
+        return found;
+    }
+}

@@ -1,0 +1,126 @@
+package io.tallyhouse.store.disk;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.store.format.Location;
+import io.tallyhouse.store.format.Payload;
+import io.tallyhouse.store.format.Row;
+import io.tallyhouse.store.repair.Periods;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Rewrites the live objects of packs that are at least half garbage, so a byte is moved once for each one freed. An old
+ * pack with any garbage goes too, so deleted bytes really leave the disk, for one more move of a byte in that time. A
+ * disk that is nearly full pays more, since a new node's share leaves only a little garbage in each pack.
+ */
+public final class PackCompactor {
+    private static final int OBJECTS_PER_STEP = 64;
+    private static final int MOST_MOVED_PER_FREED_BYTE = 100;
+
+    private record Move(String key, Location from, ByteString blocks) {}
+
+    private final StoreDisk disk;
+    private final LocalCopies copies;
+    private final InstantSource clock;
+    private final Duration eraseWithin;
+    private final DrainingPacks draining = new DrainingPacks();
+
+    public PackCompactor(StoreDisk disk, LocalCopies copies, InstantSource clock, Duration eraseWithin) {
+        this.clock = clock;
+        this.eraseWithin = eraseWithin;
+        this.disk = disk;
+        this.copies = copies;
+    }
+
+    public void compactAll() throws IOException {
+        List<Packs.Use> uses = disk.packs().uses();
+        draining.look(uses);
+        List<Packs.Use> wasteful = uses.stream()
+                .filter(use -> isWorthMoving(use) || (use.garbageBytes() > 0 && isOld(use.pack())))
+                .sorted(Comparator.comparingLong(Packs.Use::liveBytes))
+                .toList();
+        for (Packs.Use use : wasteful) {
+            if (!disk.space().isNearlyFull() || canBeEmptied(use.pack())) {
+                compact(use.pack());
+            }
+        }
+    }
+
+    /** A quiet node's redo log would otherwise keep deleted bytes for ever. */
+    public void eraseLogIfDue() throws IOException {
+        long nowMs = clock.millis();
+        if (Periods.isOver(eraseWithin, disk.index().state().getLogErasedAtMs(), nowMs)) {
+            disk.writer().commit(_ -> disk.log().startErasing());
+            while (disk.log().isErasing()) {
+                disk.log().checkpoint();
+                Futures.await(disk.writer().flush());
+            }
+            disk.writer().commit(batch -> batch.state().setLogErasedAtMs(nowMs));
+        }
+    }
+
+    private boolean isWorthMoving(Packs.Use use) {
+        int movedPerFreedByte = disk.space().isNearlyFull() ? MOST_MOVED_PER_FREED_BYTE : 1;
+        return use.garbageBytes() * movedPerFreedByte >= use.liveBytes()
+                && (disk.space().isFull() || !draining.isDraining(use));
+    }
+
+    /** Moving only part of a pack takes space and frees none. */
+    private boolean canBeEmptied(long pack) {
+        return disk.space().fits(disk.packs().liveBytes(pack))
+                && pages(pack).allMatch(page -> read(pack, page).size() == page.size());
+    }
+
+    /** Each is listed once the one before has been dealt with. */
+    private Stream<List<Map.Entry<Long, String>>> pages(long pack) {
+        return Stream.iterate(
+                page(pack, 0),
+                page -> !page.isEmpty(),
+                page -> page(pack, page.getLast().getKey() + 1));
+    }
+
+    private List<Map.Entry<Long, String>> page(long pack, long offset) {
+        return disk.packs().liveBytes(pack) > 0 ? disk.index().packed(pack, offset, OBJECTS_PER_STEP) : List.of();
+    }
+
+    private boolean isOld(long pack) {
+        return Periods.isOver(eraseWithin, Packs.startedAtMs(pack), clock.millis());
+    }
+
+    /** An object that cannot be read stays where it is, and keeps the pack, until a refill has replaced it. */
+    private void compact(long pack) throws IOException {
+        disk.writer().commit(_ -> disk.packs().finish(pack));
+        pages(pack)
+                .map(page -> read(pack, page))
+                .forEach(moves -> disk.writer().commit(batch -> moves.forEach(move -> apply(move, batch))));
+        disk.packs().deleteIfUnused(pack);
+    }
+
+    private List<Move> read(long pack, List<Map.Entry<Long, String>> page) {
+        List<Move> moves = new ArrayList<>();
+        try (OpenFiles files = new OpenFiles()) {
+            for (Map.Entry<Long, String> packed : page) {
+                Row row = disk.index().row(packed.getValue());
+                if (row.getLocation().getPack() == pack) {
+                    copies.readIntact(packed.getValue(), row, 0, Blocks.CHUNK_BLOCKS, files)
+                            .ifPresent(blocks -> moves.add(new Move(packed.getValue(), row.getLocation(), blocks)));
+                }
+            }
+        }
+        return moves;
+    }
+
+    private static void apply(Move move, IndexBatch batch) {
+        if (batch.row(move.key()).getLocation().equals(move.from())) {
+            batch.relocate(
+                    move.key(), Payload.newBuilder().setBlocks(move.blocks()).build());
+        }
+    }
+}

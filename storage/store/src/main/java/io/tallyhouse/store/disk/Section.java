@@ -1,0 +1,77 @@
+package io.tallyhouse.store.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The parts of the index. Each key starts with its section's byte; numbers are big-endian and never negative. */
+public enum Section {
+    /** The one {@code Checkpoint}. */
+    CHECKPOINT('c'),
+    /** The one {@code DiskState}. */
+    STATE('d'),
+    /** Sequence number: a {@code FeedEntry}, one for each row. */
+    FEED('f'),
+    /** The one {@code Tenures}. */
+    GROUPS('g'),
+    /** Number: nothing. What {@link CheckpointChain} keeps, to show that the database has every checkpoint. */
+    LINKS('k'),
+    /** File number: nothing. A file that no row names, because it is being uploaded or is yet to be deleted. */
+    LOOSE_FILES('l'),
+    /** Pack number and offset: the key whose bytes lie there. */
+    PACKED('p'),
+    /** Key: its {@code Row}. */
+    ROWS('r'),
+    /** The one empty row, there from when a gap is found until the other sections agree with the rows again. */
+    SUSPECT('s'),
+    /** Sequence number: the {@code FeedEntry} of a tombstone. */
+    TOMBSTONES('t'),
+    /** Pack number: how many of its bytes rows name. */
+    PACK_USE('u'),
+    /** Time and key: the key, whose bytes have been missing or damaged since then. */
+    WANTED('w');
+
+    /** Tags are letters. */
+    static final int TAGS = 26;
+
+    private final byte tag;
+
+    Section(char tag) {
+        this.tag = (byte) tag;
+    }
+
+    public byte[] key(long... numbers) {
+        ByteBuffer key = ByteBuffer.allocate(1 + numbers.length * Long.BYTES).put(tag);
+        key.asLongBuffer().put(numbers);
+        return key.array();
+    }
+
+    public byte[] key(String text, long... numbersBefore) {
+        return Bytes.concat(key(numbersBefore), text.getBytes(UTF_8));
+    }
+
+    /** Above every key of the section. */
+    public byte[] end() {
+        return new byte[] {(byte) (tag + 1)};
+    }
+
+    static int indexOf(byte[] key) {
+        return key[0] - 'a';
+    }
+
+    /** Such a key is new when it is put, so a delete that meets its put cancels it. */
+    static boolean isPutOnce(byte[] key) {
+        return key[0] == FEED.tag || key[0] == TOMBSTONES.tag || key[0] == PACKED.tag;
+    }
+
+    /** The least key above {@code key}. */
+    static byte[] after(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
+    }
+
+    static long firstNumber(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(1);
+    }
+}

@@ -1,0 +1,45 @@
+package io.tallyhouse.store.repair;
+
+import io.tallyhouse.store.agreement.Peers;
+import io.tallyhouse.store.agreement.Placement;
+import io.tallyhouse.store.disk.StoreDisk;
+import io.tallyhouse.store.format.Feed;
+import io.tallyhouse.store.format.FeedEntry;
+import io.tallyhouse.store.format.Request;
+import io.tallyhouse.store.format.Response;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads a partner's feed from this node's cursor, and moves the cursor past what has been dealt with. */
+public record FeedReader(StoreDisk disk, Peers peers, Holdings holdings, String partner) {
+    /** Saving waits for a turn of the writer, and a busy one casts more votes in a turn than a page has. */
+    private static final int PAGES_PER_SAVE = 16;
+
+    /** Returns the last page. {@code catchUp} must leave this node with each entry's vote or a later one. */
+    Response readThrough(Placement placement, long sequence, Consumer<List<FeedEntry>> catchUp) {
+        long cursor = disk.index().cursorInto(partner);
+        for (int pages = 1; ; pages++) {
+            Feed.Builder feed = Feed.newBuilder().setAfter(cursor).setThrough(sequence);
+            Response page = peers.ask(
+                    partner,
+                    Request.newBuilder()
+                            .setEpoch(placement.version())
+                            .setFeed(feed)
+                            .build());
+            catchUp.accept(page.getEntriesList());
+            long reached = Math.max(cursor, page.getReached());
+            cursor = reached;
+            if ((!page.getMore() || pages % PAGES_PER_SAVE == 0)
+                    && reached > disk.index().cursorInto(partner)) {
+                holdings.commit(
+                        placement,
+                        batch -> batch.state()
+                                .putCursors(
+                                        partner, Math.max(reached, batch.state().getCursorsOrDefault(partner, 0))));
+            }
+            if (!page.getMore()) {
+                return page;
+            }
+        }
+    }
+}

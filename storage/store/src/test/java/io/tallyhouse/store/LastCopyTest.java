@@ -1,0 +1,215 @@
+package io.tallyhouse.store;
+
+import static io.tallyhouse.store.StoreCluster.CLIENT;
+import static io.tallyhouse.store.StoreCluster.bytes;
+import static io.tallyhouse.store.StoreCluster.eventually;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.model.Stoppage.Cause;
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.runtime.DiskProbe;
+import io.tallyhouse.store.disk.Blocks;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What one bad disk has lost, forgotten or cannot do costs no other node its copy. */
+class LastCopyTest extends ThreeNodeTest {
+    /** Enough objects for two laps of the redo log, and so for a checkpoint. */
+    private static final int LAPS = 250;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anIndexThatHasLostTheEndOfItsManifestDeletesAndRevivesNothing(boolean rebooted) throws IOException {
+        List<StoredObject> kept = new ArrayList<>(putMany("a", "1/", LAPS));
+        StoredObject doomed = cluster.put("a", "doomed", bytes(1, SMALL));
+        kept.addAll(putMany("a", "2/", LAPS));
+        cluster.restart("b");
+        deleteAll("a", List.of(doomed));
+        cluster.awaitRepaired();
+        cluster.stop("c");
+        kept.addAll(putMany("a", "3/", LAPS));
+        // Each start flushes the index, and records that last in a new MANIFEST.
+        cluster.restart("b");
+        kept.addAll(putMany("a", "4/", LAPS));
+        cluster.awaitPact("a", "b");
+        if (rebooted) {
+            cluster.powerOff("b");
+        }
+        cluster.stop("b");
+        cutManifest("b");
+
+        cluster.start("b");
+        cluster.awaitCaughtUp("b");
+        cluster.start("c");
+        cluster.awaitRepaired();
+
+        assertThat(cluster.via(CLIENT).list("", "", 10_000)).isEqualTo(kept);
+        cluster.stop("a");
+        cluster.restart("b");
+        assertThat(cluster.via("b").list("", "", 10_000)).isEqualTo(kept);
+        assertThat(cluster.metric("b", "store.objects")).isEqualTo(kept.size());
+        for (StoredObject object : kept) {
+            assertThat(readOwnCopy("b", object)).isEqualTo(contentOf(object.key()));
+        }
+    }
+
+    @Test
+    void aNodeThatReturnsAfterARebuildKeepsWhatOnlyItHasAndDeletesNothing() throws IOException {
+        StoredObject undeleted = cluster.put("a", "undeleted", bytes(2, SMALL));
+        cluster.awaitRepaired();
+        cluster.keepNobodyOut();
+        cluster.stop("c");
+        deleteAll("a", List.of(undeleted));
+        StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
+        List.of("a", "b").forEach(cluster::stop);
+        cluster.wipe("b");
+        List.of("b", "c").forEach(node -> cluster.restartWith(node, StoreSettings.REQUEST_TIMEOUT, 1_000));
+        cluster.awaitStoppage("c", Cause.MEMBERS_SILENT, List.of("a"), List.of());
+        assertThat(cluster.service(CLIENT).rebuild().join()).isPresent();
+        cluster.awaitCaughtUp("b");
+        cluster.restart("b");
+        StoreCluster.eventually(
+                () -> assertThat(cluster.service("b").awaitedNodes()).containsExactly("a"));
+
+        cluster.start("a");
+        cluster.awaitRepaired();
+
+        StoreCluster.eventually(
+                () -> assertThat(cluster.service("b").awaitedNodes()).isEmpty());
+        assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, SMALL));
+        assertThat(readOwnCopy("a", undeleted)).isEqualTo(bytes(2, SMALL));
+    }
+
+    /** A ran on an empty disk meanwhile, so its partners' cursors have passed all that its own disk has. */
+    @Test
+    void aDiskThatTurnsUpAfterARebuildBringsBackWhatOnlyItHas() throws IOException {
+        StoredObject object = putOnAAndBAndLoseB();
+        Path found = cluster.backUp("a");
+        cluster.wipe("a");
+        rebuildOn("a", "b", "c");
+        deleteAll("a", List.of(cluster.put("a", "brief", bytes(2, SMALL))));
+        cluster.awaitRepaired();
+
+        cluster.powerOff("a");
+        cluster.restore("a", found);
+        cluster.start("a");
+
+        assertComesBackToB(object);
+    }
+
+    @Test
+    void soDoesOneThatFindsARebuiltNodeOnYetAnotherDisk() throws IOException {
+        StoredObject object = putOnAAndBAndLoseB();
+        rebuildOn("b", "c");
+        cluster.settings.remove(StoreSettings.ABSENCE.key());
+        for (String node : List.of("b", "c")) {
+            cluster.restart(node);
+        }
+        cluster.awaitPact("b", "c");
+        for (String node : List.of("b", "c")) {
+            cluster.stop(node);
+            cluster.wipe(node);
+            cluster.start(node);
+            cluster.awaitCaughtUp(node);
+        }
+
+        cluster.start("a");
+
+        assertComesBackToB(object);
+    }
+
+    private StoredObject putOnAAndBAndLoseB() throws IOException {
+        cluster.keepNobodyOut();
+        cluster.stop("c");
+        StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
+        List.of("a", "b").forEach(cluster::stop);
+        cluster.wipe("b");
+        return object;
+    }
+
+    private void rebuildOn(String... nodes) {
+        List.of(nodes).forEach(node -> cluster.restartWith(node, StoreSettings.REQUEST_TIMEOUT, 1_000));
+        StoreCluster.eventually(
+                () -> assertThat(cluster.service(CLIENT).rebuild().join()).isPresent());
+        List.of(nodes).forEach(cluster::awaitCaughtUp);
+    }
+
+    private void assertComesBackToB(StoredObject object) throws IOException {
+        StoreCluster.eventually(
+                () -> assertThat(cluster.metric("b", "store.objects")).isOne());
+        cluster.awaitRepaired();
+        assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, SMALL));
+    }
+
+    @Test
+    void aNodeThatReturnsAfterAnOldDiskWasVouchedForKeepsWhatOnlyItHas() throws IOException {
+        cluster.keepNobodyOut();
+        List.of("b", "c").forEach(cluster::stop);
+        Path old = cluster.backUp("b");
+        cluster.start("b");
+        StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
+        cluster.stop("a");
+        cluster.powerOff("b");
+        cluster.restore("b", old);
+        List.of("b", "c").forEach(cluster::start);
+        cluster.service("b").vouch();
+
+        cluster.start("a");
+        cluster.awaitRepaired();
+
+        assertThat(readOwnCopy("c", object)).isEqualTo(bytes(1, SMALL));
+    }
+
+    @Test
+    void theObjectsOfAMissingPackAreFetchedWithoutWaitingForTheScrub() throws IOException {
+        StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
+        cluster.awaitRepaired();
+        cluster.stop("b");
+        Files.delete(cluster.dataFiles("b").getFirst());
+
+        cluster.start("b");
+        cluster.awaitRepaired();
+
+        eventually(() -> assertThat(cluster.dataBytes("b")).isEqualTo(Blocks.framedSize(SMALL)));
+        assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, SMALL));
+    }
+
+    @Test
+    void aNodeWhoseDiskFailsIsKeptOutSoThatAnotherCanReboot() throws IOException {
+        Path probe = cluster.directory("c").resolve(DiskProbe.FILE);
+        eventually(() -> {
+            Files.deleteIfExists(probe);
+            assertThat(probe.toFile().mkdir()).isTrue();
+        });
+        cluster.awaitPact("a", "b");
+        assertThat(cluster.metric("c", "store.disk.failing")).isEqualTo(1);
+
+        cluster.refuse((to, request) -> to.equals("c") && request.hasFence());
+        cluster.powerOff("b");
+        cluster.start("b");
+        cluster.awaitCaughtUp("b");
+        StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
+
+        cluster.heal();
+        Files.delete(probe);
+        cluster.awaitRepaired();
+        cluster.stop("a");
+        assertThat(cluster.read("c", object)).isEqualTo(bytes(1, SMALL));
+    }
+
+    private void cutManifest(String node) throws IOException {
+        Path index = cluster.directory(node).resolve("index");
+        Path manifest = index.resolve(Files.readString(index.resolve("CURRENT")).strip());
+        try (FileChannel file = FileChannel.open(manifest, WRITE)) {
+            file.truncate(file.size() - 100);
+        }
+    }
+}

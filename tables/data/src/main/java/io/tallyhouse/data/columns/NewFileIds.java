@@ -1,0 +1,58 @@
+package io.tallyhouse.data.columns;
+
+import io.tallyhouse.data.columns.NameIndex.Name;
+import io.tallyhouse.data.columns.NameIndex.Place;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.NameHistory;
+import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+
+/** What a commit asks of a file's field ids, beyond what {@link TableColumns} needs to read it. Refusals are {@code INVALID}. */
+public final class NewFileIds {
+    private final NameHistory history;
+    private final NameIndex names;
+
+    public NewFileIds(Schema schema, NameHistory history) {
+        this.history = history;
+        this.names = new NameIndex(schema, history);
+    }
+
+    /** In a file that has any id, Iceberg's Java reader gives null for a column without one, and a rewrite stores that. */
+    public static void requireAllOrNone(StoredColumn root, String file) {
+        if (descendants(root).anyMatch(column -> column.id() != null)) {
+            descendants(root).filter(column -> column.id() == null).findFirst().ifPresent(column -> {
+                throw Failure.INVALID.because(
+                        "file '%s' has field ids, but none for '%s'; give every column its id, or give none"
+                                .formatted(file, column.name()));
+            });
+        }
+    }
+
+    /** A rebuild forgets the columns that lost commits added, and then issues their ids again. */
+    public void requireKnown(StoredColumn root, String file) {
+        requireKnown(root, NameIndex.ROOT, file);
+    }
+
+    private void requireKnown(StoredColumn group, int parent, String file) {
+        for (int position = 0; position < group.children().size(); position++) {
+            StoredColumn column = group.children().get(position);
+            Integer id = column.id();
+            if (id == null) {
+                continue;
+            }
+            boolean mayBeForgotten = history.hasPartlyKnownThroughId() && id <= history.getPartlyKnownThroughId();
+            Stream<Name> alike = names.like(new Place(parent, group.nameOfChild(position))).stream();
+            if (!mayBeForgotten && alike.noneMatch(name -> name.id() == id)) {
+                throw Failure.INVALID.because(
+                        ("file '%s' has the column '%s' as field %d, which the table has not had since the catalog was"
+                                        + " rebuilt; write its rows again with the table's present columns")
+                                .formatted(file, column.name(), id));
+            }
+            requireKnown(column, id, file);
+        }
+    }
+
+    private static Stream<StoredColumn> descendants(StoredColumn group) {
+        return group.children().stream().flatMap(column -> Stream.concat(Stream.of(column), descendants(column)));
+    }
+}

@@ -1,0 +1,71 @@
+package io.tallyhouse.iceberg;
+
+import io.tallyhouse.iceberg.commit.ImportMemory;
+import io.tallyhouse.iceberg.commit.TableCommitter;
+import io.tallyhouse.iceberg.metadata.DefinitionJson;
+import io.tallyhouse.iceberg.metadata.EncodedListings;
+import io.tallyhouse.iceberg.metadata.Histories;
+import io.tallyhouse.iceberg.metadata.Layouts;
+import io.tallyhouse.iceberg.metadata.Mappings;
+import io.tallyhouse.iceberg.metadata.RecentHolds;
+import io.tallyhouse.iceberg.metadata.TableListings;
+import io.tallyhouse.iceberg.plan.ScanPlanner;
+import io.tallyhouse.iceberg.render.ManifestLists;
+import io.tallyhouse.iceberg.render.Renderings;
+import io.tallyhouse.iceberg.view.Views;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.RenderedObjects;
+import io.tallyhouse.runtime.Settings;
+import java.util.function.LongSupplier;
+
+/** Tables as Iceberg, in both directions. One serves a whole node. */
+public final class IcebergService {
+
+    private final TableLoader loader;
+    private final TableCommitter committer;
+    private final Views views;
+    private final ScanPlanner planner;
+    private final RenderedObjects renderedObjects;
+
+    public IcebergService(Catalog catalog, ObjectStore store, Settings settings, LongSupplier nanos) {
+        // History gets half of the memory, three other caches an eighth each, and definitions the last eighth.
+        long historyBytes = settings.get(IcebergSettings.CACHE_BYTES) / 2;
+        long cacheBytes = historyBytes / 4;
+        DefinitionJson parts = new DefinitionJson(catalog.tables(), cacheBytes / 2);
+        Layouts layouts = new Layouts(parts, cacheBytes / 4);
+        Histories histories =
+                new Histories(catalog.tables(), historyBytes, settings.get(IcebergSettings.LISTED_SNAPSHOTS));
+        TableListings listings = new TableListings(parts, histories, new Mappings(catalog.tables(), cacheBytes / 4));
+        Renderings renderings = new Renderings(catalog, store);
+        ManifestLists lists = new ManifestLists(catalog, renderings, layouts, histories, cacheBytes);
+        ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));
+        RecentHolds holds = new RecentHolds(catalog.pins().holdDuration(), nanos, cacheBytes / 8);
+        loader = new TableLoader(catalog, listings, lists, holds, new EncodedListings(cacheBytes - cacheBytes / 8));
+        committer = new TableCommitter(catalog, store, listings, layouts, lists, holds, memory);
+        views = new Views(catalog);
+        planner = new ScanPlanner(catalog, listings, layouts, cacheBytes);
+        renderedObjects = new PromisedFiles(catalog, renderings, listings, lists, holds);
+    }
+
+    public TableLoader loader() {
+        return loader;
+    }
+
+    public TableCommitter committer() {
+        return committer;
+    }
+
+    public Views views() {
+        return views;
+    }
+
+    public ScanPlanner planner() {
+        return planner;
+    }
+
+    /** The hook for the S3 front. */
+    public RenderedObjects renderedObjects() {
+        return renderedObjects;
+    }
+}

@@ -1,0 +1,119 @@
+package io.tallyhouse.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.iceberg.metadata.RecentHolds;
+import io.tallyhouse.iceberg.metadata.TableListings;
+import io.tallyhouse.iceberg.metadata.TableVersion;
+import io.tallyhouse.iceberg.render.ConflictMarks;
+import io.tallyhouse.iceberg.render.ManifestLists;
+import io.tallyhouse.iceberg.render.Renderings;
+import io.tallyhouse.iceberg.view.Views;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.TableDescription;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.FoundObject;
+import io.tallyhouse.model.store.RenderedObjects;
+import io.tallyhouse.model.store.StoredObject;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.view.ViewMetadataParser;
+
+/** Renders a file that a load has named when it is first read. */
+final class PromisedFiles implements RenderedObjects {
+    private final Catalog catalog;
+    private final Renderings renderings;
+    private final TableListings listings;
+    private final ManifestLists lists;
+    private final RecentHolds holds;
+
+    PromisedFiles(
+            Catalog catalog, Renderings renderings, TableListings listings, ManifestLists lists, RecentHolds holds) {
+        this.catalog = catalog;
+        this.renderings = renderings;
+        this.listings = listings;
+        this.lists = lists;
+        this.holds = holds;
+    }
+
+    @Override
+    public Optional<FoundObject> resolve(TableId table, String path) {
+        try {
+            return PromisedNames.parseList(path)
+                    .map(name -> manifestList(table, name))
+                    .or(() -> PromisedNames.parseTail(path)
+                            .flatMap(name ->
+                                    lists.tailManifest(table, hold(table, name).getDefinition(), path)))
+                    .or(() -> stored(table, path).map(FoundObject::stored));
+        } catch (RequestException failure) {
+            if (IcebergRefusals.isGone(failure)) {
+                return Optional.empty();
+            }
+            throw failure;
+        }
+    }
+
+    private Optional<StoredObject> stored(TableId table, String path) {
+        return TableVersion.ofPath(path)
+                .map(version -> metadataFile(table, version))
+                .or(() -> path.equals(PromisedNames.EMPTY_LIST) ? Optional.of(emptyList(table)) : Optional.empty())
+                .or(() -> renderings.store().find(TablePaths.key(table, ConflictMarks.storedPath(path))));
+    }
+
+    private FoundObject manifestList(TableId table, PromisedNames.ListName name) {
+        TableDescription now = hold(table, name);
+        if (name.edition() > Definitions.edition(now.getDefinition())) {
+            throw Failure.NOT_FOUND.because("the table has had no edition " + name.edition());
+        }
+        return lists.ofAnyAge(table, now, name.snapshotId(), name.edition()).file();
+    }
+
+    private TableDescription hold(TableId table, PromisedNames.ListName name) {
+        return holds.of(table)
+                .filter(held -> held.getHead().getSnapshotId() == name.snapshotId()
+                        && Definitions.edition(held.getDefinition()) == name.edition())
+                .orElseGet(() -> new SnapshotHolds(catalog).holdIfListed(table, name.snapshotId()));
+    }
+
+    private StoredObject metadataFile(TableId table, TableVersion version) {
+        return renderings.once(table, version.snapshotId(), version.definitionVersion(), version.path(), file -> {
+            TableDescription now = catalog.tables().describe(TableRef.byId(table));
+            if (version.snapshotId() > now.getHead().getSnapshotId()) {
+                throw Failure.NOT_FOUND.because("the table never had the version " + version);
+            }
+            Definition definition = catalog.tables().definition(table, version.definitionVersion());
+            String json = now.getHead().getIsView()
+                    ? ViewMetadataParser.toJson(Views.metadata(table, definition))
+                    : JsonUtil.generate(
+                            listings.of(table, version, definition, now.getWriterMarkersList())::writeMetadata, false);
+            try (OutputStream out = file.create()) {
+                out.write(json.getBytes(UTF_8));
+            } catch (IOException problem) {
+                throw new UncheckedIOException(problem);
+            }
+        });
+    }
+
+    private StoredObject emptyList(TableId table) {
+        long head = catalog.tables().head(TableRef.byId(table)).getSnapshotId();
+        return renderings.once(
+                table,
+                head,
+                0,
+                PromisedNames.EMPTY_LIST,
+                file -> CoreInternals.writeList(file, 0, null, 0, List.of(), Map.of()));
+    }
+}

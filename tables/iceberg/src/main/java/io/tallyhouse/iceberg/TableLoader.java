@@ -1,0 +1,135 @@
+package io.tallyhouse.iceberg;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
+import io.tallyhouse.iceberg.metadata.EncodedListings;
+import io.tallyhouse.iceberg.metadata.RecentHolds;
+import io.tallyhouse.iceberg.metadata.TableListing;
+import io.tallyhouse.iceberg.metadata.TableListings;
+import io.tallyhouse.iceberg.metadata.TableVersion;
+import io.tallyhouse.iceberg.render.ManifestLists;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.KnownTable;
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TableDescription;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.TableState;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/** Loads tables for engines. */
+public final class TableLoader {
+    private static final int LISTED_TABLES = 20_000;
+    private static final KnownTable UNKNOWN = KnownTable.newBuilder()
+            .setRenderingName(ManifestLists.FIRST_NOTE_NAME)
+            .build();
+
+    private final Cache<TableId, KnownTable> listed =
+            Caffeine.newBuilder().maximumSize(LISTED_TABLES).build();
+    private final Catalog catalog;
+    private final TableListings listings;
+    private final ManifestLists lists;
+    private final RecentHolds holds;
+    private final EncodedListings encoded;
+
+    TableLoader(
+            Catalog catalog, TableListings listings, ManifestLists lists, RecentHolds holds, EncodedListings encoded) {
+        this.catalog = catalog;
+        this.listings = listings;
+        this.lists = lists;
+        this.holds = holds;
+        this.encoded = encoded;
+    }
+
+    /** Holds the current snapshot. Its manifest list is rendered only if it is read. */
+    public TableListing load(TableRef table) {
+        Pins.Loaded loaded =
+                catalog.pins().load(table, Objects.requireNonNullElse(listed.getIfPresent(table.id()), UNKNOWN));
+        holds.remember(table.id(), loaded.table());
+        loaded.rendering()
+                .ifPresent(note -> lists.expect(table.id(), loaded.table().getDefinition(), note));
+        return noted(listings.of(table.id(), loaded));
+    }
+
+    private TableListing noted(TableListing listing) {
+        listed.put(
+                listing.table(),
+                KnownTable.newBuilder()
+                        .setDefinitionVersion(listing.definition().getVersion())
+                        .setSnapshotId(listing.snapshotId())
+                        .setRenderingName(ManifestLists.noteName(listing.table(), listing.definition()))
+                        .build());
+        return listing;
+    }
+
+    private TableDescription hold(TableRef table) {
+        return holds.remember(table.id(), catalog.pins().hold(table, OptionalLong.empty()));
+    }
+
+    /** The reply to a create: the table as it began, whatever has become of it before a resend. */
+    public TableListing afterCreate(TableId table) {
+        return IcebergRefusals.afterChange(() -> {
+            TableRef ref = TableRef.byId(table);
+            Definition present = unlessGone(() -> hold(ref))
+                    .orElseGet(() -> catalog.tables().describe(ref))
+                    .getDefinition();
+            return withoutSnapshots(
+                    table,
+                    present.getVersion() == 1
+                            ? present
+                            : unlessGone(() -> catalog.tables().definition(table, 1))
+                                    .orElse(present));
+        });
+    }
+
+    /** The reply to a commit that has been applied. A table that was dropped since shows only what is still held. */
+    public TableListing afterCommit(Applied commit, List<RequestKey> keys) {
+        TableId table = commit.table();
+        return IcebergRefusals.afterChange(() -> commit.held()
+                .map(held -> holds.remember(table, held))
+                .or(() -> unlessGone(() -> hold(TableRef.byId(table))))
+                .filter(now -> now.getHead().getState() != TableState.DROPPED)
+                .flatMap(now -> unlessGone(() -> noted(listings.of(table, now))))
+                .orElseGet(() -> dropped(table, keys)));
+    }
+
+    /** The bytes are shared, and must not be changed. */
+    public byte[] metadataJson(TableListing listing) {
+        return encoded.of(listing);
+    }
+
+    private TableListing dropped(TableId table, List<RequestKey> keys) {
+        TableDescription last = catalog.tables().describe(TableRef.byId(table));
+        long snapshotId = catalog.commits()
+                .firstAnswer(table, keys)
+                .map(CommitResult::getSnapshotId)
+                .orElse(last.getHead().getSnapshotId());
+        TableVersion version = new TableVersion(snapshotId, last.getDefinition().getVersion(), snapshotId);
+        return unlessGone(() -> listings.of(table, version, last.getDefinition(), List.of()))
+                .orElseGet(() -> withoutSnapshots(table, last.getDefinition()));
+    }
+
+    private TableListing withoutSnapshots(TableId table, Definition definition) {
+        return listings.of(table, new TableVersion(0, definition.getVersion(), 0), definition, List.of());
+    }
+
+    private static <T> Optional<T> unlessGone(Supplier<T> read) {
+        try {
+            return Optional.of(read.get());
+        } catch (RequestException failure) {
+            if (!IcebergRefusals.isGone(failure)) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+}

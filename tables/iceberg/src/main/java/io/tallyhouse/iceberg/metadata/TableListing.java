@@ -1,0 +1,93 @@
+package io.tallyhouse.iceberg.metadata;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.IdLine;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.TablePaths;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.util.JsonUtil;
+
+/**
+ * One version of a table as Iceberg shows it. Using it needs no I/O.
+ *
+ * @param line the retained snapshots, oldest first
+ * @param tagged the tagged snapshots from before those
+ * @param schemas the newest ones and those of the snapshots, as JSON by id
+ */
+public record TableListing(
+        TableId table,
+        Definition definition,
+        List<ListedSnapshot> line,
+        List<ListedSnapshot> tagged,
+        List<Snapshot> writerMarkers,
+        Map<Integer, String> schemas,
+        Map<Integer, String> specs,
+        Map<Integer, String> sortOrders,
+        Optional<String> nameMapping) {
+
+    public TableVersion version() {
+        return new TableVersion(
+                snapshotId(),
+                definition.getVersion(),
+                line.isEmpty() ? 0 : line.getFirst().id());
+    }
+
+    public String metadataLocation() {
+        return TablePaths.uri(table, version().path());
+    }
+
+    public long snapshotId() {
+        return line.isEmpty() ? 0 : line.getLast().id();
+    }
+
+    /** The next snapshot's id is one more. */
+    public long lastSequenceNumber() {
+        return IdLine.of(definition).next(snapshotId()) - 1;
+    }
+
+    public Optional<ListedSnapshot> snapshot(long id) {
+        if (!line.isEmpty() && id >= line.getFirst().id() && id <= snapshotId()) {
+            IdLine ids = IdLine.of(definition);
+            return Optional.of(line.get((int)
+                            (ids.position(id) - ids.position(line.getFirst().id()))))
+                    .filter(found -> found.id() == id);
+        }
+        return tagged.stream().filter(snapshot -> snapshot.id() == id).findAny();
+    }
+
+    public Optional<ListedSnapshot> snapshotShownAs(long shownId) {
+        return Stream.concat(line.reversed().stream(), tagged.stream())
+                .filter(snapshot -> snapshot.shownId() == shownId)
+                .findFirst();
+    }
+
+    /** What "main" or a tag points at. */
+    public Optional<ListedSnapshot> ref(String name) {
+        return snapshot(name.equals(SnapshotRef.MAIN_BRANCH) ? snapshotId() : definition.getTagsOrDefault(name, 0));
+    }
+
+    public void writeMetadata(JsonGenerator json) throws IOException {
+        new MetadataWriter(this, json).write();
+    }
+
+    /** With only the snapshots that "main" and tags point at. */
+    public void writeReferencedMetadata(JsonGenerator json) throws IOException {
+        new MetadataWriter(this, json).writeOnlyReferenced();
+    }
+
+    /** The definition alone, for Iceberg's own checks and builder. */
+    public TableMetadata parseDefinition() {
+        TableListing bare = new TableListing(
+                table, definition, List.of(), List.of(), List.of(), schemas, specs, sortOrders, Optional.empty());
+        return TableMetadataParser.fromJson(JsonUtil.generate(bare::writeMetadata, false));
+    }
+}

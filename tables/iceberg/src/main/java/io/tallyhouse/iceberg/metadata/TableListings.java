@@ -1,0 +1,95 @@
+package io.tallyhouse.iceberg.metadata;
+
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.TableDescription;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.TableProperties;
+
+/** Gathers what a load shows. */
+public final class TableListings {
+    /** Snapshots that would need more look expired. */
+    private static final long MAX_OLD_SCHEMA_BYTES = 8 << 20;
+
+    private final DefinitionJson parts;
+    private final Histories histories;
+    private final Mappings mappings;
+
+    public TableListings(DefinitionJson parts, Histories histories, Mappings mappings) {
+        this.mappings = mappings;
+        this.parts = parts;
+        this.histories = histories;
+    }
+
+    public TableListing of(TableId table, TableDescription now) {
+        return of(table, now, now.hasHeadSnapshot() ? List.of(now.getHeadSnapshot()) : List.of());
+    }
+
+    public TableListing of(TableId table, Pins.Loaded loaded) {
+        TableEra era = TableEra.of(table, loaded.table().getDefinition());
+        loaded.parts().forEach(part -> parts.remember(era, part));
+        return of(table, loaded.table(), loaded.snapshots());
+    }
+
+    public TableListing of(TableId table, TableVersion version, Definition definition, List<Snapshot> writerMarkers) {
+        return of(table, version, definition, writerMarkers, List.of());
+    }
+
+    private TableListing of(TableId table, TableDescription now, List<Snapshot> atHand) {
+        return of(table, TableVersion.of(now.getHead()), now.getDefinition(), now.getWriterMarkersList(), atHand);
+    }
+
+    private TableListing of(
+            TableId table,
+            TableVersion version,
+            Definition definition,
+            List<Snapshot> writerMarkers,
+            List<Snapshot> atHand) {
+        TableEra era = TableEra.of(table, definition);
+        Histories.History history = histories.of(table, version, definition, atHand);
+        Map<Integer, String> schemas = parts.get(era, DefinitionPart.Kind.SCHEMA, definition.getSchemaIdsList());
+        int hidden = addSchemas(era, history.line(), schemas, MAX_OLD_SCHEMA_BYTES);
+        if (hidden > 0) {
+            TableVersion shorter = new TableVersion(
+                    version.snapshotId(),
+                    version.definitionVersion(),
+                    history.line().get(hidden).id());
+            history = histories.of(table, shorter, definition, atHand);
+        }
+        addSchemas(era, history.tagged(), schemas, Long.MAX_VALUE);
+        Mappings.Mapping mapping = mappings.of(table, definition, schemas);
+        return new TableListing(
+                table,
+                definition.toBuilder()
+                        .setNames(mapping.names())
+                        .removeProperties(TableProperties.DEFAULT_NAME_MAPPING)
+                        .build(),
+                history.line(),
+                history.tagged(),
+                writerMarkers,
+                schemas,
+                parts.get(era, DefinitionPart.Kind.SPEC, definition.getSpecIdsList()),
+                parts.get(era, DefinitionPart.Kind.SORT_ORDER, definition.getSortOrderIdsList()),
+                mapping.json());
+    }
+
+    /** Goes from the newest snapshot back, and returns how many are left when the bytes run out. */
+    private int addSchemas(TableEra era, List<ListedSnapshot> snapshots, Map<Integer, String> schemas, long maxBytes) {
+        long bytes = 0;
+        for (int left = snapshots.size(); left > 0; left--) {
+            int schemaId = snapshots.get(left - 1).schemaId();
+            if (!schemas.containsKey(schemaId)) {
+                if (bytes > maxBytes) {
+                    return left;
+                }
+                schemas.putAll(parts.get(era, DefinitionPart.Kind.SCHEMA, List.of(schemaId)));
+                bytes += schemas.getOrDefault(schemaId, "").length();
+            }
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,293 @@
+package io.tallyhouse.iceberg.render;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tallyhouse.iceberg.IcebergRefusals;
+import io.tallyhouse.iceberg.SnapshotHolds;
+import io.tallyhouse.iceberg.metadata.Histories;
+import io.tallyhouse.iceberg.metadata.Layouts;
+import io.tallyhouse.iceberg.metadata.ListedSnapshot;
+import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.iceberg.metadata.TableListing;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.IdLine;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.Rendering;
+import io.tallyhouse.model.catalog.RenderingDraft;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.TableDescription;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.FoundObject;
+import io.tallyhouse.model.store.StoreInputFile;
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.runtime.LargeWork;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.ManifestFile;
+
+/** Finds or renders snapshots' manifest lists. Callers on one node share a rendering. Each must hold the snapshot. */
+public final class ManifestLists {
+    /**
+     * Until a table is rebuilt or has a column widened. Lists noted under earlier names may show bounds that mislead engines,
+     * have null partitions among others, or have a snapshot's files in another order.
+     */
+    public static final String FIRST_NOTE_NAME = "list5";
+
+    private static final int LARGE_RENDERINGS = 4;
+    private static final int ANCHOR_DISTANCE = 16;
+
+    private static final int NOTES = 4096;
+
+    private final Catalog catalog;
+    private final Renderings renderings;
+    private final Layouts layouts;
+    private final Histories histories;
+    private final TailManifests tails;
+    private final Cache<Series.Key, ManifestList> cache;
+
+    /** Those that came with a load or a commit, whose lists an engine is about to read. */
+    private final Cache<Series.Key, Rendering> notes =
+            Caffeine.newBuilder().maximumSize(NOTES).build();
+
+    private final Cache<TableId, Lock> turns =
+            Caffeine.newBuilder().weakValues().build();
+    private final LargeWork largeRenderings = new LargeWork(LARGE_RENDERINGS);
+
+    public ManifestLists(
+            Catalog catalog, Renderings renderings, Layouts layouts, Histories histories, long cacheBytes) {
+        this.catalog = catalog;
+        this.renderings = renderings;
+        this.layouts = layouts;
+        this.histories = histories;
+        this.tails = new TailManifests(catalog.tables(), layouts);
+        this.cache = Caffeine.newBuilder()
+                .maximumWeight(cacheBytes)
+                .weigher((Series.Key _, ManifestList list) -> list.weightBytes())
+                .build();
+    }
+
+    public ManifestList of(TableId table, Definition definition, long snapshotId) {
+        return of(new Series(table, definition), snapshotId);
+    }
+
+    public static String noteName(TableId table, Definition definition) {
+        return new Series(table, definition).noteName();
+    }
+
+    /** Takes a note that the catalog has, so that reading its list need not ask for it. */
+    public void expect(TableId table, Definition definition, Rendering note) {
+        Series series = new Series(table, definition);
+        if (note.getName().equals(series.noteName())) {
+            notes.put(series.key(note.getSnapshotId()), note);
+        }
+    }
+
+    /** Empty unless the path names a manifest of a tail. */
+    public Optional<FoundObject> tailManifest(TableId table, Definition definition, String path) {
+        return PromisedNames.parseTail(path).flatMap(name -> {
+            Series series = new Series(table, definition, name.edition());
+            return cached(series, name.snapshotId())
+                    .or(() -> openIfOf(series, name.snapshotId(), latest(series, name.snapshotId())))
+                    .flatMap(list -> list.tailManifest(path))
+                    .or(() -> formerTailManifest(series, name.snapshotId(), path));
+        });
+    }
+
+    /**
+     * Clients walk history backwards, and a rendering builds only on an earlier one. So on the way to an old snapshot
+     * this renders some at halving distances, which makes a walk over n snapshots cost n log n files instead of n².
+     */
+    public ManifestList ofAnyAge(TableId table, TableDescription now, long snapshotId, int edition) {
+        Series series = new Series(table, now.getDefinition(), edition);
+        long floor = Math.max(IdLine.of(now.getHead()).idAt(1), now.getHead().getFloor());
+        if (snapshotId < now.getHead().getSnapshotId()
+                && snapshotId > floor
+                && cached(series, snapshotId).isEmpty()) {
+            long from = latest(series, snapshotId).map(Rendering::getSnapshotId).orElse(0L);
+            if (from < floor) {
+                from = floor;
+                anchor(series, from);
+            }
+            IdLine ids = IdLine.of(now.getHead());
+            long end = ids.position(snapshotId);
+            for (long position = ids.position(from); end - position > ANCHOR_DISTANCE; ) {
+                position += (end - position) / 2;
+                anchor(series, ids.idAt(position));
+            }
+        }
+        return of(series, snapshotId);
+    }
+
+    /** Lands an engine's commit. The engine reads the new list at once, so the same log entry notes a small append's tail. */
+    public CommitResult commit(TableRef table, TableListing head, Commit commit) {
+        Series series = new Series(table.id(), head.definition());
+        Optional<RenderingDraft> note = noteAhead(series, head, commit);
+        Commit.Builder withNote = commit.toBuilder();
+        note.ifPresent(withNote::addRenderings);
+        CommitResult result = catalog.commits().commit(table, withNote.build());
+        // If an earlier copy of the request landed, the snapshot has that copy's note.
+        if (result.getKnownKeysCount() == 0) {
+            note.ifPresent(landed -> expect(table.id(), head.definition(), landed.getRendering()));
+        }
+        return result;
+    }
+
+    private ManifestList of(Series series, long snapshotId) {
+        return cached(series, snapshotId).orElseGet(() -> find(series, snapshotId));
+    }
+
+    /** An engine may still have a list that it read before the upgrade. */
+    private Optional<FoundObject> formerTailManifest(Series series, long snapshotId, String path) {
+        return catalog.tables()
+                .latestRendering(series.table(), series.formerNoteName(), snapshotId)
+                .filter(note ->
+                        note.getSnapshotId() == snapshotId && note.getView().hasTailAfter())
+                .flatMap(note -> tails.formerManifest(
+                        series,
+                        histories.snapshot(series.table(), series.definition(), snapshotId),
+                        tails.read(series, note),
+                        path));
+    }
+
+    private void anchor(Series series, long snapshotId) {
+        new SnapshotHolds(catalog)
+                .tryHold(series.table(), snapshotId)
+                .ifPresent(now -> of(new Series(series.table(), now.getDefinition(), series.edition()), snapshotId));
+    }
+
+    /** A table's renderings take turns, or every read during a long first one would start another from scratch. */
+    private ManifestList find(Series series, long snapshotId) {
+        Lock turn = turns.get(series.table(), _ -> new ReentrantLock(true));
+        if (!turn.tryLock()) {
+            Optional<ManifestList> done = openIfOf(series, snapshotId, latest(series, snapshotId));
+            if (done.isPresent()) {
+                return done.get();
+            }
+            turn.lock();
+        }
+        try {
+            return cached(series, snapshotId).orElseGet(() -> {
+                Optional<Rendering> latest = latest(series, snapshotId);
+                return openIfOf(series, snapshotId, latest).orElseGet(() -> renderFrom(series, snapshotId, latest));
+            });
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    private Optional<Rendering> latest(Series series, long snapshotId) {
+        return Optional.ofNullable(notes.asMap().remove(series.key(snapshotId)))
+                .or(() -> catalog.tables().latestRendering(series.table(), series.noteName(), snapshotId));
+    }
+
+    private Optional<ManifestList> openIfOf(Series series, long snapshotId, Optional<Rendering> latest) {
+        return latest.filter(note -> note.getSnapshotId() == snapshotId).map(note -> open(series, note));
+    }
+
+    private ManifestList open(Series series, Rendering note) {
+        Optional<ManifestList> stored = stored(series, note);
+        if (!note.getView().hasTailAfter()) {
+            return stored.orElseThrow();
+        }
+        ListedSnapshot snapshot = histories.snapshot(series.table(), series.definition(), note.getSnapshotId());
+        return remember(series, tails.render(series, snapshot, stored, tails.read(series, note)));
+    }
+
+    /** The note's own list, or that which its tail continues. */
+    private Optional<ManifestList> stored(Series series, Rendering note) {
+        long snapshotId = note.getView().hasTailAfter() ? note.getView().getTailAfter() : note.getSnapshotId();
+        if (snapshotId == 0) {
+            return Optional.empty();
+        }
+        return cached(series, snapshotId).or(() -> {
+            StoredObject list = Renderings.object(series.table(), note);
+            List<ManifestFile> manifests =
+                    CoreInternals.readList(new StoreInputFile(renderings.store(), list).fetchedIfSmall());
+            return Optional.of(
+                    remember(series, new ManifestList(snapshotId, FoundObject.stored(list), manifests, null)));
+        });
+    }
+
+    private ManifestList remember(Series series, ManifestList list) {
+        cache.put(series.key(list.snapshotId()), list);
+        return list;
+    }
+
+    private ManifestList renderFrom(Series series, long snapshotId, Optional<Rendering> latest) {
+        Snapshot snapshot = catalog.tables().snapshot(TableRef.byId(series.table()), snapshotId);
+        try {
+            return render(series, snapshot, latest.flatMap(note -> stored(series, note)));
+        } catch (RequestException failure) {
+            boolean baseWentAway = IcebergRefusals.isGone(failure) || failure.failure() == Failure.CONFLICT;
+            if (latest.isEmpty() || !baseWentAway) {
+                throw failure;
+            }
+            return render(series, snapshot, Optional.empty());
+        }
+    }
+
+    /** Of two nodes that render at once, the first to be noted wins. */
+    private ManifestList render(Series series, Snapshot snapshot, Optional<ManifestList> base) {
+        try (ChangePages changes = new ChangePages(catalog.tables(), series.table(), largeRenderings)) {
+            DraftList draft = tails.find(series, snapshot, base)
+                    .map(tail -> new DraftList(
+                            tails.render(
+                                    series, ListedSnapshot.of(series.table(), snapshot, series.edition()), base, tail),
+                            TailManifests.note(series, snapshot.getId(), base, tail.size())))
+                    .orElseGet(() -> store(series, snapshot, base, changes));
+            Rendering winner = changes.step(() -> catalog.commits().recordRendering(series.table(), draft.note()));
+            return winner.equals(draft.note().getRendering()) ? remember(series, draft.list()) : open(series, winner);
+        }
+    }
+
+    private DraftList store(Series series, Snapshot snapshot, Optional<ManifestList> base, ChangePages changes) {
+        Function<Rendition, DraftList> render =
+                rendition -> new SnapshotRenderer(renderings, series.table(), rendition, snapshot, changes)
+                        .render(base, series.noteName());
+        DraftList draft;
+        Rendition exact = rendition(series, snapshot);
+        try {
+            draft = render.apply(exact);
+        } catch (Rendition.TooNarrowException _) {
+            draft = render.apply(exact.wide());
+        }
+        // The catalog leaves garbage out of its changes, so a snapshot that expired meanwhile gives a wrong count.
+        if (draft.list().liveFiles()
+                != snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles()) {
+            throw Failure.EXPIRED.because("snapshot " + snapshot.getId() + " expired while it was being rendered");
+        }
+        return draft;
+    }
+
+    private Optional<RenderingDraft> noteAhead(Series series, TableListing head, Commit commit) {
+        if (commit.getSnapshotsCount() != 1
+                || !commit.hasBaseSnapshotId()
+                || commit.hasDefinitionChange()
+                || commit.getSnapshots(0).getOperation() != Operation.APPEND) {
+            return Optional.empty();
+        }
+        Optional<ManifestList> parent =
+                head.snapshotId() == 0 ? Optional.empty() : Optional.of(of(series, head.snapshotId()));
+        return tails.noteAhead(series, parent, commit.getSnapshots(0), head.lastSequenceNumber() + 1);
+    }
+
+    private Rendition rendition(Series series, Snapshot snapshot) {
+        TableLayout layout = layouts.of(series.table(), series.definition());
+        return new Rendition(series.table(), layout, layouts.schema(series.table(), layout, snapshot.getSchemaId()));
+    }
+
+    private Optional<ManifestList> cached(Series series, long snapshotId) {
+        return Optional.ofNullable(cache.getIfPresent(series.key(snapshotId)));
+    }
+}

@@ -1,0 +1,115 @@
+package io.tallyhouse.iceberg;
+
+import io.tallyhouse.iceberg.commit.CommitRequest;
+import io.tallyhouse.iceberg.metadata.TableListing;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.LocationProvider;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.util.JsonUtil;
+
+/** What Iceberg's REST client does, without HTTP. */
+final class EngineOperations implements TableOperations {
+    private static final Pattern TIMESTAMP = Pattern.compile("((?:timestamp|last-updated)-ms.:)([0-9]+)");
+
+    private final IcebergService node;
+    private final TableRef table;
+    private final FileIO io;
+    private TableMetadata current;
+    private CommitRequest lastRequest;
+
+    EngineOperations(IcebergService node, ObjectStore store, TableRef table) {
+        this.node = node;
+        this.table = table;
+        this.io = new EngineFileIO(node.renderedObjects(), store, table.id());
+        refresh();
+    }
+
+    static EngineOperations of(Table table) {
+        return (EngineOperations) ((BaseTable) table).operations();
+    }
+
+    static String json(TableListing listing) {
+        return JsonUtil.generate(listing::writeMetadata, false);
+    }
+
+    CommitRequest lastRequest() {
+        return lastRequest;
+    }
+
+    /** Refusals come through as they are. */
+    void send(List<UpdateRequirement> requirements, List<MetadataUpdate> updates) {
+        String json = UpdateTableRequestParser.toJson(new UpdateTableRequest(requirements, updates));
+        lastRequest = CommitRequest.of(UpdateTableRequestParser.fromJson(json), Optional.empty());
+        current = parse(node.loader().afterCommit(node.committer().commit(table, lastRequest), List.of()));
+    }
+
+    @Override
+    public TableMetadata current() {
+        return current;
+    }
+
+    @Override
+    public TableMetadata refresh() {
+        TableListing listing = node.loader().load(table);
+        if (current == null || !current.metadataFileLocation().equals(listing.metadataLocation())) {
+            current = parse(listing);
+        }
+        return current;
+    }
+
+    @Override
+    public void commit(TableMetadata base, TableMetadata next) {
+        try {
+            send(UpdateRequirements.forUpdateTable(base, next.changes()), next.changes());
+        } catch (RequestException refusal) {
+            throw refusal.failure() == Failure.CONFLICT
+                    ? new CommitFailedException("%s", refusal.getMessage())
+                    : refusal;
+        }
+    }
+
+    @Override
+    public FileIO io() {
+        return io;
+    }
+
+    @Override
+    public String metadataFileLocation(String fileName) {
+        return TablePaths.uri(table.id(), "metadata/" + fileName);
+    }
+
+    @Override
+    public LocationProvider locationProvider() {
+        return LocationProviders.locationsFor(table.id().location(), Map.of());
+    }
+
+    /** Tests run the catalog's clock ahead, and Iceberg commits to no table from its future, so times are moved back. */
+    private static TableMetadata parse(TableListing listing) {
+        String json = TIMESTAMP
+                .matcher(json(listing))
+                .replaceAll(time -> time.group(1)
+                        + (Long.parseLong(time.group(2)) - Duration.ofDays(365).toMillis()));
+        return TableMetadataParser.fromJson(listing.metadataLocation(), json);
+    }
+}

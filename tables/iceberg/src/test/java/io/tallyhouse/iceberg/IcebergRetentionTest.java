@@ -1,0 +1,197 @@
+package io.tallyhouse.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Streams;
+import io.tallyhouse.model.catalog.TableRef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.GenericStatisticsFile;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.MetadataUpdateParser;
+import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.StatisticsFile;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IcebergRetentionTest {
+    private static final String CHECKPOINT = "flink.max-committed-checkpoint-id";
+
+    private final MemoryLake lake = new MemoryLake();
+    private final TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", "5"));
+
+    @Test
+    void aClientsExpiryKeepsTaggedSnapshotsAndCanReadWhatItExpired() {
+        IntStream.range(0, 5).forEach(id -> lake.append(table, id));
+        Table engine = lake.engine(table);
+        engine.manageSnapshots().createTag("audit", 2).commit();
+        Snapshot third = engine.snapshot(3);
+
+        assertThatThrownBy(() -> engine.expireSnapshots()
+                        .expireOlderThan(0)
+                        .expireSnapshotId(4)
+                        .commit())
+                .hasMessageContaining("all older ones");
+        engine.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .retainLast(2)
+                .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                .commit();
+        lake.collectAfter(Duration.ofMinutes(10), table);
+
+        assertThat(engine.snapshots()).extracting(Snapshot::snapshotId).containsExactly(2L, 4L, 5L);
+        assertThat(third.allManifests(engine.io())).isNotEmpty();
+        lake.collectAfter(Duration.ofDays(2), table);
+        assertThat(MemoryLake.paths(engine.newScan().useRef("audit"))).hasSize(2);
+        engine.manageSnapshots().removeTag("audit").commit();
+        assertThat(engine.snapshots()).extracting(Snapshot::snapshotId).containsExactly(4L, 5L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"append", "replacement", "empty replacement"})
+    void aWriteThatSaysNothingOfRetentionKeepsThatOfMain(String write) {
+        lake.append(table, 1);
+        Table engine = lake.engine(table);
+        engine.manageSnapshots()
+                .setMinSnapshotsToKeep("main", 50)
+                .setMaxSnapshotAgeMs("main", 9_000_000)
+                .commit();
+        List<MetadataUpdate> updates = new ArrayList<>();
+        if (write.contains("replacement")) {
+            updates.add(new MetadataUpdate.RemoveSnapshotRef("main"));
+        }
+        if (!write.contains("empty")) {
+            Snapshot next =
+                    engine.newAppend().appendFile(lake.dataFile(table, 2)).apply();
+            updates.add(new MetadataUpdate.AddSnapshot(next));
+            updates.add(mainWithoutRetention(next));
+        }
+
+        EngineOperations.of(engine).send(List.of(), updates);
+
+        engine.refresh();
+        assertThat(engine.currentSnapshot().sequenceNumber()).isEqualTo(2);
+        assertThat(engine.refs().get("main"))
+                .extracting(SnapshotRef::minSnapshotsToKeep, SnapshotRef::maxSnapshotAgeMs)
+                .containsExactly(50, 9_000_000L);
+
+        EngineOperations.of(engine).send(List.of(), List.of(mainWithoutRetention(engine.currentSnapshot())));
+        assertThat(lake.engine(table).refs().get("main").minSnapshotsToKeep()).isNull();
+    }
+
+    private static MetadataUpdate mainWithoutRetention(Snapshot snapshot) {
+        return MetadataUpdateParser.fromJson("""
+                {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}""".formatted(snapshot.snapshotId()));
+    }
+
+    @Test
+    void aStatisticsFileLastsAsLongAsItsSnapshots() {
+        lake.append(table, 1);
+        lake.append(table, 2);
+        Table engine = lake.engine(table);
+        String path = lake.upload(table, "metadata/ndv.stats");
+        engine.updateStatistics()
+                .setStatistics(statistics(1, path))
+                .setStatistics(statistics(2, path))
+                .commit();
+        assertThatThrownBy(() -> engine.updateStatistics()
+                        .setStatistics(statistics(2, path + "x"))
+                        .commit())
+                .hasMessageContaining("does not exist");
+
+        IntStream.range(0, 4).forEach(id -> lake.append(table, id));
+        lake.collectAfter(Duration.ofDays(2), table);
+        assertThat(lake.engine(table).statisticsFiles()).containsExactly(statistics(2, path));
+        assertThat(engine.io().newInputFile(path).exists()).isTrue();
+
+        lake.append(table, 9);
+        lake.collectAfter(Duration.ofDays(2), table);
+        assertThat(lake.engine(table).statisticsFiles()).isEmpty();
+        assertThat(engine.io().newInputFile(path).exists()).isFalse();
+    }
+
+    @Test
+    void streamingWritersFindTheirLastCommitAfterItHasExpired() {
+        checkpoint("a", 1);
+        checkpoint("b", 7);
+        checkpoint("a", 2);
+        lake.engine(table)
+                .newAppend()
+                .set("spark.sql.streaming.queryId", "q")
+                .set("spark.sql.streaming.epochId", "3")
+                .commit();
+        IntStream.range(0, 8).forEach(id -> checkpoint("busy", id));
+        lake.collectAfter(Duration.ofDays(2), table);
+        Table engine = lake.engine(table);
+
+        assertThat(lastMarker(engine, "flink.job-id", "a", CHECKPOINT)).contains("2");
+        assertThat(lastMarker(engine, "flink.job-id", "b", CHECKPOINT)).contains("7");
+        assertThat(lastMarker(engine, "flink.job-id", "busy", CHECKPOINT)).contains("7");
+        assertThat(lastMarker(engine, "spark.sql.streaming.queryId", "q", "spark.sql.streaming.epochId"))
+                .contains("3");
+        assertThat(MemoryLake.paths(engine.newIncrementalAppendScan())).hasSize(5);
+
+        engine.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        assertThat(engine.history()).hasSize(1);
+        assertThat(lastMarker(engine, "flink.job-id", "a", CHECKPOINT)).contains("2");
+    }
+
+    @Test
+    void noScanOrCommitCrossesTheGapAboveAMarker() {
+        DataFile file = lake.append(table, 0);
+        checkpoint("a", 1);
+        Table engine = lake.engine(table);
+        long marker = engine.currentSnapshot().snapshotId();
+        RewriteFiles rewrite = engine.newRewrite()
+                .validateFromSnapshot(marker)
+                .deleteFile(file)
+                .addFile(lake.dataFile(table, 0));
+        IntStream.range(0, 10).forEach(id -> lake.append(table, id));
+        lake.collectAfter(Duration.ofMinutes(1), table);
+
+        assertThatThrownBy(rewrite::commit).hasMessageContaining("Cannot determine history");
+        long standIn = SnapshotUtil.oldestAncestor(engine).snapshotId();
+        lake.append(table, 1);
+        lake.collectAfter(Duration.ofMinutes(1), table);
+        engine.refresh();
+        for (long from : List.of(marker, standIn)) {
+            assertThatThrownBy(() ->
+                            MemoryLake.paths(engine.newIncrementalAppendScan().fromSnapshotExclusive(from)))
+                    .hasMessageContaining("not a parent ancestor");
+        }
+    }
+
+    private void checkpoint(String job, long checkpoint) {
+        lake.engine(table)
+                .newAppend()
+                .appendFile(lake.dataFile(table, checkpoint))
+                .set("flink.job-id", job)
+                .set("flink.operator-id", "sink")
+                .set(CHECKPOINT, Long.toString(checkpoint))
+                .commit();
+    }
+
+    private static Optional<String> lastMarker(Table table, String writerKey, String writer, String markerKey) {
+        return Streams.stream(SnapshotUtil.currentAncestors(table))
+                .map(Snapshot::summary)
+                .filter(summary -> writer.equals(summary.get(writerKey)))
+                .map(summary -> summary.get(markerKey))
+                .findFirst();
+    }
+
+    private static StatisticsFile statistics(long snapshotId, String path) {
+        return new GenericStatisticsFile(snapshotId, path, 1, 1, List.of());
+    }
+}

@@ -1,0 +1,105 @@
+package io.tallyhouse.iceberg;
+
+import static org.apache.iceberg.expressions.Expressions.equal;
+import static org.apache.iceberg.expressions.Expressions.greaterThan;
+import static org.apache.iceberg.expressions.Expressions.lessThan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.data.partition.Partition;
+import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.TableRef;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.apache.iceberg.transforms.Transform;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.DateTimeUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Release 0.1.0 put March of 44 BC and of AD 44 in one file, under the partition of either. */
+class MixedErasTest {
+    private static final Type TIME = Types.TimestampType.withZone();
+    private static final Schema SCHEMA = new Schema(Types.NestedField.optional(1, "t", TIME));
+    private static final long BC = micros("-0043-03-15T12:00Z");
+    private static final long AD = micros("0044-03-15T12:00Z");
+
+    private final MemoryLake lake = new MemoryLake();
+
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void aListingFindsTheRowsOfBothEras(boolean byMonth, boolean isFiledAsBc) {
+        TableRef table = tableWithFile(byMonth, isFiledAsBc ? BC : AD);
+
+        for (Expression filter :
+                List.of(equal("t", BC), equal("t", AD), lessThan("t", BC + 1), greaterThan("t", AD - 1))) {
+            assertThat(listed(table, filter)).as("%s", filter).isOne();
+        }
+        assertThat(listed(table, equal("t", micros("0010-03-15T12:00Z")))).isZero();
+        assertThat(listed(table, greaterThan("t", AD))).isZero();
+    }
+
+    @Test
+    void soDoesAnEngineThatReadsManifests() {
+        TableRef table = tableWithFile(true, AD);
+
+        KnownBug.stillFails(
+                "the misfiled row",
+                () -> assertThat(MemoryLake.paths(lake.engine(table).newScan().filter(equal("t", BC))))
+                        .as("the file of the misfiled row")
+                        .hasSize(1));
+    }
+
+    private int listed(TableRef table, Expression filter) {
+        FileScan scan = FileScan.newBuilder()
+                .setFilterJson(ExpressionParser.toJson(filter))
+                .build();
+        return lake.catalog.tables().files(table, scan).getFilesCount();
+    }
+
+    @SuppressWarnings("unchecked")
+    private TableRef tableWithFile(boolean byMonth, long filedBy) {
+        PartitionSpec.Builder fields = PartitionSpec.builderFor(SCHEMA);
+        PartitionSpec spec = (byMonth ? fields.month("t") : fields.year("t")).build();
+        DefinitionChange.Builder ofFirstRelease =
+                Definitions.first(SCHEMA, spec, SortOrder.unsorted(), Map.of()).toBuilder();
+        ofFirstRelease.getNextBuilder().clearView();
+        TableRef table = lake.memory.createTable(1, ofFirstRelease.build());
+        Transform<Long, Integer> period =
+                (Transform<Long, Integer>) spec.fields().getFirst().transform();
+        DataFile file = DataFiles.builder(spec)
+                .withPath(lake.upload(table, "data/both.parquet"))
+                .withFileSizeInBytes(1)
+                .withPartition(new Partition(List.of(period.bind(TIME).apply(filedBy))))
+                .withMetrics(new Metrics(
+                        2L,
+                        null,
+                        null,
+                        Map.of(1, 0L),
+                        null,
+                        Map.of(1, Conversions.toByteBuffer(TIME, BC)),
+                        Map.of(1, Conversions.toByteBuffer(TIME, AD))))
+                .build();
+        lake.commit(table, Operation.APPEND, List.of(file), List.of());
+        return table;
+    }
+
+    private static long micros(String time) {
+        return DateTimeUtil.microsFromTimestamptz(OffsetDateTime.parse(time));
+    }
+}

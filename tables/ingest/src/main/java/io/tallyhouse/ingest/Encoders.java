@@ -1,0 +1,178 @@
+package io.tallyhouse.ingest;
+
+import com.google.common.base.Ticker;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.runtime.FairSlots;
+import io.tallyhouse.runtime.Scheduling;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * The threads that parse events and write Parquet, and the memory for their rows. They are platform threads, because a
+ * virtual one that computes keeps its carrier from commits. Each has a small allowance, and one at a time a large one.
+ */
+final class Encoders implements AutoCloseable {
+    private static final long SMALL_BYTES = 16 << 20;
+    private static final long LARGE_BYTES = 256 << 20;
+    private static final int FREE_STEPS = 4;
+
+    /** A task that has had the large allowance for this long ends, if another tenant is waiting for it. */
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(30);
+
+    /** After this long, a task that is between two lots of rows lets another tenant have the large allowance. */
+    private static final Duration TURN = Duration.ofMillis(500);
+
+    /** Each keeps its thread, and at most a small allowance. */
+    private static final int MAX_PAUSED = 4;
+
+    private static final int BYTES_BETWEEN_LOOKS = 1 << 20;
+
+    private final ExecutorService threads;
+    private final BiConsumer<Integer, Runnable> inTurn;
+    private final Ticker clock;
+    private final FairSlots small;
+    private final FairSlots large = new FairSlots(1);
+    private final Semaphore pauses = new Semaphore(MAX_PAUSED);
+
+    /** Counts the memory of one task's rows. */
+    final class Allowance {
+        private final int tenant;
+        private FairSlots places;
+        private long usedBytes;
+        private long postBytes;
+        private long bytesSinceLook;
+        private long heldSinceNanos;
+        private int steps;
+        private boolean outgrown;
+
+        private Allowance(int tenant, FairSlots places) {
+            this.tenant = tenant;
+            this.places = places;
+        }
+
+        /** Whether the task should take no further post. */
+        boolean isSpent() {
+            return usedBytes > SMALL_BYTES / 2;
+        }
+
+        /** A task starts at once. When it has proved long, each further step waits for its tenant's turn at the cores. */
+        void step(Runnable work) {
+            giveWayIfOverdue();
+            if (steps++ < FREE_STEPS && places == small) {
+                work.run();
+            } else {
+                inTurn.accept(tenant, work);
+            }
+        }
+
+        void giveWayIfOverdue() {
+            if (hasKeptOthersWaiting(LONGEST_HOLD)) {
+                throw Failure.UNAVAILABLE.because(
+                        "the post took over %d s while others waited for its memory; send fewer rows at once"
+                                .formatted(LONGEST_HOLD.toSeconds()));
+            }
+        }
+
+        void beginPost() {
+            postBytes = 0;
+        }
+
+        /** Like {@link #use}, for a task that may be paused whenever it has let its rows go. */
+        void useInTurns(long bytes) {
+            use(bytes);
+            if (bytes < 0 && usedBytes <= SMALL_BYTES && hasKeptOthersWaiting(TURN) && pauses.tryAcquire()) {
+                large.giveBack(tenant);
+                large.take(tenant).join();
+                pauses.release();
+                heldSinceNanos = clock.read();
+            }
+        }
+
+        void use(long bytes) {
+            usedBytes += bytes;
+            postBytes += bytes;
+            bytesSinceLook += Math.max(0, bytes);
+            if (bytesSinceLook > BYTES_BETWEEN_LOOKS) {
+                bytesSinceLook = 0;
+                giveWayIfOverdue();
+            }
+            if (postBytes > LARGE_BYTES) {
+                throw Failure.TOO_LARGE.because(
+                        "as rows, the post takes over %d MiB; send fewer at once".formatted(LARGE_BYTES >> 20));
+            }
+            if (usedBytes > SMALL_BYTES && places == small) {
+                if (!large.tryTake(tenant)) {
+                    // Waiting here would keep a place that a small task could use.
+                    outgrown = true;
+                    throw new CancellationException("the task must begin again in the large allowance");
+                }
+                small.giveBack(tenant);
+                places = large;
+                heldSinceNanos = clock.read();
+            }
+        }
+
+        private boolean hasKeptOthersWaiting(Duration hold) {
+            return places == large && clock.read() - heldSinceNanos > hold.toNanos() && large.isAwaitedByOther(tenant);
+        }
+    }
+
+    /** For tasks that are not made of steps. */
+    Encoders(int count) {
+        this(count, (_, step) -> step.run());
+    }
+
+    /** One more task than {@code count} may run, in the large allowance. */
+    Encoders(int count, BiConsumer<Integer, Runnable> inTurn) {
+        this(count, inTurn, Ticker.systemTicker());
+    }
+
+    Encoders(int count, BiConsumer<Integer, Runnable> inTurn, Ticker clock) {
+        this.clock = clock;
+        this.inTurn = inTurn;
+        threads = Executors.newFixedThreadPool(
+                count + 1 + MAX_PAUSED,
+                Scheduling.PATIENT.threads(
+                        Thread.ofPlatform().name("ingest-", 0).daemon().factory()));
+        small = new FairSlots(count);
+    }
+
+    /** The task may be begun twice, so it must make all its rows before it stores any, and let go of them before it returns. */
+    <T> T run(int tenant, Function<Allowance, T> task) {
+        Allowance first = new Allowance(tenant, small);
+        try {
+            return run(first, task);
+        } catch (RuntimeException failure) {
+            // The task may have turned the cancellation into any other failure.
+            if (!first.outgrown) {
+                throw failure;
+            }
+            return run(new Allowance(tenant, large), task);
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.shutdown();
+    }
+
+    private <T> T run(Allowance allowance, Function<Allowance, T> task) {
+        allowance.places.take(allowance.tenant).join();
+        allowance.heldSinceNanos = clock.read();
+        try {
+            return Futures.await(CompletableFuture.supplyAsync(() -> task.apply(allowance), threads));
+        } catch (RejectedExecutionException stopped) {
+            throw Failure.UNAVAILABLE.because("this node is stopping", stopped);
+        } finally {
+            allowance.places.giveBack(allowance.tenant);
+        }
+    }
+}

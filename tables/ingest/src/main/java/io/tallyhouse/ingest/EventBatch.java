@@ -1,0 +1,116 @@
+package io.tallyhouse.ingest;
+
+import io.tallyhouse.data.parquet.RowWriter;
+import io.tallyhouse.data.partition.Partition;
+import io.tallyhouse.ingest.rows.Columns;
+import io.tallyhouse.ingest.rows.EventRows;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoreOutputFile;
+import io.tallyhouse.model.store.TableFileIO;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.io.FileAppender;
+
+/**
+ * Posts that have been written as Parquet together, and the commit that would make them visible.
+ *
+ * @param rows of each post that is in the files
+ * @param refusals of each post that cannot be
+ */
+record EventBatch(Commit commit, Map<WaitingPost, Long> rows, Map<WaitingPost, RequestException> refusals) {
+    private static final int FULL_PARTITIONS = 100;
+
+    /** Takes posts in order until it is full. Of two with one key, the second waits for the next batch. */
+    static EventBatch write(
+            ObjectStore store,
+            TableId table,
+            TableLayout layout,
+            Columns present,
+            List<WaitingPost> posts,
+            Encoders.Allowance memory) {
+        Map<WaitingPost, Long> counts = new LinkedHashMap<>();
+        Map<WaitingPost, RequestException> refusals = new LinkedHashMap<>();
+        Map<Partition, List<StructLike>> partitions = new LinkedHashMap<>();
+        Set<String> keys = new HashSet<>();
+        Columns columns = present;
+        EventRows inLots = null;
+        for (WaitingPost post : posts) {
+            if (inLots != null || memory.isSpent() || partitions.size() >= FULL_PARTITIONS) {
+                break;
+            }
+            if (!keys.add(post.key.getKey())) {
+                continue;
+            }
+            try {
+                memory.beginPost();
+                EventRows rows = EventRows.read(post.post, columns, layout.defaultSpec(), memory::useInTurns);
+                columns = rows.columns();
+                counts.put(post, rows.count());
+                if (rows.isOneLot()) {
+                    rows.forEachLot(lot -> lot.forEach((partition, more) -> partitions
+                            .computeIfAbsent(partition, _ -> new ArrayList<>())
+                            .addAll(more)));
+                } else {
+                    inLots = rows;
+                }
+            } catch (RequestException refusal) {
+                refusals.put(post, refusal);
+            }
+        }
+        Schema schema = columns.schema();
+        SnapshotDraft.Builder append = SnapshotDraft.newBuilder();
+        TableLayout next =
+                new TableLayout(layout.definition(), schema, layout.specs(), TableLayout.measuredColumns(schema));
+        Consumer<Map<Partition, List<StructLike>>> write = lot -> lot.forEach(
+                (partition, rows) -> memory.step(() -> append.addAdd(writeFile(store, table, next, partition, rows))));
+        write.accept(partitions);
+        if (inLots != null) {
+            inLots.forEachLot(write);
+        }
+        Commit.Builder commit = Commit.newBuilder()
+                .addSnapshots(append)
+                .setSchemaId(layout.definition().getCurrentSchemaId());
+        counts.keySet().forEach(post -> commit.addKeys(post.key));
+        if (schema.columns().size() > layout.schema().columns().size()) {
+            commit.setDefinitionVersion(layout.definition().getVersion())
+                    .setDefinitionChange(EventDefinitions.widened(layout, schema));
+        }
+        return new EventBatch(commit.build(), counts, refusals);
+    }
+
+    private static FileEntry writeFile(
+            ObjectStore store, TableId table, TableLayout layout, Partition partition, List<StructLike> rows) {
+        StoreOutputFile file = new TableFileIO(store, table)
+                .newOutputFile(TablePaths.uri(table, "data/events-" + UUID.randomUUID() + ".parquet"));
+        RowWriter writer = new RowWriter(
+                file, layout.schema(), RowWriter.statistics(layout.definition(), layout.schema()), rows.size());
+        rows.forEach(writer::add);
+        FileAppender<?> written = writer.finish();
+        DataFiles.Builder entry = DataFiles.builder(layout.defaultSpec())
+                .withPath(file.location())
+                .withFileSizeInBytes(written.length())
+                .withMetrics(written.metrics())
+                .withSplitOffsets(written.splitOffsets());
+        if (layout.defaultSpec().isPartitioned()) {
+            entry.withPartition(partition);
+        }
+        return FileEntries.of(table, layout, entry.build());
+    }
+}

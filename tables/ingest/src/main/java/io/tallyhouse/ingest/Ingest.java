@@ -1,0 +1,196 @@
+package io.tallyhouse.ingest;
+
+import com.google.common.base.Suppliers;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.ingest.rows.Columns;
+import io.tallyhouse.ingest.rows.EventRows;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.CommitResult;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.events.EventPost;
+import io.tallyhouse.model.events.EventSink;
+import io.tallyhouse.model.events.Receipt;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.runtime.Settings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+
+/** Lands each table's posts in batches. A post is answered only by a commit that holds its key, or by a refusal. */
+public final class Ingest implements EventSink, AutoCloseable {
+    private static final Duration WRITING_TIME = Duration.ofMinutes(10);
+    private static final int MAX_CONFLICTS = 10;
+
+    private final Catalog catalog;
+    private final ObjectStore store;
+    private final Encoders encoders;
+    private final Lanes lanes;
+    private final Counter committedEvents;
+    private final Counter committedBatches;
+
+    /**
+     * @param asTenant runs work so that it takes that tenant's turn at the shards, and not maintenance's
+     * @param inTurn runs a step of long work when the tenant's turn at the cores comes
+     */
+    public Ingest(
+            Catalog catalog,
+            ObjectStore store,
+            BiConsumer<Integer, Runnable> asTenant,
+            BiConsumer<Integer, Runnable> inTurn,
+            Settings settings,
+            MeterRegistry metrics) {
+        this.catalog = catalog;
+        this.store = store;
+        encoders = new Encoders(settings.get(IngestSettings.THREADS), inTurn);
+        committedEvents = metrics.counter("tallyhouse.ingest.events");
+        committedBatches = metrics.counter("tallyhouse.ingest.batches");
+        lanes = new Lanes(
+                settings.get(IngestSettings.BATCH_INTERVAL),
+                (table, posts) -> asTenant.accept(table.id().tenant(), () -> land(table, posts)));
+    }
+
+    @Override
+    public Receipt append(TableRef table, EventPost post) {
+        WaitingPost waiting = new WaitingPost(post);
+        lanes.add(table, waiting);
+        try {
+            return Futures.await(waiting.answer);
+        } catch (RequestException refusal) {
+            // A post that has landed gets its first answer, whatever would be wrong with it now.
+            CommitResult first = catalog.commits()
+                    .firstAnswerOrRefuse(table, post.key().stream().toList(), refusal);
+            return new Receipt(first.getSnapshotId(), encoders.run(table.id().tenant(), _ -> EventRows.count(post)));
+        }
+    }
+
+    @Override
+    public DefinitionChange firstDefinition(int tenant, EventPost post, Optional<String> partitionBy) {
+        Schema guessed = guess(tenant, post, partitionBy.filter(name -> !name.equals(EventDefinitions.UNPARTITIONED)));
+        Optional<String> epoch =
+                partitionBy.isEmpty() && post.options().epochUnit().isPresent()
+                        ? EventDefinitions.numericEventTime(guessed)
+                        : Optional.empty();
+        Schema schema = epoch.isPresent() ? guess(tenant, post, epoch) : guessed;
+        DefinitionChange definition = EventDefinitions.first(schema, partitionBy);
+        PartitionSpec spec = EventDefinitions.byDay(schema, partitionBy);
+        encoders.run(tenant, memory -> EventRows.rehearse(post, spec, memory::use));
+        return definition;
+    }
+
+    @Override
+    public void close() {
+        encoders.close();
+    }
+
+    private Schema guess(int tenant, EventPost post, Optional<String> eventTime) {
+        return encoders.run(tenant, memory -> EventRows.guess(post, eventTime, memory::use));
+    }
+
+    /** Answers at least one post. A refusal that its key would keep is given only to a post that has met it alone. */
+    private void land(TableRef table, List<WaitingPost> posts) {
+        try {
+            landTogether(table, posts);
+        } catch (RequestException refusal) {
+            if (!refusal.failure().isKept()) {
+                throw refusal;
+            }
+            if (posts.size() == 1) {
+                posts.getFirst().answer.completeExceptionally(refusal);
+            } else {
+                land(table, posts.subList(0, posts.size() / 2));
+            }
+        }
+    }
+
+    /** A batch that loses to a change of the table is made again from the posts' text. */
+    private void landTogether(TableRef table, List<WaitingPost> posts) {
+        for (int conflicts = 0; posts.stream().noneMatch(post -> post.answer.isDone()); conflicts++) {
+            if (conflicts == MAX_CONFLICTS) {
+                throw Failure.UNAVAILABLE.because("the table's definition keeps changing");
+            }
+            EventBatch batch = write(table, posts);
+            if (batch.rows().isEmpty() || commit(table, batch)) {
+                // Only now, since a post may have been refused for a column that another in the batch would add.
+                batch.refusals().forEach((post, refusal) -> post.answer.completeExceptionally(refusal));
+            }
+        }
+    }
+
+    private EventBatch write(TableRef table, List<WaitingPost> posts) {
+        TableId id = table.id();
+        try {
+            Head head = catalog.commits().allowWrites(table, WRITING_TIME);
+            if (head.getIsView()) {
+                throw Failure.NO_SUCH_TABLE.because("a view takes no events");
+            }
+            TableLayout layout = catalog.tables().layout(id, head.getDefinitionVersion());
+            Definition definition = layout.definition();
+            Columns columns = new Columns(
+                    layout.schema(),
+                    definition.getLastColumnId(),
+                    List.copyOf(layout.specs().values()),
+                    Suppliers.memoize(() -> EventDefinitions.formerIds(definition)));
+            return encoders.run(id.tenant(), memory -> EventBatch.write(store, id, layout, columns, posts, memory));
+        } catch (RequestException failed) {
+            // What has expired is the definition that the batch began with.
+            throw failed.failure() == Failure.UNKNOWN || failed.failure() == Failure.EXPIRED
+                    ? Failure.UNAVAILABLE.because("the events could not be written", failed)
+                    : failed;
+        }
+    }
+
+    /** Whether it landed now. If not, its files are left to the sweep for orphans. */
+    private boolean commit(TableRef table, EventBatch batch) {
+        CommitResult result;
+        try {
+            result = catalog.commits().commit(table, batch.commit());
+        } catch (RequestException refusal) {
+            boolean mayBeOneKey = refusal.failure().isKept();
+            if (refusal.failure() == Failure.CONFLICT || (mayBeOneKey && refuseBadKeys(table.id(), batch))) {
+                return false;
+            }
+            // The files are ours. A final refusal would be false of the post, whose twin may be landing elsewhere.
+            throw mayBeOneKey && refusal.failure() != Failure.TOO_LARGE
+                    ? Failure.UNAVAILABLE.because(
+                            "the events' file was not committed: " + refusal.getMessage(), refusal)
+                    : refusal;
+        }
+        boolean landed = result.getKnownKeysCount() == 0;
+        batch.rows().forEach((post, rows) -> {
+            if (landed) {
+                committedEvents.increment((double) rows);
+                post.answer.complete(new Receipt(result.getSnapshotId(), rows));
+            } else if (result.containsKnownKeys(post.key.getKey())) {
+                post.answer.complete(new Receipt(result.getKnownKeysOrThrow(post.key.getKey()), rows));
+            }
+        });
+        committedBatches.increment(landed ? 1 : 0);
+        return landed;
+    }
+
+    /** A key that is too old, was refused or was used for other events must fail only its own post. Returns whether one did. */
+    private boolean refuseBadKeys(TableId table, EventBatch batch) {
+        boolean any = false;
+        for (WaitingPost post : batch.rows().keySet()) {
+            try {
+                catalog.commits().firstAnswer(table, List.of(post.key));
+            } catch (RequestException refusal) {
+                post.answer.completeExceptionally(refusal);
+                any = true;
+            }
+        }
+        return any;
+    }
+}

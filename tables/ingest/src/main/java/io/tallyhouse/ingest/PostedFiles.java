@@ -1,0 +1,129 @@
+package io.tallyhouse.ingest;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.data.decoder.ReaderProcesses;
+import io.tallyhouse.data.parquet.FileShape;
+import io.tallyhouse.data.parquet.FooterAudit;
+import io.tallyhouse.data.parquet.PostedFooter;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.store.HomeGroups;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.iceberg.DataFile;
+import org.apache.parquet.format.SchemaElement;
+
+/** Checks posted Parquet against its table, and gives the files to store: the same bytes, if the footer allows. */
+final class PostedFiles implements AutoCloseable {
+    /** Checking this much holds a virtual thread's carrier for milliseconds at worst. */
+    private static final int SMALL_FILE_BYTES = 128 << 10;
+
+    private static final int CHECKING_THREADS = 8;
+
+    /** Each may have a process that decodes for it. */
+    private static final int REWRITING_THREADS = 4;
+
+    private static final long SHAPES_BYTES = 96 << 20;
+    private static final int SHAPE_BYTES_PER_COLUMN = 250;
+
+    private record Columns(TableId table, long definitionVersion, List<SchemaElement> stored) {
+        int estimatedBytes() {
+            return stored.stream()
+                    .mapToInt(column -> SHAPE_BYTES_PER_COLUMN + column.name.length())
+                    .sum();
+        }
+    }
+
+    private record Described(DataFile file, boolean mayBeTrusted) {}
+
+    private final Cache<Columns, FileShape> shapes = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(SHAPES_BYTES)
+            .weigher((Columns columns, FileShape _) -> columns.estimatedBytes())
+            .build();
+    private final Encoders checkers = new Encoders(CHECKING_THREADS);
+    private final Encoders rewriters = new Encoders(REWRITING_THREADS);
+    private final ReaderProcesses readers = new ReaderProcesses(REWRITING_THREADS + 1);
+    private final Supplier<HomeGroups> homeGroups;
+    private final Counter kept;
+    private final Counter rewritten;
+
+    PostedFiles(Supplier<HomeGroups> homeGroups, MeterRegistry metrics) {
+        this.homeGroups = homeGroups;
+        kept = metrics.counter("tallyhouse.ingest.files.kept");
+        rewritten = metrics.counter("tallyhouse.ingest.files.rewritten");
+    }
+
+    List<NewObject> prepare(TableId table, TableLayout layout, byte[] content, boolean trustFooter) {
+        String location = NewObject.newLocation(table, homeGroups.get());
+        Optional<NewObject> whole = withFooter(
+                        table, content, footer -> describe(shape(table, layout, footer), footer, location, trustFooter))
+                .flatMap(described -> trustFooter && described.mayBeTrusted()
+                        ? Optional.of(described.file())
+                        : rewriters.run(table.tenant(), memory -> audit(table, layout, content, location, memory)))
+                .map(file -> new NewObject(FileEntries.of(table, layout, file), content));
+        List<NewObject> files = whole.map(List::of)
+                .orElseGet(() -> rewriters.run(
+                        table.tenant(), memory -> new Rewrite(table, layout, memory).copy(content, readers)));
+        (whole.isPresent() ? kept : rewritten).increment();
+        return files;
+    }
+
+    long rows(TableId table, byte[] content) {
+        return withFooter(table, content, PostedFooter::rows);
+    }
+
+    @Override
+    public void close() {
+        checkers.close();
+        rewriters.close();
+        readers.close();
+    }
+
+    /** Empty if the footer shows that the file must be rewritten. */
+    private static Optional<Described> describe(
+            FileShape shape, PostedFooter footer, String location, boolean trustFooter) {
+        // The Java client writes narrow columns until it has seen a widening, and a rewrite's limits could refuse its
+        // file.
+        if (shape.hasNarrowColumn() && !(trustFooter && footer.isByJava())) {
+            return Optional.empty();
+        }
+        return shape.describe(footer, location)
+                .filter(_ -> ArrowHints.arePlain(footer))
+                .map(file -> new Described(
+                        file, footer.hasChecksums() && !footer.mayHideNans() && !shape.mayRepeatKeys(footer)));
+    }
+
+    /** No request holds a decoded footer while it waits, so their memory is bounded by the threads that run. */
+    private <T> T withFooter(TableId table, byte[] content, Function<PostedFooter, T> use) {
+        if (content.length <= SMALL_FILE_BYTES) {
+            return use.apply(PostedFooter.of(content));
+        }
+        return checkers.run(table.tenant(), memory -> {
+            memory.use(PostedFooter.heapBytes(content));
+            return use.apply(PostedFooter.of(content));
+        });
+    }
+
+    /** Empty if the footer is untrue of the rows. */
+    private Optional<DataFile> audit(
+            TableId table, TableLayout layout, byte[] content, String location, Encoders.Allowance memory) {
+        PostedRows rows = new PostedRows(content, layout, memory);
+        FileShape shape = shape(table, layout, rows.footer());
+        FooterAudit audit = shape.audit(rows.footer(), memory::use);
+        rows.forEach(readers, (row, _) -> audit.add(row));
+        return audit.holds() ? shape.describe(rows.footer(), location, audit.floats()) : Optional.empty();
+    }
+
+    private FileShape shape(TableId table, TableLayout layout, PostedFooter footer) {
+        return shapes.get(
+                new Columns(table, layout.definition().getVersion(), footer.schema()),
+                _ -> new FileShape(footer, layout));
+    }
+}

@@ -1,0 +1,24 @@
+package io.tallyhouse.ingest;
+
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.events.EventPost;
+import io.tallyhouse.model.events.Receipt;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** A post, and the request that waits for its answer. */
+final class WaitingPost {
+    final EventPost post;
+    /** The sender's, or else one of ours: when a commit turns out to be known, only keys say whose events it held. */
+    final RequestKey key;
+
+    final CompletableFuture<Receipt> answer = new CompletableFuture<>();
+
+    WaitingPost(EventPost post) {
+        this.post = post;
+        key = post.key()
+                .orElseGet(() -> RequestKey.newBuilder()
+                        .setKey(UUID.randomUUID().toString())
+                        .build());
+    }
+}

@@ -1,0 +1,187 @@
+package io.tallyhouse.ingest.rows;
+
+import io.tallyhouse.data.partition.Partition;
+import io.tallyhouse.ingest.text.Event;
+import io.tallyhouse.ingest.text.EventReader;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.events.EventPost;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+
+/** All of one post's events, checked, as rows that the Parquet writer takes. Only one lot of them is in memory at a time. */
+public final class EventRows {
+    private static final long MAX_TEXT_BYTES = 64 << 20;
+    private static final long LOT_BYTES = 192 << 20;
+    private static final int MAX_LOTS = 8;
+    private static final long UNWANTED_BYTES = 1 << 20;
+
+    private final EventPost post;
+    private final Columns columns;
+    private final PartitionSpec spec;
+    private final LongConsumer memory;
+    private final PartitionedRows lot;
+    private boolean wantsRows = true;
+    private long lotBytes;
+    private long heldBytes;
+    private int earlierLots;
+    private long files;
+    private long count;
+
+    private EventRows(EventPost post, Columns columns, PartitionSpec spec, LongConsumer memory) {
+        this.post = post;
+        this.columns = columns;
+        this.spec = spec;
+        this.memory = memory;
+        this.lot = new PartitionedRows(spec);
+    }
+
+    /**
+     * Refuses the post unless every value fits.
+     *
+     * @param memory is told roughly how many bytes the rows take, as they are made and let go
+     */
+    public static EventRows read(EventPost post, Columns columns, PartitionSpec spec, LongConsumer memory) {
+        EventRows rows = new EventRows(post, columns, spec, memory);
+        // A post of several lots will be read again.
+        Collection<Guess> guesses = rows.convert(_ -> rows.wantsRows = false);
+        if (guesses.isEmpty()) {
+            return rows;
+        }
+        // A new column's type depends on all of its values, so the post is read again.
+        rows.release();
+        return read(post, columns.with(guesses, Optional.empty()), spec, memory);
+    }
+
+    /**
+     * The columns that the post would give a new table. Its values may still not fit them.
+     *
+     * @param eventTime a field that must be read as a time
+     */
+    public static Schema guess(EventPost post, Optional<String> eventTime, LongConsumer memory) {
+        Columns none = new Columns(new Schema(), 0, List.of(), Map::of);
+        Collection<Guess> guesses = new EventRows(post, none, PartitionSpec.unpartitioned(), memory).check();
+        return none.with(guesses, eventTime).schema();
+    }
+
+    /** The table's, and those that the post adds. */
+    public Columns columns() {
+        return columns;
+    }
+
+    public boolean isOneLot() {
+        return earlierLots == 0;
+    }
+
+    /** Call it once. A post of several lots is read again, and each is let go when its turn is over. */
+    public void forEachLot(Consumer<Map<Partition, List<StructLike>>> each) {
+        EventRows last = this;
+        if (!isOneLot()) {
+            release();
+            last = new EventRows(post, columns, spec, memory);
+            last.convert(each);
+        }
+        each.accept(last.lot.rows());
+    }
+
+    /** Refuses the post as a new table with this spec and its schema would, and otherwise counts its rows. */
+    public static long rehearse(EventPost post, PartitionSpec spec, LongConsumer memory) {
+        Columns columns = new Columns(spec.schema(), spec.schema().highestFieldId(), List.of(spec), Map::of);
+        EventRows rows = new EventRows(post, columns, spec, memory);
+        for (var guesses = rows.check(); !guesses.isEmpty(); guesses = rows.check()) {
+            rows = new EventRows(post, rows.columns.with(guesses, Optional.empty()), spec, memory);
+        }
+        return rows.count;
+    }
+
+    /** How many events a post has, whether or not they would fit its table now. */
+    public static long count(EventPost post) {
+        try (EventReader events = open(post)) {
+            long count = 0;
+            while (events.next() != null) {
+                count++;
+            }
+            return count;
+        }
+    }
+
+    public long count() {
+        return count;
+    }
+
+    /** Keeps no rows, and so needs little memory however large the post is. */
+    private Collection<Guess> check() {
+        wantsRows = false;
+        return convert(_ -> {});
+    }
+
+    /** Hands on every lot but the last, and returns the fields that have no column. */
+    private Collection<Guess> convert(Consumer<Map<Partition, List<StructLike>>> full) {
+        try (EventReader events = open(post)) {
+            Scalars scalars = new Scalars(post.options(), events.delimiter().equals(Optional.of(';')));
+            Reading reading = new Reading(columns, new Converter(scalars, this::hold), memory);
+            for (Event event = events.next(); event != null; event = events.next()) {
+                if (count++ == 0 && events.delimiter().isPresent()) {
+                    reading.checkHeader(event);
+                }
+                if (lotBytes > LOT_BYTES) {
+                    endLot(full);
+                }
+                if (!wantsRows && heldBytes > UNWANTED_BYTES) {
+                    letRowsGo();
+                }
+                lot.add(reading.row(event), event.line());
+            }
+            if (count == 0) {
+                throw Failure.INVALID.because("there are no events");
+            }
+            countFiles();
+            return reading.guesses();
+        }
+    }
+
+    private void endLot(Consumer<Map<Partition, List<StructLike>>> full) {
+        if (++earlierLots == MAX_LOTS) {
+            throw Failure.TOO_LARGE.because(
+                    "as rows, the post takes over %d MiB; send fewer at once".formatted((MAX_LOTS * LOT_BYTES) >> 20));
+        }
+        countFiles();
+        full.accept(lot.rows());
+        release();
+    }
+
+    private void countFiles() {
+        files += lot.rows().size();
+        FileCount.check(files, columns.schema().columns().size());
+    }
+
+    private void hold(long bytes) {
+        lotBytes += bytes;
+        heldBytes += bytes;
+        memory.accept(bytes);
+    }
+
+    private void release() {
+        letRowsGo();
+        lot.rows().clear();
+        lotBytes = 0;
+    }
+
+    /** The lot keeps its size and its partitions, which the limits count. */
+    private void letRowsGo() {
+        lot.rows().replaceAll((_, _) -> new ArrayList<>());
+        memory.accept(-heldBytes);
+        heldBytes = 0;
+    }
+
+    private static EventReader open(EventPost post) {
+        return new EventReader(post.body().newInput(), post.options(), MAX_TEXT_BYTES);
+    }
+}

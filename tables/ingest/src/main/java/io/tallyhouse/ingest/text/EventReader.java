@@ -1,0 +1,174 @@
+package io.tallyhouse.ingest.text;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.events.EventOptions;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Streams the events of a text. Whatever is wrong with the text is a {@link RequestException} that says where. */
+public final class EventReader implements AutoCloseable {
+    /** How far to look for the start of the first event, and for the end of a CSV header. */
+    private static final int HEAD_CHARS = 1 << 20;
+    /** It names options of the parser, which a sender cannot set. */
+    private static final Pattern PARSER_ADVICE = Pattern.compile(": enable `.*");
+
+    /** One format's parser. */
+    interface Syntax extends Closeable {
+        @Nullable
+        Event next() throws IOException;
+
+        long line();
+    }
+
+    private final Syntax syntax;
+
+    /** @param maxBytes the most text that it may hold, once it is unzipped */
+    public EventReader(InputStream bytes, EventOptions options, long maxBytes) {
+        try {
+            BufferedReader text = new BufferedReader(decoded(limited(unzipped(bytes), maxBytes), options.charset()));
+            syntax = isJson(text, options.format())
+                    ? new JsonSyntax(text)
+                    : new CsvSyntax(text, delimiter(text, options));
+        } catch (IOException problem) {
+            throw unreadable(1, problem);
+        }
+    }
+
+    /** Null after the last one. */
+    public @Nullable Event next() {
+        try {
+            return syntax.next();
+        } catch (IOException problem) {
+            throw unreadable(syntax.line(), problem);
+        }
+    }
+
+    /** Present if the text is CSV. */
+    public Optional<Character> delimiter() {
+        return syntax instanceof CsvSyntax csv ? Optional.of(csv.delimiter()) : Optional.empty();
+    }
+
+    @Override
+    public void close() {
+        try {
+            syntax.close();
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    /** The JDK's own reader would take a damaged second member for the end of the text. */
+    private static InputStream unzipped(InputStream bytes) throws IOException {
+        InputStream in = new BufferedInputStream(bytes);
+        in.mark(2);
+        byte[] magic = in.readNBytes(2);
+        in.reset();
+        return GzipCompressorInputStream.matches(magic, magic.length)
+                ? GzipCompressorInputStream.builder()
+                        .setInputStream(in)
+                        .setDecompressConcatenated(true)
+                        .get()
+                : in;
+    }
+
+    private static InputStream limited(InputStream in, long maxBytes) throws IOException {
+        return BoundedInputStream.builder()
+                .setInputStream(in)
+                .setMaxCount(maxBytes + 1)
+                .setOnMaxCount((_, _) -> {
+                    throw Failure.TOO_LARGE.because(
+                            "unzipped, the events are over %d MiB; send fewer at once".formatted(maxBytes >> 20));
+                })
+                .get();
+    }
+
+    /** A decoder of its own reports bad bytes, which a reader would replace. */
+    private static Reader decoded(InputStream bytes, Charset otherwise) throws IOException {
+        BOMInputStream in = BOMInputStream.builder()
+                .setInputStream(bytes)
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
+        return new InputStreamReader(
+                in, (in.hasBOM() ? Charset.forName(in.getBOMCharsetName()) : otherwise).newDecoder());
+    }
+
+    private static boolean isJson(BufferedReader text, EventOptions.Format format) throws IOException {
+        if (format != EventOptions.Format.AUTO) {
+            return format == EventOptions.Format.JSON;
+        }
+        text.mark(HEAD_CHARS + 1);
+        int first = text.read();
+        for (int read = 1; read < HEAD_CHARS && Character.isWhitespace(first); read++) {
+            first = text.read();
+        }
+        text.reset();
+        return first == '{' || first == '[';
+    }
+
+    /** The one that the header uses outside quotes. */
+    private static char delimiter(BufferedReader text, EventOptions options) throws IOException {
+        if (options.delimiter().isPresent()) {
+            return options.delimiter().get();
+        }
+        Set<Character> seen = new HashSet<>();
+        boolean quoted = false;
+        boolean begun = false;
+        text.mark(HEAD_CHARS + 1);
+        for (int read = 0, next; read < HEAD_CHARS && (next = text.read()) >= 0; read++) {
+            if (begun && !quoted && (next == '\n' || next == '\r')) {
+                break;
+            }
+            quoted ^= next == '"';
+            begun |= !Character.isWhitespace(next);
+            if (begun && !quoted && EventOptions.DELIMITERS.containsValue((char) next)) {
+                seen.add((char) next);
+            }
+        }
+        text.reset();
+        if (seen.size() > 1) {
+            throw Failure.INVALID.because(
+                    "the header has several possible delimiters; set delimiter to comma, semicolon, tab or pipe");
+        }
+        return seen.stream().findAny().orElse(',');
+    }
+
+    private static RequestException unreadable(long line, IOException problem) {
+        return Failure.INVALID.because(
+                switch (problem) {
+                    case CharacterCodingException _ ->
+                        "line %d or a later one has bytes that are not text in the charset, UTF-8 unless you set another, such as charset=windows-1252"
+                                .formatted(line);
+                    case JsonProcessingException bad ->
+                        "line %d: %s"
+                                .formatted(
+                                        line,
+                                        PARSER_ADVICE
+                                                .matcher(bad.getOriginalMessage())
+                                                .replaceFirst(""));
+                    default ->
+                        "the events are cut short or damaged near line %d: %s"
+                                .formatted(line, Objects.requireNonNullElse(problem.getMessage(), "unexpected end"));
+                },
+                problem);
+    }
+}

@@ -1,0 +1,193 @@
+package io.tallyhouse.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.maintenance.StockTable;
+import io.tallyhouse.maintenance.Warehouse;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.events.Receipt;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class BatchingTest {
+    private final Warehouse warehouse = new Warehouse();
+    private final StockTable table = warehouse.createTable(Map.of());
+
+    @AutoClose
+    private final Sender sender = new Sender(warehouse);
+
+    @AutoClose
+    private final Sender otherNode = new Sender(warehouse);
+
+    @Test
+    void postsThatWaitTogetherShareOneFile() {
+        List<CompletableFuture<Receipt>> answers =
+                together(Map.entry("a", "{'id':1}"), Map.entry("", "{'id':2,'x':1}"), Map.entry("c", "id\n3\n4"));
+        assertThat(answers)
+                .map(Futures::await)
+                .containsExactly(new Receipt(2, 1), new Receipt(2, 1), new Receipt(2, 2));
+        assertThat(table.dataFiles()).hasSize(2);
+        assertThat(table.ids()).isEqualTo(StockTable.range(0, 5));
+    }
+
+    @Test
+    void aRefusalOfOurOwnFileIsNotFinalForThePost() {
+        sender.calls.once("before commit", () -> {
+            warehouse.collectForDays();
+        });
+
+        assertThatThrownBy(() -> sender.sendWithKey(table, "k", "{'id':1}"))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.failure()).isEqualTo(Failure.UNAVAILABLE));
+        assertThat(sender.sendWithKey(table, "k", "{'id':1}")).isEqualTo(new Receipt(1, 1));
+    }
+
+    @Test
+    void noPostInABatchHarmsAnother() {
+        otherNode.sendWithKey(table, "landed", "{'id':1}");
+        otherNode.sendWithKey(table, "used", "{'id':2}");
+        List<CompletableFuture<Receipt>> answers = together(
+                Map.entry("bad", "{'id':90,'junk':1}\n{'id':'x'}"),
+                Map.entry("used", "{'id':91}"),
+                Map.entry("landed", "{'id':1}"),
+                Map.entry("twice", "{'id':3}"),
+                Map.entry("twice", "{'id':3}"),
+                Map.entry("", "{'id':4}"));
+
+        assertThatThrownBy(answers.get(0)::join).hasMessageContaining("line 2, field 'id'");
+        assertThatThrownBy(answers.get(1)::join).hasMessageContaining("different request");
+        assertThat(answers.subList(2, 6))
+                .map(answer -> answer.join().snapshotId())
+                .containsExactly(1L, 4L, 4L, 4L);
+        assertThat(table.ids()).isEqualTo(StockTable.range(0, 5));
+        assertThat(Sender.columns(table)).hasSize(2);
+    }
+
+    @Test
+    void aPostThatWasRefusedStaysRefusedAndFailsNoOtherInItsBatch() {
+        String events = "{'id':90,'region':'eu'}";
+        table.evolve(StockTable.EVENTS.findField("id"));
+        assertThatThrownBy(() -> otherNode.sendWithKey(table, "k", events)).hasMessageContaining("region");
+        table.evolve(StockTable.EVENTS.findField("id"), NestedField.optional(3, "region", Types.StringType.get()));
+
+        List<CompletableFuture<Receipt>> answers = together(Map.entry("k", events), Map.entry("new", "{'id':1}"));
+
+        assertThatThrownBy(answers.getFirst()::join).hasMessageContaining("use a new key");
+        assertThat(answers.getLast().join().rows()).isOne();
+        assertThat(table.ids()).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aPostThatWasTooLargeStaysRefusedAndFailsNoOtherInItsBatch() {
+        String events = "{'id':90}";
+        List<RequestKey> keys =
+                Sender.post(Sender.bytes(events), "k", "").key().stream().toList();
+        assertThatThrownBy(() -> warehouse
+                        .catalog
+                        .commits()
+                        .firstAnswerOrRefuse(table.ref, keys, Failure.TOO_LARGE.because("too many partitions")))
+                .hasMessage("too many partitions");
+
+        List<CompletableFuture<Receipt>> answers = together(Map.entry("k", events), Map.entry("new", "{'id':1}"));
+
+        assertThatThrownBy(answers.getFirst()::join).hasMessageContaining("use a new key");
+        assertThat(answers.getLast().join().rows()).isOne();
+        assertThat(table.ids()).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aPostThatMakesItsBatchTooLargeFailsNoOther() {
+        // The definition is then as large as it may be, so it can gain no column.
+        table.alter(definition -> {
+            int most = 1 << 20;
+            Definition padded =
+                    definition.putProperties("pad", "x".repeat(most)).build();
+            int excess = padded.getSerializedSize() - padded.getNames().getSerializedSize() - most;
+            return definition.putProperties("pad", "x".repeat(most - excess));
+        });
+        List<CompletableFuture<Receipt>> answers =
+                together(Map.entry("a", "{'id':1}"), Map.entry("wide", "{'id':90,'x':1}"), Map.entry("b", "{'id':2}"));
+
+        assertThatThrownBy(answers.get(1)::join).hasMessageContaining("1 MB");
+        assertThat(answers.getFirst().join().rows()).isOne();
+        assertThat(answers.getLast().join().rows()).isOne();
+        assertThat(table.ids()).containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    void aDefinitionThatExpiresUnderABatchIsNotFinalForThePost() {
+        sender.calls.once("after allowWrites", () -> {
+            throw Failure.EXPIRED.because("version 1 of the table's definition is not kept");
+        });
+
+        assertThatThrownBy(() -> sender.sendWithKey(table, "k", "{'id':1}"))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.failure()).isEqualTo(Failure.UNAVAILABLE));
+        assertThat(sender.sendWithKey(table, "k", "{'id':1}")).isEqualTo(new Receipt(1, 1));
+    }
+
+    @Test
+    void aKeyThatIsTooOldFailsOnlyItsOwnPost() {
+        warehouse.advance(Duration.ofDays(1));
+        List<CompletableFuture<Receipt>> answers =
+                together(Map.entry("00000000-0001-7000-8000-000000000000", "{'id':90}"), Map.entry("new", "{'id':1}"));
+        assertThatThrownBy(answers.getFirst()::join).hasMessageContaining("too old");
+        assertThat(answers.getLast().join().rows()).isOne();
+        assertThat(table.ids()).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aResendThatOvertakesItsOriginalAddsNothing() {
+        sender.calls.once("before commit", () -> otherNode.sendWithKey(table, "k", "{'id':1}"));
+        assertThat(sender.sendWithKey(table, "k", "{'id':1}")).isEqualTo(new Receipt(1, 1));
+        assertThat(table.ids()).containsExactly(1L);
+    }
+
+    @Test
+    void aResendAfterALostAnswerGetsItEvenIfItsEventsNoLongerFit() {
+        sender.calls.once("after commit", () -> {
+            throw Failure.UNKNOWN.because("the reply was lost");
+        });
+        String events = "{'id':1,'region':'eu'}\n{'id':2}";
+        assertThatThrownBy(() -> sender.sendWithKey(table, "k", events)).hasMessageContaining("lost");
+        table.evolve(StockTable.EVENTS.findField("id"));
+        assertThat(otherNode.sendWithKey(table, "k", events)).isEqualTo(new Receipt(1, 2));
+        assertThat(table.ids()).containsExactly(1L, 2L);
+    }
+
+    /** Queues the posts, in order, while the commit of one more, with the id 0, is held up. */
+    @SafeVarargs
+    private List<CompletableFuture<Receipt>> together(Map.Entry<String, String>... keysAndTexts) {
+        List<CompletableFuture<Receipt>> answers = new CopyOnWriteArrayList<>();
+        List<Map.Entry<String, String>> posts = new ArrayList<>();
+        for (Map.Entry<String, String> post : keysAndTexts) {
+            posts.add(post);
+        }
+        sender.calls.once(
+                "before commit",
+                () -> posts.forEach(post -> answers.add(CompletableFuture.supplyAsync(
+                        () -> sender.sendWithKey(table, post.getKey(), post.getValue()), task -> {
+                            Thread request = Thread.ofVirtual().start(task);
+                            while (request.getState() != Thread.State.WAITING) {
+                                Thread.yield();
+                            }
+                        }))));
+        sender.send(table, "{'id':0}");
+        return answers;
+    }
+}

@@ -1,0 +1,163 @@
+package io.tallyhouse.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Ticker;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.runtime.FairSlots;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EncodersTest {
+    @ParameterizedTest
+    @CsvSource({"1, 12", "50, 1"})
+    void backfillsOfFourTenantsDoNotDelayAFifth(long mebibytes, int atOnce) {
+        CompletableFuture<Void> stored = new CompletableFuture<>();
+        AtomicInteger storing = new AtomicInteger();
+        try (Encoders encoders = new Encoders(16)) {
+            List<CompletableFuture<Integer>> backfills = IntStream.range(0, 32)
+                    .mapToObj(post -> start(encoders, post % 4, memory -> {
+                        memory.use(mebibytes << 20);
+                        storing.incrementAndGet();
+                        stored.join();
+                        return post;
+                    }))
+                    .toList();
+            await().until(() -> storing.get() >= atOnce);
+
+            assertThat(start(encoders, 5, _ -> 7))
+                    .succeedsWithin(Duration.ofSeconds(30))
+                    .isEqualTo(7);
+
+            stored.complete(null);
+            assertThat(backfills.stream().mapToInt(CompletableFuture::join))
+                    .isEqualTo(IntStream.range(0, 32).boxed().toList());
+            assertThat(storing).hasValue(32);
+        }
+    }
+
+    @Test
+    void aTaskThatComesAfterTheStopIsToldToTryAgain() {
+        Encoders encoders = new Encoders(1);
+        encoders.close();
+
+        assertThatThrownBy(() -> encoders.run(1, _ -> 7))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.failure()).isEqualTo(Failure.UNAVAILABLE));
+    }
+
+    @Test
+    void onlyATaskOfManyStepsWaitsForTurnsAtTheCores() {
+        List<Integer> turns = new ArrayList<>();
+        AtomicInteger done = new AtomicInteger();
+        try (Encoders encoders = new Encoders(1, (tenant, step) -> {
+            turns.add(tenant);
+            step.run();
+        })) {
+            for (int steps : List.of(4, 7)) {
+                encoders.run(steps, memory -> {
+                    IntStream.range(0, steps).forEach(_ -> memory.step(done::incrementAndGet));
+                    return steps;
+                });
+            }
+        }
+
+        assertThat(turns).containsExactly(7, 7, 7);
+        assertThat(done).hasValue(11);
+    }
+
+    @Test
+    void tenantsTakeTurnsHoweverManyTasksEachHas() {
+        FairSlots places = new FairSlots(1);
+        List<Integer> order = new ArrayList<>();
+        for (int tenant : List.of(1, 1, 1, 1, 2, 2, 3)) {
+            var _ = places.take(tenant).thenRun(() -> order.add(tenant));
+        }
+        for (int task = 0; task < 7; task++) {
+            places.giveBack(order.get(task));
+        }
+
+        assertThat(order).containsExactly(1, 1, 2, 3, 1, 2, 1);
+    }
+
+    @Test
+    void aLongTaskGivesUpTheLargeAllowanceOnlyForAnotherTenant() {
+        AtomicLong nanos = new AtomicLong();
+        AtomicInteger steps = new AtomicInteger();
+        Ticker clock = new Ticker() {
+            @Override
+            public long read() {
+                return nanos.get();
+            }
+        };
+        try (Encoders encoders = new Encoders(2, (_, step) -> step.run(), clock)) {
+            CompletableFuture<Integer> endless = start(encoders, 1, memory -> {
+                memory.use(50 << 20);
+                nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+                while (true) {
+                    memory.step(steps::incrementAndGet);
+                }
+            });
+            await().until(() -> steps.get() > 100);
+
+            assertThat(start(encoders, 2, memory -> {
+                        memory.use(50 << 20);
+                        return 7;
+                    }))
+                    .succeedsWithin(Duration.ofSeconds(30));
+            assertThat(endless)
+                    .failsWithin(Duration.ofSeconds(30))
+                    .withThrowableThat()
+                    .withMessageContaining("while others waited");
+        }
+    }
+
+    @Test
+    void anotherTenantsLargeTaskRunsBetweenTwoLotsAndNeverBesideOne() {
+        AtomicInteger lotsHeld = new AtomicInteger();
+        AtomicInteger lots = new AtomicInteger();
+        CompletableFuture<Void> otherIsDone = new CompletableFuture<>();
+        try (Encoders encoders = new Encoders(1)) {
+            CompletableFuture<Integer> backfill = start(encoders, 1, memory -> {
+                while (!otherIsDone.isDone()) {
+                    memory.useInTurns(200 << 20);
+                    lotsHeld.incrementAndGet();
+                    lots.incrementAndGet();
+                    LockSupport.parkNanos(1_000_000);
+                    lotsHeld.decrementAndGet();
+                    memory.useInTurns(-200 << 20);
+                }
+                return 1;
+            });
+            await().until(() -> lots.get() > 0);
+
+            assertThat(start(encoders, 2, memory -> {
+                        memory.use(50 << 20);
+                        return lotsHeld.get();
+                    }))
+                    .succeedsWithin(Duration.ofSeconds(60))
+                    .isEqualTo(0);
+            otherIsDone.complete(null);
+            assertThat(backfill).succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    private static CompletableFuture<Integer> start(
+            Encoders encoders, int tenant, Function<Encoders.Allowance, Integer> task) {
+        return CompletableFuture.supplyAsync(() -> encoders.run(tenant, task), Thread::startVirtualThread);
+    }
+}

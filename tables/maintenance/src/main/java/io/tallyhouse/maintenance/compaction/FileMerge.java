@@ -1,0 +1,113 @@
+package io.tallyhouse.maintenance.compaction;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.tallyhouse.data.decoder.RowFile;
+import io.tallyhouse.data.deletes.DeleteScope;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Data files of one partition, copied into one without their deleted rows, and not yet committed.
+ *
+ * @param inputs in the order of their rows in the output
+ * @param deletes the delete files that were applied
+ * @param output empty if no row was left. It has the sequence number of the job's snapshot, so that later equality
+ *     deletes apply to it and earlier ones do not
+ */
+record FileMerge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows deleted, Optional<FileEntry> output) {
+    /** Leaves out the files that prove unreadable. Empty if what remains is not worth a commit. */
+    static Optional<FileMerge> write(Job job, List<FileEntry> files, List<FileEntry> partitionDeletes) {
+        List<FileEntry> deletes = applying(partitionDeletes, files);
+        DeletedRows deleted = deletedRows(job, files, deletes);
+
+        List<FileEntry> inputs = new ArrayList<>(job.rewritable(files, deletes));
+        while (inputs.size() > 1 || !applying(deletes, inputs).isEmpty()) {
+            NewFile output = NewFile.of(
+                    job,
+                    DeleteScope.partitionOf(inputs.getFirst()),
+                    job.layout().schema(),
+                    inputs);
+            if (copy(job, inputs, deleted, output)
+                    && (inputs.size() > 1 || !applying(deletes, inputs).isEmpty())) {
+                long expectedRows = inputs.stream()
+                        .mapToLong(input -> rowsKept(input, deleted))
+                        .sum();
+                checkState(output.rows() == expectedRows, "copied %s rows of %s", output.rows(), expectedRows);
+                return Optional.of(new FileMerge(
+                        inputs,
+                        applying(deletes, inputs),
+                        deleted,
+                        expectedRows == 0 ? Optional.empty() : Optional.of(output.finishData(job.snapshotId()))));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A file that proves unreadable is noted by the job. */
+    static DeletedRows deletedRows(Job job, List<FileEntry> files, List<FileEntry> deletes) {
+        DeletedRows deleted = new DeletedRows(job, files);
+        deleted.addPositionDeletes(ofKind(deletes, FileKind.POSITION_DELETES));
+        new EqualityMatcher(job, files, deleted).match(ofKind(deletes, FileKind.EQUALITY_DELETES));
+        return deleted;
+    }
+
+    /** Where the rows at these positions of the inputs are in the output. */
+    RoaringBitmap positionsInOutput(DeletedRows more) {
+        RoaringBitmap moved = new RoaringBitmap();
+        long start = 0;
+        for (FileEntry input : inputs) {
+            RoaringBitmap leftOut = deleted.in(input);
+            for (int position : RoaringBitmap.andNot(more.in(input), leftOut)) {
+                if (position < input.getRecordCount()) {
+                    moved.add(Math.toIntExact(start + position - leftOut.rankLong(position)));
+                }
+            }
+            start += rowsKept(input, deleted);
+        }
+        return moved;
+    }
+
+    /** Takes unreadable files out of {@code inputs}. Returns false if one of them has spoilt the output. */
+    private static boolean copy(Job job, List<FileEntry> inputs, DeletedRows deleted, NewFile output) {
+        for (RowFile input : job.openForCopying(List.copyOf(inputs))) {
+            RoaringBitmap leftOut = deleted.in(input.entry());
+            boolean[] begun = {false};
+            boolean copied = job.tryReading(() -> input.forEachRow(job.layout().schema(), (row, position) -> {
+                if (!leftOut.contains(position)) {
+                    begun[0] = true;
+                    output.add(row);
+                }
+            }));
+            if (!copied) {
+                int index = inputs.indexOf(input.entry());
+                inputs.remove(index);
+                if (begun[0]) {
+                    // Going on with the files not yet tried finds all the bad ones in one pass.
+                    Collections.rotate(inputs, -index);
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private static long rowsKept(FileEntry input, DeletedRows deleted) {
+        return input.getRecordCount() - deleted.in(input).rangeCardinality(0, input.getRecordCount());
+    }
+
+    static List<FileEntry> applying(List<FileEntry> deletes, List<FileEntry> data) {
+        return deletes.stream()
+                .filter(delete -> PartitionFiles.appliesToAny(delete, data))
+                .toList();
+    }
+
+    private static List<FileEntry> ofKind(List<FileEntry> files, FileKind kind) {
+        return files.stream().filter(file -> file.getKind() == kind).toList();
+    }
+}

@@ -1,0 +1,29 @@
+package io.tallyhouse.query.engine;
+
+import com.google.protobuf.ByteString;
+import java.io.OutputStream;
+
+/** What one attempt at a statement needs from whoever keeps the query's state. An exception from it ends the attempt. */
+public interface Attempt {
+    /** What the last attempt saved, or empty: the pins that it chose, and how far its write got. A few kilobytes. */
+    ByteString checkpoint();
+
+    /** Makes a checkpoint durable. It must throw if the query was cancelled or has passed to another attempt. */
+    void save(ByteString checkpoint);
+
+    /**
+     * As {@link #save}, just before the statement changes anything. Once it has returned, the query can no longer be
+     * cancelled, and is attempted until it has an outcome. A later {@link #save} means that the change was refused, and
+     * that the statement is starting over.
+     */
+    void saveBeforeCommit(ByteString checkpoint);
+
+    /** The write has landed. Only its result is left to give, which may still fail. */
+    void landed(StatementOutcome outcome);
+
+    /** From 0 to 1, about once a second. It must not block. */
+    void progress(double fraction);
+
+    /** Takes the result as one Arrow IPC stream. A write's result is one row with its count. It is left open. */
+    OutputStream results();
+}

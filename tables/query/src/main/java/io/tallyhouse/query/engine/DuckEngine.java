@@ -1,0 +1,109 @@
+package io.tallyhouse.query.engine;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.query.engine.sandbox.ChildUsage;
+import io.tallyhouse.query.engine.sandbox.Limits;
+import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.sandbox.Sandboxes;
+import io.tallyhouse.query.engine.sandbox.ScratchDisk;
+import io.tallyhouse.query.engine.scan.FileCache;
+import io.tallyhouse.query.engine.scan.ParallelSteps;
+import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.scan.Scans;
+import io.tallyhouse.query.engine.statement.Sources;
+import io.tallyhouse.runtime.Settings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+
+/** SQL on DuckDB, in child processes that each serve one tenant. */
+public final class DuckEngine implements SqlEngine {
+    private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);
+    private static final int RELEASES_AT_ONCE = 8;
+
+    private final Sandboxes sandboxes;
+    private final FileCache cache;
+    private final boolean prunes;
+    private final Duration maxTime;
+    private final Ticker sweeper;
+
+    private DuckEngine(Settings settings, Path directory, InstantSource clock) throws IOException {
+        Duration cacheLife = settings.get(EngineSettings.CACHE_LIFE);
+        ScratchDisk disk = new ScratchDisk(directory, settings.get(EngineSettings.RESERVED_BYTES));
+        Limits limits = new Limits(
+                settings.get(EngineSettings.MEMORY_BYTES),
+                Math.min(
+                        settings.get(EngineSettings.THREADS),
+                        Runtime.getRuntime().availableProcessors()),
+                settings.get(EngineSettings.DISK_BYTES),
+                disk,
+                settings.get(EngineSettings.CONFINE));
+        this.cache = new FileCache(
+                directory.resolve("cache"), settings.get(EngineSettings.CACHE_BYTES), disk, cacheLife, clock);
+        this.sandboxes = new Sandboxes(
+                directory.resolve("children"), limits, settings.get(EngineSettings.IDLE_PROCESSES), cacheLife, clock);
+        this.prunes = settings.get(EngineSettings.PRUNE);
+        this.maxTime = settings.get(EngineSettings.MAX_TIME);
+        this.sweeper = new Ticker(SWEEP_INTERVAL, SWEEP_INTERVAL, () -> {
+            cache.sweep();
+            sandboxes.sweep();
+        });
+    }
+
+    /** It empties its part of the directory, and starts no process before the first statement. */
+    public static DuckEngine start(Settings settings, Path directory, MeterRegistry metrics) {
+        List.of("cache", "children").forEach(part -> ChildUsage.delete(directory.resolve(part)));
+        try {
+            DuckEngine engine = new DuckEngine(settings, directory, InstantSource.system());
+            Gauge.builder("tallyhouse.sql.cache.bytes", engine.cache, FileCache::totalBytes)
+                    .register(metrics);
+            Gauge.builder("tallyhouse.sql.processes", engine.sandboxes, Sandboxes::count)
+                    .register(metrics);
+            return engine;
+        } catch (IOException problem) {
+            throw new UncheckedIOException("cannot use " + directory, problem);
+        }
+    }
+
+    @Override
+    public StatementOutcome run(Tenant tenant, Statement statement, Attempt attempt) throws InterruptedException {
+        try {
+            return new Execution(tenant, statement, attempt).run(work -> inSandbox(statement, attempt, work));
+        } catch (RuntimeException failure) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException("the statement was stopped");
+            }
+            throw failure;
+        }
+    }
+
+    @Override
+    public void release(Tenant tenant, ByteString checkpoint) {
+        ParallelSteps.map(Sources.pinIds(Checkpoints.parse(checkpoint).getSourcesMap()), RELEASES_AT_ONCE, pinId -> {
+            PinnedTable.release(tenant, pinId);
+            return pinId;
+        });
+    }
+
+    @Override
+    public void close() {
+        sweeper.close();
+        sandboxes.close();
+    }
+
+    private StatementOutcome inSandbox(Statement statement, Attempt attempt, Execution.Work work) {
+        Sandbox sandbox = sandboxes.borrow(statement.tenantId());
+        try (Scans scans = new Scans(sandbox, cache, prunes);
+                Watch _ = new Watch(sandbox, scans, maxTime, attempt::progress)) {
+            return work.run(sandbox, scans);
+        } finally {
+            sandboxes.giveBack(statement.tenantId(), sandbox);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.tallyhouse.query.engine.child;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** The process that runs DuckDB for one tenant. It knows nothing of tables: it runs the SQL that the worker sends. */
+public final class ChildMain {
+    /** DuckDB's parser and binder recurse. */
+    private static final long STACK_BYTES = 64 << 20;
+
+    private static final List<String> SETTINGS =
+            List.of("SET enable_progress_bar_print = false", "SET enable_progress_bar = true");
+
+    private final WorkerChannel worker = new WorkerChannel();
+    private final Executor inTurn = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().stackSize(STACK_BYTES).factory());
+    private final Executor aside = Executors.newCachedThreadPool();
+    private final MemorySegment database;
+    private final ScanFunction scans;
+    private volatile DuckConnection connection;
+    private @Nullable ArrowExport export;
+
+    private ChildMain() {
+        MemorySegment out = Arena.global().allocate(ADDRESS);
+        if (CApi.OPEN.number(MemorySegment.NULL, out) != 0) {
+            throw new DuckException("cannot open a database");
+        }
+        database = out.get(ADDRESS, 0);
+        connection = new DuckConnection(database);
+        scans = new ScanFunction(database, worker);
+        scans.register(connection);
+    }
+
+    /** Takes the path of DuckDB's library. It ends with its input, and so with the worker. */
+    public static void main(String[] arguments) throws IOException {
+        Thread.setDefaultUncaughtExceptionHandler((_, problem) -> {
+            System.err.println(problem);
+            Runtime.getRuntime().halt(1);
+        });
+        CApi.load(Path.of(arguments[0]));
+        ChildMain child = new ChildMain();
+        for (Order order = Order.parseDelimitedFrom(System.in); order != null; ) {
+            child.accept(order);
+            order = Order.parseDelimitedFrom(System.in);
+        }
+        Runtime.getRuntime().halt(0);
+    }
+
+    private void accept(Order order) {
+        switch (order.getKindCase()) {
+            case BATCH -> worker.answered(order.getId(), order.getBatch());
+            case PROGRESS -> obey(order);
+            case RUN_ASIDE -> aside.execute(() -> obey(order));
+            default -> inTurn.execute(() -> obey(order));
+        }
+    }
+
+    private void obey(Order order) {
+        Reply reply;
+        try {
+            reply = replyTo(order);
+        } catch (IOException | RuntimeException problem) {
+            reply = Reply.newBuilder().setError(DuckException.describe(problem)).build();
+        }
+        worker.reply(order.getId(), reply);
+    }
+
+    private Reply replyTo(Order order) throws IOException {
+        Reply.Builder reply = Reply.newBuilder();
+        switch (order.getKindCase()) {
+            case RESET -> reset();
+            case RUN ->
+                reply.setValue(
+                        ByteString.copyFromUtf8(connection.run(order.getRun().getSqlList())));
+            case RUN_ASIDE -> {
+                try (DuckConnection own = new DuckConnection(database)) {
+                    reply.setValue(
+                            ByteString.copyFromUtf8(own.run(order.getRunAside().getSqlList())));
+                }
+            }
+            case DECLARE -> scans.declare(order.getDeclare(), connection);
+            case OPEN -> {
+                closeExport();
+                export = new ArrowExport(connection.stream(order.getOpen()));
+            }
+            case FETCH -> reply.mergeFrom(Objects.requireNonNull(export).next());
+            case PROGRESS -> reply.setFraction(progress());
+            default -> throw new IllegalArgumentException("no such order");
+        }
+        return reply.build();
+    }
+
+    private synchronized double progress() {
+        return connection.progress();
+    }
+
+    private void reset() {
+        closeExport();
+        DuckConnection last = connection;
+        synchronized (this) {
+            connection = new DuckConnection(database);
+        }
+        last.close();
+        scans.forgetStreams();
+        connection.run(SETTINGS);
+    }
+
+    private void closeExport() {
+        if (export != null) {
+            export.close();
+            export = null;
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.tallyhouse.query.engine.child;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/** A connection to the child's database. A text is always prepared first, which refuses more than one statement. */
+final class DuckConnection implements AutoCloseable {
+    private final MemorySegment handle;
+
+    DuckConnection(MemorySegment database) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment out = arena.allocate(ADDRESS);
+            if (CApi.CONNECT.number(database, out) != 0) {
+                throw new DuckException("cannot connect to the database");
+            }
+            this.handle = out.get(ADDRESS, 0);
+        }
+    }
+
+    MemorySegment handle() {
+        return handle;
+    }
+
+    /** Returns the first value of the last result. */
+    String run(List<String> script) {
+        String value = "";
+        for (String sql : script) {
+            try (Result result = execute(sql, CApi.EXECUTE_PREPARED)) {
+                value = result.firstValue();
+            }
+        }
+        return value;
+    }
+
+    Result stream(String sql) {
+        return execute(sql, CApi.EXECUTE_PREPARED_STREAMING);
+    }
+
+    /** Any thread may ask. */
+    double progress() {
+        try (Arena arena = Arena.ofConfined()) {
+            return CApi.QUERY_PROGRESS.pointer(arena, handle).get(JAVA_DOUBLE, 0) / 100;
+        }
+    }
+
+    @Override
+    public void close() {
+        CApi.DISCONNECT.destroy(handle);
+    }
+
+    private Result execute(String sql, CApi how) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment prepared = arena.allocate(ADDRESS);
+            try {
+                if (CApi.PREPARE.number(handle, arena.allocateFrom(sql), prepared) != 0) {
+                    throw new DuckException(CApi.text(CApi.PREPARE_ERROR.pointer(prepared.get(ADDRESS, 0))));
+                }
+                return new Result(result -> how.call(prepared.get(ADDRESS, 0), result));
+            } finally {
+                CApi.DESTROY_PREPARE.call(prepared);
+            }
+        }
+    }
+}

@@ -1,0 +1,239 @@
+package io.tallyhouse.query.engine.sandbox;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.child.Order;
+import io.tallyhouse.query.engine.child.Reply;
+import io.tallyhouse.query.engine.child.Report;
+import io.tallyhouse.query.engine.child.Script;
+import io.tallyhouse.query.engine.child.Stream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+
+/** One child process with its directory. It runs one statement at a time, and only ever for one tenant. */
+public final class Sandbox {
+    /** Relative to the child's directory, as its SQL names them. It can only read the first. */
+    public static final String INPUTS = "inputs";
+
+    public static final String OUTPUTS = "scratch/outputs";
+
+    static final String SCRATCH = "scratch";
+    static final String LIBRARY = "libduckdb.so";
+
+    private static final Duration READY_WITHIN = Duration.ofMinutes(2);
+    private static final long HARMLESS_DISK_BYTES = 16 << 20;
+
+    /** A statement that has used so much gives way to the node. A short one must not, or it starves on a busy machine. */
+    private static final Duration PROMPT_CPU = Duration.ofSeconds(5);
+
+    private final Process process;
+    private final Path home;
+    private final Limits limits;
+    private final Channel channel;
+    private final CompletableFuture<Reply> lockedDown;
+    private final Queue<CompletableFuture<Reply>> posted = new ConcurrentLinkedQueue<>();
+    private CompletableFuture<Reply> ready;
+    private volatile Consumer<Report> scans = _ -> {};
+    private volatile Instant forgetBy = Instant.MAX;
+    private volatile Duration cpuAtBegin = Duration.ZERO;
+    private volatile boolean isLowered;
+
+    Sandbox(Process process, Path home, Limits limits) {
+        this.process = process;
+        this.home = home;
+        this.limits = limits;
+        this.channel = new Channel(process, report -> scans.accept(report));
+        this.lockedDown = channel.ask(Order.newBuilder().setRun(script(Lockdown.script(limits))));
+        // Its code is then loaded before a tenant waits for it.
+        var _ = channel.ask(Order.newBuilder().setOpen("SELECT 1, 'a', now(), json_serialize_sql('SELECT 1')"));
+        var _ = channel.ask(Order.newBuilder().setFetch(true));
+        this.ready = channel.ask(Order.newBuilder().setReset(true));
+    }
+
+    public Path resolve(String relative) {
+        return home.resolve(relative);
+    }
+
+    public Limits limits() {
+        return limits;
+    }
+
+    /** Returns the first value of the last statement's result, or empty for NULL. */
+    public String run(String... script) {
+        return call(Order.newBuilder().setRun(script(List.of(script))))
+                .getValue()
+                .toStringUtf8();
+    }
+
+    /** Does not wait. If it fails, the next call fails with its error. */
+    public void post(String sql) {
+        posted.add(channel.ask(Order.newBuilder().setRun(script(List.of(sql)))));
+    }
+
+    /** Outside the statement's transaction, and at any time. */
+    public String runAside(String sql) {
+        return call(Order.newBuilder().setRunAside(script(List.of(sql))))
+                .getValue()
+                .toStringUtf8();
+    }
+
+    /** Does not wait either. */
+    public void declare(Stream stream) {
+        posted.add(channel.ask(Order.newBuilder().setDeclare(stream)));
+    }
+
+    /** Writes a query's result as an Arrow stream, and returns its number of rows. */
+    public long export(String sql, OutputStream results) {
+        call(Order.newBuilder().setOpen(sql));
+        while (true) {
+            Reply piece = call(Order.newBuilder().setFetch(true));
+            write(piece.getValue(), results);
+            if (piece.getIsLast()) {
+                return piece.getRows();
+            }
+        }
+    }
+
+    /** The listener gets the child's requests for batches, and must not block. */
+    public void onScan(Consumer<Report> listener) {
+        scans = listener;
+    }
+
+    public void answer(long id, String batchSql) {
+        channel.send(Order.newBuilder().setId(id).setBatch(batchSql).build());
+    }
+
+    /** Negative if DuckDB cannot tell. */
+    public void askProgress(DoubleConsumer listener) {
+        var _ = channel.ask(Order.newBuilder().setProgress(true))
+                .thenAccept(reply -> listener.accept(reply.getFraction()));
+    }
+
+    /** Its memory may hold rows that must be gone by then, so it is not kept idle any longer. */
+    public void forgetBy(Instant time) {
+        forgetBy = Comparators.min(forgetBy, time);
+    }
+
+    /** Slows or ends the process if it has taken more than it may. */
+    public void enforceLimits() {
+        if (ChildUsage.cpu(process).minus(cpuAtBegin).compareTo(PROMPT_CPU) > 0) {
+            isLowered = true;
+            Restraints.lowerPriority(process);
+        }
+        long diskBytes = ChildUsage.diskBytes(resolve(SCRATCH));
+        if (ChildUsage.residentBytes(process) > limits.residentBytes()) {
+            kill(Failure.TOO_LARGE.because("the statement needs more memory than sql.memory-bytes allows"));
+        } else if (diskBytes > limits.diskBytes()) {
+            kill(Limits.diskExceeded());
+        } else if (diskBytes > HARMLESS_DISK_BYTES && limits.disk().spareBytes() < 0) {
+            kill(Failure.UNAVAILABLE.because("the worker's disk has less free than sql.reserved-bytes"));
+        }
+    }
+
+    /** Whatever waits for the child fails with this reason. */
+    public void kill(RequestException reason) {
+        channel.kill(reason);
+    }
+
+    boolean isUsableAt(Instant now) {
+        return channel.isOpen() && !isLowered && now.isBefore(forgetBy);
+    }
+
+    /** Whether it has kept memory that a large statement took. */
+    boolean isBloated() {
+        return ChildUsage.residentBytes(process) > 2 * Limits.HEAP_BYTES;
+    }
+
+    /** Starts a statement. It fails unless the guards are up and the last one has been undone. */
+    void begin() {
+        Reply tooSlow =
+                Reply.newBuilder().setError("its process does not answer").build();
+        await(ready.completeOnTimeout(tooSlow, READY_WITHIN.toSeconds(), TimeUnit.SECONDS));
+        await(lockedDown);
+        if (cpuAtBegin.isZero() && limits.confined()) {
+            Restraints.capMemory(process, limits.mappedBytes());
+            Restraints.capEachFile(process, limits.diskBytes());
+        }
+        cpuAtBegin = ChildUsage.cpu(process);
+        // Only now, since DuckDB's now() is the start of the transaction.
+        post("BEGIN");
+    }
+
+    void reset() {
+        scans = _ -> {};
+        posted.clear();
+        ChildUsage.delete(resolve(OUTPUTS));
+        ready = channel.ask(Order.newBuilder().setReset(true));
+    }
+
+    void discard() {
+        kill(Failure.UNAVAILABLE.because("the worker has ended the statement's process"));
+        process.onExit().join();
+        process.destroy();
+        ChildUsage.delete(home);
+    }
+
+    private Reply call(Order.Builder order) {
+        CompletableFuture<Reply> reply = channel.ask(order);
+        for (CompletableFuture<Reply> earlier = posted.poll(); earlier != null; earlier = posted.poll()) {
+            await(earlier);
+        }
+        return await(reply);
+    }
+
+    private Reply await(CompletableFuture<Reply> pending) {
+        Reply reply;
+        try {
+            reply = pending.get();
+        } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+            RequestException reason = Failure.UNAVAILABLE.because("the statement was stopped");
+            kill(reason);
+            throw reason;
+        } catch (ExecutionException ended) {
+            throw (RequestException) Objects.requireNonNull(ended.getCause());
+        }
+        if (reply.hasError()) {
+            RequestException failure = Lockdown.failure(reply.getError());
+            if (failure.failure() != Failure.INVALID) {
+                kill(failure);
+            }
+            throw failure;
+        }
+        return reply;
+    }
+
+    private static Script script(List<String> sql) {
+        return Script.newBuilder().addAllSql(sql).build();
+    }
+
+    /** A query that is left halfway may be waiting for a batch, and could then never be undone. */
+    private void write(ByteString piece, OutputStream results) {
+        boolean isKept = false;
+        try {
+            piece.writeTo(results);
+            isKept = true;
+        } catch (IOException problem) {
+            throw new UncheckedIOException("cannot keep the result", problem);
+        } finally {
+            if (!isKept) {
+                kill(Failure.UNAVAILABLE.because("the result was not taken"));
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.tallyhouse.query.engine.scan;
+
+import com.google.common.collect.Comparators;
+import io.tallyhouse.query.engine.sandbox.ScratchDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.UUID;
+
+/**
+ * Tables' files on the worker's disk. A file goes when its room is needed, and in any case a short time after it was
+ * last read under a pin, so that deleted rows do not linger here.
+ */
+public final class FileCache {
+    /** Each takes memory too, so small ones are charged as if there could be no more than this many. */
+    private static final int MAX_FILES = 100_000;
+
+    private final Path directory;
+    private final long capacityBytes;
+    private final ScratchDisk disk;
+    private final Duration life;
+    private final InstantSource clock;
+
+    private final Map<UUID, CachedFile> files = new HashMap<>();
+    private final SequencedSet<CachedFile> idleInOrderOfEviction = new LinkedHashSet<>();
+    private long heldBytes;
+    private long totalBytes;
+
+    public FileCache(Path directory, long capacityBytes, ScratchDisk disk, Duration life, InstantSource clock)
+            throws IOException {
+        this.directory = Files.createDirectories(directory);
+        this.capacityBytes = capacityBytes;
+        this.disk = disk;
+        this.life = life;
+        this.clock = clock;
+    }
+
+    public synchronized long totalBytes() {
+        return totalBytes;
+    }
+
+    /** Deletes the files whose time is up. */
+    public synchronized void sweep() {
+        Instant now = clock.instant();
+        List.copyOf(idleInOrderOfEviction).stream()
+                .filter(file -> !now.isBefore(file.keptUntil))
+                .forEach(this::evict);
+        makeRoom();
+    }
+
+    long capacityBytes() {
+        return capacityBytes;
+    }
+
+    /** No longer than the pin itself could have kept the file. */
+    Instant forgetBy(PinnedTable table) {
+        return clock.instant().plus(Comparators.min(life, table.longestLease()));
+    }
+
+    /** Holds all of them if held files then take at most three quarters of the cache, which leaves room for streams. */
+    synchronized Optional<List<CachedFile>> tryHold(List<TableFile> wanted) {
+        long moreBytes = wanted.stream()
+                .filter(file -> !files.containsKey(file.id()) || idleInOrderOfEviction.contains(files.get(file.id())))
+                .mapToLong(this::charge)
+                .sum();
+        return heldBytes + moreBytes <= roomBytes() / 4 * 3 ? Optional.of(hold(wanted)) : Optional.empty();
+    }
+
+    /** It never waits for room, since the room may be held by a part of the same query that waits for this one. */
+    synchronized List<CachedFile> hold(List<TableFile> wanted) {
+        List<CachedFile> held = wanted.stream().map(this::hold).toList();
+        makeRoom();
+        return held;
+    }
+
+    /** @param inPassing whether a stream read them; one pass over a large table must not push all else out */
+    synchronized void release(List<CachedFile> held, Instant keptUntil, boolean inPassing) {
+        for (CachedFile file : held) {
+            file.keptUntil = keptUntil;
+            file.isPopular |= !inPassing;
+            if (--file.holders > 0) {
+                continue;
+            }
+            heldBytes -= file.chargedBytes;
+            if (file.isPopular) {
+                idleInOrderOfEviction.addLast(file);
+            } else {
+                idleInOrderOfEviction.addFirst(file);
+            }
+        }
+        makeRoom();
+    }
+
+    private CachedFile hold(TableFile wanted) {
+        CachedFile file = files.computeIfAbsent(wanted.id(), id -> {
+            totalBytes += charge(wanted);
+            return new CachedFile(id, directory.resolve(id.toString()), charge(wanted));
+        });
+        if (file.holders++ == 0) {
+            heldBytes += file.chargedBytes;
+            idleInOrderOfEviction.remove(file);
+        }
+        return file;
+    }
+
+    private long charge(TableFile file) {
+        return Math.max(file.sizeBytes(), capacityBytes / MAX_FILES);
+    }
+
+    /** On a disk that is nearly full, the cache has only what it has taken and what is spare. */
+    private long roomBytes() {
+        long spareBytes = disk.spareBytes();
+        if (spareBytes >= capacityBytes) {
+            return capacityBytes;
+        }
+        long takenBytes = files.values().stream()
+                .filter(file -> file.isFilled)
+                .mapToLong(file -> file.chargedBytes)
+                .sum();
+        return Math.min(capacityBytes, takenBytes + spareBytes);
+    }
+
+    private void makeRoom() {
+        long roomBytes = roomBytes();
+        while (totalBytes > roomBytes && !idleInOrderOfEviction.isEmpty()) {
+            evict(idleInOrderOfEviction.getFirst());
+        }
+    }
+
+    private void evict(CachedFile file) {
+        idleInOrderOfEviction.remove(file);
+        files.remove(file.id);
+        totalBytes -= file.chargedBytes;
+        try {
+            Files.deleteIfExists(file.path);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package io.tallyhouse.query.engine.scan;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
+import io.tallyhouse.client.FileListing;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Renewing;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.client.http.RoutePath;
+import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.client.storage.StorageKeys;
+import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.data.pruning.Filter;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.NameHistory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.And;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.Or;
+import org.apache.iceberg.util.JsonUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One snapshot of a table, and the schema to read it with. The pin belongs to the query, not to one attempt at it. */
+public final class PinnedTable {
+    private static final Logger LOG = LoggerFactory.getLogger(PinnedTable.class);
+
+    /** Escaped, it must fit a URL. */
+    private static final int MAX_FILTER_CHARS = 16 << 10;
+
+    /** The catalog takes JSON of 200 levels, and each term may add one. */
+    private static final int MAX_FILTER_TERMS = 150;
+
+    private final Tenant tenant;
+    private final TableIdentifier name;
+    private final JsonNode reply;
+    private final int definitionChars;
+    private final Schema schema;
+    private final Supplier<TableColumns> columns = Suppliers.memoize(this::parseColumns);
+    private final Storage storage;
+
+    private PinnedTable(Tenant tenant, TableIdentifier name, JsonNode reply) {
+        this.tenant = tenant;
+        this.name = name;
+        this.definitionChars = reply.toString().length();
+        this.schema = SchemaParser.fromJson(reply.required("schema"));
+        this.reply = ((ObjectNode) reply).without("schema");
+        this.storage = new Storage(
+                tenant.rest().nodes(),
+                new Renewing<>(
+                        StorageKeys.parse(reply), () -> StorageKeys.parse(extend()), StorageKeys::remainingLife));
+    }
+
+    /** @param terms fields of the request, which choose the snapshot or reserve it */
+    public static PinnedTable take(Tenant tenant, TableIdentifier name, Map<String, ?> terms) {
+        // A slow request must get no twin, whose pin nobody would release. It goes to this node, which is not paused.
+        return new PinnedTable(
+                tenant, name, ask(tenant.rest().fork(), tenant.route(name).to("pins"), terms, Resend.NEVER));
+    }
+
+    public static PinnedTable resume(Tenant tenant, TableIdentifier name, String pinId) {
+        return new PinnedTable(
+                tenant, name, ask(tenant.rest(), route(tenant, pinId).to("renew"), Map.of(), Resend.FREELY));
+    }
+
+    /** Never fails: a pin that cannot be released ends with its lease. */
+    public static void releaseQuietly(Tenant tenant, String pinId) {
+        try {
+            release(tenant, pinId);
+        } catch (RequestException failed) {
+            LOG.warn("Pin {} was not released, and ends with its lease: {}", pinId, failed.getMessage());
+        }
+    }
+
+    public static void release(Tenant tenant, String pinId) {
+        tenant.rest().send("DELETE", route(tenant, pinId), null, Resend.FREELY);
+    }
+
+    public TableIdentifier name() {
+        return name;
+    }
+
+    public String pinId() {
+        return reply.required("pin-id").asText();
+    }
+
+    public UUID uuid() {
+        return UUID.fromString(reply.required("table-uuid").asText());
+    }
+
+    public long snapshotId() {
+        return reply.required("snapshot-id").asLong();
+    }
+
+    public String location() {
+        return reply.required("location").asText();
+    }
+
+    public Duration longestLease() {
+        return Duration.ofSeconds(reply.required("max-lease-seconds").asLong());
+    }
+
+    /** Its schema and the rest as JSON. It takes about eight times that of the heap. */
+    public int definitionChars() {
+        return definitionChars;
+    }
+
+    public Schema schema() {
+        return schema;
+    }
+
+    TableColumns columns() {
+        return columns.get();
+    }
+
+    public PartitionSpec spec() {
+        return PartitionSpecParser.fromJson(schema, reply.required("partition-spec"));
+    }
+
+    public Map<String, String> properties() {
+        return JsonUtil.getStringMap("properties", reply);
+    }
+
+    /** It only reads. */
+    public Storage storage() {
+        return storage;
+    }
+
+    /** Renews the pin for as long as any may last, since a rerun may wait for a worker with nobody to renew it. */
+    public JsonNode extend() {
+        Map<String, Long> lease = Map.of("lease-seconds", longestLease().toSeconds());
+        return tenant.rest().send("POST", route(tenant, pinId()).to("renew"), lease, Resend.FREELY);
+    }
+
+    public FileListing files(Expression filter) {
+        RoutePath files = filtered(route(tenant, pinId()).to("files"), filter);
+        return new FileListing(tenant.rest(), files, Expressions.alwaysTrue());
+    }
+
+    private TableColumns parseColumns() {
+        try {
+            return TableColumns.of(
+                    schema, NameHistory.parseFrom(reply.required("name-history").binaryValue()));
+        } catch (IOException malformed) {
+            throw new UncheckedIOException(malformed);
+        }
+    }
+
+    /** A snapshot up to which no edit has changed such rows. It is a conflict if one may have. */
+    public long lastHarmlessEdit(Expression read) {
+        RoutePath edits =
+                tenant.route(name).to("edits").with("table-uuid", uuid()).with("after", snapshotId());
+        JsonNode check = tenant.rest().get(filtered(edits, read));
+        if (!check.required("overlaps").asBoolean()) {
+            return check.required("snapshot-id").asLong();
+        }
+        return headWithSameFiles(read)
+                .orElseThrow(() -> Failure.CONFLICT.because(
+                        "another write changed rows of %s that the statement read".formatted(name)));
+    }
+
+    /** The catalog takes an edit that it can no longer examine for an overlap, but the same files hold the same rows. */
+    private OptionalLong headWithSameFiles(Expression read) {
+        RoutePath files = filtered(tenant.route(name).to("files").with("table-uuid", uuid()), read);
+        try {
+            FileListing head = new FileListing(tenant.rest(), files, Expressions.alwaysTrue());
+            return Iterables.elementsEqual(identities(head), identities(files(read)))
+                    ? OptionalLong.of(head.snapshotId())
+                    : OptionalLong.empty();
+        } catch (RequestException failed) {
+            if (failed.failure() != Failure.EXPIRED) {
+                throw failed;
+            }
+            return OptionalLong.empty();
+        }
+    }
+
+    private static Iterable<?> identities(FileListing files) {
+        return Iterables.transform(files, listed -> Map.entry(listed.file().location(), listed.dataSequenceNumber()));
+    }
+
+    private RoutePath filtered(RoutePath route, Expression filter) {
+        if (filter.op() == Expression.Operation.TRUE || countTerms(filter) > MAX_FILTER_TERMS) {
+            return route;
+        }
+        String json = Filter.of(schema, filter).toJson();
+        return json.length() > MAX_FILTER_CHARS
+                ? route
+                : route.with("filter", json).with("filter-schema-id", schema.schemaId());
+    }
+
+    private static int countTerms(Expression filter) {
+        Traverser<Expression> parts = Traverser.forTree(part -> switch (part) {
+            case And both -> List.of(both.left(), both.right());
+            case Or either -> List.of(either.left(), either.right());
+            default -> List.of();
+        });
+        return Iterables.size(parts.breadthFirst(filter)) / 2 + 1;
+    }
+
+    private static JsonNode ask(Rest rest, RoutePath route, Map<String, ?> terms, Resend resend) {
+        Map<String, Object> body = new HashMap<>(terms);
+        body.put("with-layout", true);
+        return rest.send("POST", route, body, resend);
+    }
+
+    private static RoutePath route(Tenant tenant, String pinId) {
+        return tenant.prefix().to("pins", pinId);
+    }
+}

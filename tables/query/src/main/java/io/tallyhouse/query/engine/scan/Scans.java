@@ -1,0 +1,212 @@
+package io.tallyhouse.query.engine.scan;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.query.engine.child.ScanFunction;
+import io.tallyhouse.query.engine.child.Stream;
+import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.syntax.Sql;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+
+/**
+ * Gives one statement its tables. Each starts as a stream of all its files, which is enough to plan with and always
+ * right. The plan then narrows it, and one that fits the cache becomes a plain reading of local files.
+ */
+public final class Scans implements AutoCloseable {
+    /** What is listed stays on the node's heap, so one table has a limit, and all of them together another. */
+    private static final int MAX_HELD_FILES = 10_000;
+
+    private static final int ALWAYS_HELD_FILES = 100;
+    private static final int DELETES_PER_FILE = 100;
+    private static final int LISTINGS_AT_ONCE = 8;
+
+    /** A query that stops at its first rows does not fetch more than this up front. */
+    private static final long WORTH_STREAMING_BYTES = 64 << 20;
+
+    /** These would turn a long IN list into a join, or only take time. */
+    private static final String NOT_FOR_PRUNING = "in_clause,join_order,build_side_probe_side,common_subplan";
+
+    /** @param isWhole whether there are no more tasks than these */
+    private record Listed(Scan scan, List<ScanTask> tasks, boolean isWhole, boolean stopsEarly) {
+        long sizeBytes() {
+            return tasks.stream().mapToLong(task -> task.data().sizeBytes()).sum();
+        }
+    }
+
+    private final Sandbox sandbox;
+    private final Inputs inputs;
+    private final StreamedScans streams;
+    private final ListedFiles listedFiles = new ListedFiles();
+    private final boolean prunes;
+    private final List<Scan> scans = new CopyOnWriteArrayList<>();
+    private final AtomicInteger listableFiles = new AtomicInteger(3 * MAX_HELD_FILES);
+    private long holdableBytes;
+
+    public Scans(Sandbox sandbox, FileCache cache, boolean prunes) {
+        this.sandbox = sandbox;
+        this.inputs = new Inputs(cache, sandbox);
+        this.streams = new StreamedScans(sandbox, inputs, listedFiles, scans::get, cache.capacityBytes() / 8);
+        this.prunes = prunes;
+        this.holdableBytes = cache.capacityBytes() / 2;
+    }
+
+    /** @param withPlaces whether the view also has {@link ReadQuery#FILE} and {@link ReadQuery#ROW} */
+    public Scan declare(String view, PinnedTable table, boolean withPlaces) {
+        ReadQuery.requireDistinctNames(table.schema());
+        Scan scan = new Scan(scans.size(), view, table, withPlaces);
+        scans.add(scan);
+        sandbox.declare(Stream.newBuilder()
+                .setId(scan.id())
+                .setShapeSql(ReadQuery.shape(table.schema(), withPlaces))
+                .setMaxThreads(1)
+                .build());
+        sandbox.post("CREATE VIEW %s AS FROM %s(%d)".formatted(view, ScanFunction.NAME, scan.id()));
+        return scan;
+    }
+
+    /** Readies the files that this query needs. Call it once, for the only query that reads the views so far. */
+    public void load(String query) {
+        if (scans.isEmpty()) {
+            return;
+        }
+        List<Listed> listings = ParallelSteps.map(List.copyOf(demands(query).entrySet()), LISTINGS_AT_ONCE, demand -> {
+            Scan scan = scans.get(demand.getKey());
+            if (prunes) {
+                scan.narrowTo(demand.getValue().filter());
+            }
+            return list(scan, demand.getValue().stopsEarly());
+        });
+        load(listings);
+    }
+
+    /** Declares a view of just these files. */
+    public void declareLoaded(String view, PinnedTable table, List<ScanTask> tasks) {
+        Scan scan = declare(view, table, true);
+        scan.narrowTo(tasks);
+        // They come from another scan, whose filter says which of their rows matter.
+        scan.narrowTo(Expressions.alwaysFalse());
+        load(List.of(list(scan, false)));
+    }
+
+    public boolean reads(PinnedTable table) {
+        return scans.stream().anyMatch(scan -> scan.table().uuid().equals(table.uuid()));
+    }
+
+    /** The rows of this snapshot that the statement depends on; empty if it does not read it. */
+    public Optional<Expression> rowsRead(PinnedTable table) {
+        return scans.stream()
+                .filter(scan -> scan.table().pinId().equals(table.pinId()))
+                .map(Scan::filter)
+                .reduce(Expressions::or);
+    }
+
+    public String withLocations(String message) {
+        return inputs.withLocations(message);
+    }
+
+    /** DuckDB cannot tell how far a query over a stream has come. Negative if nothing is streamed. */
+    public double progress() {
+        return streams.progress();
+    }
+
+    public long filesRead() {
+        return inputs.filesRead();
+    }
+
+    public long bytesRead() {
+        return inputs.bytesRead();
+    }
+
+    @Override
+    public void close() {
+        streams.close();
+        inputs.close();
+    }
+
+    private Map<Integer, Demands.Demand> demands(String query) {
+        String plan = sandbox.run(
+                "SET disabled_optimizers = '%s'".formatted(NOT_FOR_PRUNING),
+                "SELECT left(json_serialize_plan(%s, optimize := true, skip_null := true, skip_empty := true), %d)"
+                        .formatted(Sql.string(query), Sql.MAX_JSON_CHARS + 1));
+        sandbox.post("SET disabled_optimizers = ''");
+        Optional<JsonNode> tree = Sql.tryJson(plan).filter(json -> json.has("plans"));
+        if (tree.isPresent()) {
+            return Demands.of(tree.get(), id -> scans.get(id).table().schema());
+        }
+        // A mistake in the query shows here, before any file is fetched. Otherwise the plan has no form in JSON.
+        sandbox.run("SELECT count(*) FROM (DESCRIBE %s)".formatted(query));
+        return scans.stream()
+                .collect(Collectors.toMap(Scan::id, _ -> new Demands.Demand(Expressions.alwaysTrue(), false)));
+    }
+
+    private Listed list(Scan scan, boolean stopsEarly) {
+        Iterator<ScanTask> all = scan.tasks().iterator();
+        listedFiles.keep(TaskListing.deletesIn(all));
+        List<ScanTask> first = new ArrayList<>();
+        for (int weight = 0;
+                all.hasNext() && weight < MAX_HELD_FILES && (weight < ALWAYS_HELD_FILES || listableFiles.get() > 0); ) {
+            first.add(all.next());
+            int added = 1 + first.getLast().deletes().size() / DELETES_PER_FILE;
+            weight += added;
+            listableFiles.addAndGet(-added);
+        }
+        boolean isWhole = !all.hasNext();
+        if (isWhole) {
+            scan.narrowTo(first);
+        }
+        return new Listed(scan, first, isWhole, stopsEarly);
+    }
+
+    private void load(List<Listed> listings) {
+        List<Map.Entry<Listed, Inputs.Hold>> held = new ArrayList<>();
+        for (Listed listed : listings.stream()
+                .sorted(Comparator.comparingLong(Listed::sizeBytes))
+                .toList()) {
+            tryHold(listed).ifPresentOrElse(hold -> held.add(Map.entry(listed, hold)), () -> stream(listed));
+        }
+        ParallelSteps.map(held, LISTINGS_AT_ONCE, each -> {
+            Listed listed = each.getKey();
+            String create =
+                    "CREATE OR REPLACE VIEW %s AS ".formatted(listed.scan().view());
+            if (!each.getValue().read(listed.scan(), _ -> true, listed.tasks(), rows -> sandbox.post(create + rows))) {
+                stream(listed);
+            }
+            return listed;
+        });
+    }
+
+    private Optional<Inputs.Hold> tryHold(Listed listed) {
+        long bytes = listed.sizeBytes();
+        if (!listed.isWhole() || bytes > holdableBytes || (listed.stopsEarly() && bytes > WORTH_STREAMING_BYTES)) {
+            return Optional.empty();
+        }
+        Optional<Inputs.Hold> hold = inputs.tryHold(listed.scan().table(), ScanTask.files(listed.tasks()));
+        holdableBytes -= hold.isPresent() ? bytes : 0;
+        return hold;
+    }
+
+    private void stream(Listed listed) {
+        List<TableFile> files = listed.tasks().stream().map(ScanTask::data).toList();
+        long rows = files.stream()
+                .mapToLong(file -> file.listed().file().recordCount())
+                .sum();
+        // The guess only has to put a table that is too long to list on the probing side of a join.
+        int guessedMultiple = listed.isWhole() ? 1 : 100;
+        streams.expect((long) files.size() * guessedMultiple);
+        sandbox.declare(Stream.newBuilder()
+                .setId(listed.scan().id())
+                .setEstimatedRows(rows * guessedMultiple)
+                .setMaxThreads(streams.threadsFor(
+                        files.stream().mapToLong(TableFile::sizeBytes).max().orElse(0)))
+                .build());
+    }
+}

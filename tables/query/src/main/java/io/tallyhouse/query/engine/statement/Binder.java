@@ -1,0 +1,156 @@
+package io.tallyhouse.query.engine.statement;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.ViewText;
+import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.scan.ParallelSteps;
+import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.scan.Scans;
+import io.tallyhouse.query.engine.statement.Sources.Found;
+import io.tallyhouse.query.engine.syntax.References;
+import io.tallyhouse.query.engine.syntax.References.Reference;
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTokens;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+
+/** Checks that a text is one harmless query, and points each table that it names at a view in the child. */
+final class Binder {
+    /** A name that only our own SQL uses, and that is left as it is. */
+    static final String TARGET = "memory.main." + Sql.hidden("target");
+
+    /** The present means the head, even if the clock that dated it is ahead of this machine's. */
+    private static final String TIME_IN_MS = """
+            SELECT to_json(epoch_ms(CASE WHEN #1 >= now() THEN TIMESTAMPTZ '9999-01-01' ELSE #1 END))
+            FROM (SELECT CAST((%s) AS TIMESTAMPTZ))""";
+
+    private static final int MAX_RELATIONS = 256;
+    private static final int LOOK_UPS_AT_ONCE = 8;
+
+    private final Sandbox sandbox;
+    private final Scans scans;
+    private final Sources sources;
+    private final NamespaceResolver names;
+    private final Map<Found, String> views = new HashMap<>();
+    private final Set<String> takenInLowerCase = new HashSet<>();
+    private final Set<String> namespaces = new HashSet<>();
+    private final Deque<TableIdentifier> viewsBeingRead = new ArrayDeque<>();
+
+    Binder(Sandbox sandbox, Scans scans, Sources sources, NamespaceResolver names) {
+        this.names = names;
+        this.sandbox = sandbox;
+        this.scans = scans;
+        this.sources = sources;
+    }
+
+    /** @param home where a name with no namespace is looked for */
+    String bind(String query, Namespace home) {
+        SqlTokens tokens = SqlTokens.of(SqlTokens.of(query).text());
+        String text = tokens.source();
+        List<Reference> references = references(tokens).stream()
+                .filter(reference -> !Sql.isHidden(reference.name().last()))
+                .toList();
+        Function<Reference, List<?>> meaning = each -> List.of(each.name(), each.unit(), each.moment());
+        List<Reference> distinct = List.copyOf(references.stream()
+                .collect(Collectors.toMap(meaning, each -> each, (first, _) -> first))
+                .values());
+        if (views.size() + distinct.size() > MAX_RELATIONS) {
+            throw Failure.TOO_LARGE.because(
+                    "a statement can read at most %d tables and views".formatted(MAX_RELATIONS));
+        }
+        List<Found> found = ParallelSteps.map(distinct, LOOK_UPS_AT_ONCE, reference -> find(reference, home));
+        Map<List<?>, String> viewsByMeaning = new HashMap<>();
+        for (int index = 0; index < distinct.size(); index++) {
+            viewsByMeaning.put(meaning.apply(distinct.get(index)), declare(found.get(index), distinct.get(index)));
+        }
+        StringBuilder bound = new StringBuilder();
+        int copied = 0;
+        for (Reference reference : references) {
+            bound.append(text, copied, reference.start())
+                    .append(' ')
+                    .append(viewsByMeaning.get(meaning.apply(reference)));
+            bound.append(' ').append(reference.alias());
+            copied = reference.end();
+        }
+        return bound.append(text, copied, text.length()).toString();
+    }
+
+    private List<Reference> references(SqlTokens query) {
+        return References.in(query, Sql.json(sandbox.run(References.treeOf(query.source()))));
+    }
+
+    private Found find(Reference reference, Namespace home) {
+        List<TableIdentifier> spellings = reference.name().spellings(home, names::spelled);
+        return sources.find(spellings, reference.unit() + reference.moment(), () -> snapshot(reference))
+                .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("there is no table or view " + spellings.getLast()));
+    }
+
+    /** A version is a snapshot's id, or as a string a tag. */
+    private Map<String, ?> snapshot(Reference reference) {
+        if (reference.unit().isEmpty()) {
+            return Map.of();
+        }
+        boolean isTime = reference.unit().equalsIgnoreCase("TIMESTAMP");
+        String query = (isTime ? TIME_IN_MS : "SELECT to_json((%s))").formatted(reference.moment());
+        if (!references(SqlTokens.of(query)).isEmpty()) {
+            throw Failure.INVALID.because("an AT clause cannot read a table");
+        }
+        JsonNode value = Sql.json(sandbox.run(query));
+        if (value.isTextual()) {
+            return Map.of("tag", value.asText());
+        }
+        if (!value.isIntegralNumber() || !value.canConvertToLong()) {
+            throw Failure.INVALID.because("%s is no snapshot id, tag or time".formatted(reference.moment()));
+        }
+        return Map.of(isTime ? "timestamp-ms" : "snapshot-id", value.asLong());
+    }
+
+    private String declare(Found found, Reference reference) {
+        if (viewsBeingRead.contains(found.name()) && found.table() == null) {
+            throw Failure.INVALID.because("the view %s reads itself".formatted(found.name()));
+        }
+        if (views.containsKey(found)) {
+            return Objects.requireNonNull(views.get(found));
+        }
+        String namespace = "memory." + Sql.name(found.name().namespace().toString());
+        String view = namespace + "."
+                + Sql.name(found.name().name() + (reference.unit().isEmpty() ? "" : "@" + views.size()));
+        if (!takenInLowerCase.add(Ascii.toLowerCase(view))) {
+            throw Failure.UNSUPPORTED.because(
+                    "one statement cannot read %s and a name that differs from it only in case"
+                            .formatted(found.name()));
+        }
+        views.put(found, view);
+        if (namespaces.add(namespace)) {
+            sandbox.post("CREATE SCHEMA IF NOT EXISTS " + namespace);
+        }
+        PinnedTable table = found.table();
+        if (table != null) {
+            scans.declare(view, table, false);
+        } else if (reference.unit().isEmpty()) {
+            declareView(view, found.name(), found.source().getView());
+        } else {
+            throw Failure.INVALID.because("%s is a view, which has no snapshots".formatted(found.name()));
+        }
+        return view;
+    }
+
+    private void declareView(String view, TableIdentifier name, ViewText text) {
+        viewsBeingRead.push(name);
+        String query = bind(text.getSql(), Namespace.of(text.getNamespaceList().toArray(String[]::new)));
+        viewsBeingRead.pop();
+        sandbox.post("CREATE VIEW %s AS FROM (%s)".formatted(view, query));
+    }
+}

@@ -1,0 +1,40 @@
+package io.tallyhouse.query.engine.statement;
+
+import io.tallyhouse.query.engine.syntax.SqlTokens;
+import io.tallyhouse.query.engine.write.TableWriter;
+import java.util.Optional;
+
+/** UPDATE and DELETE. */
+final class EditStatements {
+    private EditStatements() {}
+
+    static StatementPlan update(StatementContext session, String with, SqlTokens tokens) {
+        TargetTable target = TargetTable.read(session, tokens);
+        tokens.expect("SET");
+        NewRow row = NewRow.assigned(target.table(), tokens.until("FROM", "WHERE"));
+        return target.apply(
+                with,
+                target.selectEdit(TargetTable.edit(row.struct(target::oldValue))) + matches(target, "FROM", tokens),
+                true);
+    }
+
+    static StatementPlan delete(StatementContext session, String with, SqlTokens tokens) {
+        TargetTable target = TargetTable.read(session, tokens);
+        if (!tokens.isEmpty()) {
+            return target.apply(
+                    with, target.selectEdit(TargetTable.edit("NULL")) + matches(target, "USING", tokens), false);
+        }
+        String count = "SELECT count(*) FROM " + target.relation();
+        session.load(count);
+        long rows = Long.parseLong(session.sandbox().run(count));
+        return new StatementPlan.Write(
+                session.writer().rewrite(target.table(), Optional.empty(), TableWriter.allFiles(target.table()), rows));
+    }
+
+    private static String matches(TargetTable target, String joinWord, SqlTokens tokens) {
+        String others = tokens.accept(joinWord) ? ", " + tokens.until("WHERE").text() : "";
+        String condition = tokens.accept("WHERE") ? " WHERE (" + tokens.until().text() + ")" : "";
+        tokens.expectEnd();
+        return " FROM " + target.relation() + others + condition;
+    }
+}

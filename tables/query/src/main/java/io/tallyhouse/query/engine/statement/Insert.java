@@ -1,0 +1,79 @@
+package io.tallyhouse.query.engine.statement;
+
+import com.google.common.base.Ascii;
+import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTokens;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.iceberg.types.Types;
+
+/** INSERT, from a query or from VALUES. */
+final class Insert {
+    private static final String[] MODIFIERS = {"ORDER BY", "LIMIT", "OFFSET"};
+
+    private Insert() {}
+
+    static StatementPlan plan(StatementContext session, String with, SqlTokens tokens) {
+        PinnedTable table = session.target(tokens.name(), false);
+        boolean byName = tokens.accept("BY NAME");
+        tokens.accept("BY POSITION");
+        List<String> columns = NewRow.columnNames(table, tokens);
+        String rows = typedValues(table, columns, tokens.copy()).orElse(tokens.text());
+        String source = session.bind(with.isEmpty() ? rows : "%s FROM (%s)".formatted(with, rows));
+        List<String> given = session.columns(source).stream()
+                .map(StatementContext.Column::name)
+                .toList();
+        NewRow row = NewRow.of(
+                table,
+                byName ? given : columns,
+                IntStream.rangeClosed(1, given.size())
+                        .mapToObj(position -> "#" + position)
+                        .toList());
+        String query = "SELECT %s FROM (%s)".formatted(row.selectList(_ -> "NULL"), source);
+        session.load(query);
+        return new StatementPlan.Write(session.writer().append(table, query));
+    }
+
+    /**
+     * As a query, VALUES would first give each column one type for all its rows: beside 0.5, a large integer would be
+     * rounded. So, as in DuckDB's own INSERT, each value is cast by itself.
+     */
+    private static Optional<String> typedValues(PinnedTable table, List<String> columns, SqlTokens tokens) {
+        SqlTokens list = tokens.until(MODIFIERS);
+        String modifiers = " " + tokens.text();
+        if (list.peek("(")) {
+            SqlTokens inside = list.parenthesized();
+            return list.isEmpty()
+                    ? typedValues(table, columns, inside).map(rows -> "(" + rows + ")" + modifiers)
+                    : Optional.empty();
+        }
+        if (!list.accept("VALUES")) {
+            return Optional.empty();
+        }
+        List<String> rows = new ArrayList<>();
+        long chars = 0;
+        for (SqlTokens row : list.list()) {
+            List<SqlTokens> values = row.parenthesized().list();
+            if (!row.isEmpty() || values.size() != columns.size()) {
+                return Optional.empty();
+            }
+            List<String> typed = new ArrayList<>();
+            for (int index = 0; index < values.size(); index++) {
+                Types.NestedField column = table.schema().asStruct().caseInsensitiveField(columns.get(index));
+                String value = values.get(index).text();
+                typed.add(
+                        Ascii.equalsIgnoreCase(value, "DEFAULT")
+                                ? "NULL"
+                                : column == null ? value : SqlTypes.asDeclared(value, column));
+            }
+            rows.add("(" + String.join(", ", typed) + ")");
+            chars += rows.getLast().length();
+            Sql.requireShort(chars);
+        }
+        return Optional.of("VALUES " + String.join(", ", rows) + modifiers);
+    }
+}

@@ -1,0 +1,179 @@
+package io.tallyhouse.query.engine.statement;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.syntax.References;
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTokens;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** MERGE. Its three kinds of row are three joins, so that each clause sees only the columns that SQL gives it. */
+final class MergeStatement {
+    private enum Rows {
+        MATCHED,
+        ONLY_IN_SOURCE,
+        ONLY_IN_TARGET
+    }
+
+    private static final String SOURCE = Sql.hidden("source");
+
+    private final TargetTable target;
+    private final String with;
+    private final String source;
+    private final String alias;
+    private final Map<Rows, StringBuilder> cases = new EnumMap<>(Rows.class);
+
+    private MergeStatement(TargetTable target, String with, String source, String alias) {
+        this.target = target;
+        this.with = with;
+        this.source = source;
+        this.alias = alias;
+    }
+
+    static StatementPlan plan(StatementContext session, String with, SqlTokens tokens) {
+        TargetTable target = TargetTable.read(session, tokens);
+        tokens.expect("USING");
+        String source = "SELECT * FROM " + tokens.until("ON", "USING").text();
+        String alias = aliasOf(source, session);
+        // Tables of two namespaces may share a name, which must then be taken for neither.
+        MergeStatement merge = Ascii.equalsIgnoreCase(alias, target.alias())
+                ? new MergeStatement(target.withHiddenAlias(), with, source, SOURCE)
+                : new MergeStatement(target, with, source, alias);
+        String condition = condition(session, tokens);
+        while (tokens.accept("WHEN")) {
+            merge.addClause(tokens.until("WHEN"));
+        }
+        tokens.expectEnd();
+        return merge.target.apply(with, merge.edits(condition), true);
+    }
+
+    private static String aliasOf(String source, StatementContext session) {
+        JsonNode from =
+                Sql.json(session.sandbox().run(References.treeOf(source))).at("/statements/0/node/from_table");
+        if (from.isMissingNode() || from.path("type").asText().equals("JOIN")) {
+            throw Failure.UNSUPPORTED.because("the source of a MERGE is one table, or a query in parentheses");
+        }
+        String unnamed = from.at("/function/function_name").asText("unnamed_subquery");
+        return Sql.name(from.path("alias").asText(from.path("table_name").asText(unnamed)));
+    }
+
+    private static String condition(StatementContext session, SqlTokens tokens) {
+        if (tokens.accept("ON")) {
+            String condition = tokens.until("WHEN").text();
+            // A position would mean another column in each of the joins.
+            if (condition.contains("#")
+                    && Sql.json(session.sandbox().run(References.treeOf("SELECT " + condition)))
+                            .findValuesAsText("class")
+                            .contains("POSITIONAL_REFERENCE")) {
+                throw Failure.UNSUPPORTED.because("name the columns: the ON of a MERGE cannot use a position");
+            }
+            return "ON (%s)".formatted(condition);
+        }
+        tokens.expect("USING");
+        return "USING (%s)".formatted(Sql.list(tokens.parenthesized().list(), column -> Sql.name(column.identifier())));
+    }
+
+    /** The source is read once, so that all three joins see the same rows even if it draws them at random. */
+    private String edits(String condition) {
+        String sourceRows = SOURCE + " AS " + alias;
+        List<String> parts = new ArrayList<>();
+        cases.forEach((rows, clauses) -> {
+            String edit = "CASE" + clauses + " END";
+            parts.add(
+                    switch (rows) {
+                        case MATCHED -> "%s FROM %s".formatted(target.selectEdit(edit), matches(sourceRows, condition));
+                        case ONLY_IN_SOURCE ->
+                            "%s FROM %s ANTI JOIN %s %s"
+                                    .formatted(
+                                            TargetTable.selectInsertion(edit),
+                                            sourceRows,
+                                            target.relation(),
+                                            condition);
+                        case ONLY_IN_TARGET ->
+                            "%s FROM %s ANTI JOIN %s %s"
+                                    .formatted(target.selectEdit(edit), target.relation(), sourceRows, condition);
+                    });
+        });
+        return "WITH %s AS MATERIALIZED (%s) %s".formatted(SOURCE, source, String.join(" UNION ALL ", parts));
+    }
+
+    /**
+     * As in DuckDB, the source's columns come first. A bare USING column is the source's too, unless only the target's
+     * unmatched rows have clauses: DuckDB then makes a right join, in which it is the target's.
+     */
+    private String matches(String sourceRows, String condition) {
+        boolean isTargets = condition.startsWith("USING")
+                && cases.containsKey(Rows.ONLY_IN_TARGET)
+                && !cases.containsKey(Rows.ONLY_IN_SOURCE);
+        String join =
+                "%s %s JOIN %s %s".formatted(sourceRows, isTargets ? "RIGHT" : "INNER", target.relation(), condition);
+        return isTargets ? "%s SEMI JOIN %s AS %s %s".formatted(join, SOURCE, Sql.hidden("keys"), condition) : join;
+    }
+
+    private void addClause(SqlTokens clause) {
+        Rows rows = clause.accept("MATCHED")
+                ? Rows.MATCHED
+                : clause.accept("NOT MATCHED BY SOURCE") ? Rows.ONLY_IN_TARGET : Rows.ONLY_IN_SOURCE;
+        if (rows == Rows.ONLY_IN_SOURCE) {
+            clause.expect("NOT MATCHED");
+            clause.accept("BY TARGET");
+        }
+        String condition = clause.accept("AND") ? clause.until("THEN").text() : "true";
+        clause.expect("THEN");
+        String edit = action(rows, clause);
+        clause.expectEnd();
+        cases.computeIfAbsent(rows, _ -> new StringBuilder()).append(" WHEN (%s) THEN %s".formatted(condition, edit));
+        Sql.requireShort(
+                cases.values().stream().mapToLong(StringBuilder::length).sum());
+    }
+
+    private String action(Rows rows, SqlTokens clause) {
+        String noRow = TargetTable.edit(Sql.cast("NULL", target.table().schema().asStruct()));
+        if (clause.accept("DO NOTHING")) {
+            return "CASE WHEN false THEN %s END".formatted(noRow);
+        }
+        if (rows == Rows.ONLY_IN_SOURCE) {
+            clause.expect("INSERT");
+            return TargetTable.edit(inserted(clause).struct(_ -> "NULL"));
+        }
+        if (clause.accept("DELETE")) {
+            return noRow;
+        }
+        clause.expect("UPDATE");
+        NewRow row = !clause.accept("SET") || clause.accept("*")
+                ? wholeSourceRow(clause)
+                : NewRow.assigned(target.table(), clause);
+        return TargetTable.edit(row.struct(target::oldValue));
+    }
+
+    private NewRow inserted(SqlTokens clause) {
+        if (!clause.peek("(", "VALUES")) {
+            return wholeSourceRow(clause);
+        }
+        List<String> columns = NewRow.columnNames(target.table(), clause);
+        clause.expect("VALUES");
+        return NewRow.of(
+                target.table(),
+                columns,
+                clause.parenthesized().list().stream().map(SqlTokens::text).toList());
+    }
+
+    /** By position unless it says BY NAME, as in DuckDB. */
+    private NewRow wholeSourceRow(SqlTokens clause) {
+        boolean byName = clause.accept("BY NAME");
+        clause.accept("BY POSITION");
+        clause.accept("*");
+        StatementContext session = target.session();
+        List<String> names = session.columns(session.bind(with + " " + source)).stream()
+                .map(StatementContext.Column::name)
+                .toList();
+        return NewRow.of(
+                target.table(),
+                byName ? names : NewRow.columnNames(target.table(), clause),
+                names.stream().map(name -> alias + "." + Sql.name(name)).toList());
+    }
+}

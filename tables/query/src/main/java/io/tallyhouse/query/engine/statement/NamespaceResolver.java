@@ -1,0 +1,63 @@
+package io.tallyhouse.query.engine.statement;
+
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.syntax.Name;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.iceberg.catalog.Namespace;
+
+/** Tells which namespace a name means. A dot inside a quoted name parts two levels, unless a level has it in its name. */
+final class NamespaceResolver {
+    private final Tenant tenant;
+    private final Map<List<String>, Namespace> meanings = new ConcurrentHashMap<>();
+    private final Map<Namespace, Boolean> existing = new ConcurrentHashMap<>();
+
+    NamespaceResolver(Tenant tenant) {
+        this.tenant = tenant;
+    }
+
+    /** As written if that exists, and otherwise in lower case. The answer holds for the whole attempt. */
+    Namespace spelled(Name name) {
+        Namespace written = of(name.written());
+        Namespace folded = of(name.folded());
+        return written.equals(folded) || existing.computeIfAbsent(written, this::exists) ? written : folded;
+    }
+
+    Namespace of(List<String> parts) {
+        return parts.stream().anyMatch(part -> part.contains("."))
+                ? meanings.computeIfAbsent(parts, this::choose)
+                : Name.namespace(parts);
+    }
+
+    private boolean exists(Namespace namespace) {
+        return Sources.ifPresent(() -> tenant.rest().get(tenant.route(namespace)))
+                .isPresent();
+    }
+
+    private Namespace choose(List<String> parts) {
+        Namespace nested = Name.namespace(parts);
+        Namespace dotted = Namespace.of(parts.toArray(String[]::new));
+        if (!existsIfLegal(dotted)) {
+            return nested;
+        }
+        if (existsIfLegal(nested)) {
+            throw Failure.INVALID.because(
+                    "%s could be a nested namespace or one with a dot in its name, and both exist".formatted(dotted));
+        }
+        return dotted;
+    }
+
+    private boolean existsIfLegal(Namespace namespace) {
+        try {
+            return !namespace.isEmpty() && exists(namespace);
+        } catch (RequestException refused) {
+            if (refused.failure() != Failure.INVALID) {
+                throw refused;
+            }
+            return false;
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package io.tallyhouse.query.engine.statement;
+
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.Source;
+import io.tallyhouse.query.engine.ViewText;
+import io.tallyhouse.query.engine.scan.PinnedTable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/** What a statement's names mean: each is looked up once, and a rerun takes the first attempt's word for it. */
+public final class Sources implements AutoCloseable {
+    /** Either a table or a view. */
+    record Found(
+            TableIdentifier name, Source source, @Nullable PinnedTable table) {}
+
+    private static final Set<Failure> ABSENT =
+            Set.of(Failure.NO_SUCH_TABLE, Failure.NO_SUCH_VIEW, Failure.NO_SUCH_NAMESPACE);
+
+    private static final long MAX_DEFINITION_CHARS = 8 << 20;
+
+    private final Tenant tenant;
+    private final Consumer<Map<String, Source>> store;
+    private final Map<String, Found> found = new ConcurrentHashMap<>();
+    private final Queue<PinnedTable> pins = new ConcurrentLinkedQueue<>();
+    private final Set<String> extended = ConcurrentHashMap.newKeySet();
+    private final AtomicLong definitionChars = new AtomicLong();
+    private volatile Map<String, Source> saved;
+
+    /** Those that may be in the checkpoint, even if the saving seemed to fail. */
+    private volatile List<String> offeredPinIds;
+
+    public Sources(Tenant tenant, Map<String, Source> saved, Consumer<Map<String, Source>> store) {
+        this.tenant = tenant;
+        this.saved = saved;
+        this.store = store;
+        this.offeredPinIds = pinIds(saved);
+    }
+
+    public static List<String> pinIds(Map<String, Source> sources) {
+        return sources.values().stream()
+                .filter(Source::hasPinId)
+                .map(Source::getPinId)
+                .toList();
+    }
+
+    public static void releaseQuietly(Tenant tenant, Map<String, Source> sources) {
+        pinIds(sources).forEach(pinId -> PinnedTable.releaseQuietly(tenant, pinId));
+    }
+
+    /** Empty if the catalog has no such thing. */
+    static <T> Optional<T> ifPresent(Supplier<T> lookUp) {
+        try {
+            return Optional.of(lookUp.get());
+        } catch (RequestException failed) {
+            if (ABSENT.contains(failed.failure())) {
+                return Optional.empty();
+            }
+            throw failed;
+        }
+    }
+
+    /** Only saved pins get a long lease, since nobody would release the others after a crash. */
+    public void renew() {
+        List<String> savedPinIds = pinIds(saved);
+        for (PinnedTable table : pins) {
+            if (savedPinIds.contains(table.pinId()) && !extended.contains(table.pinId())) {
+                table.extend();
+                extended.add(table.pinId());
+            }
+        }
+    }
+
+    /** Releases the pins that no checkpoint has. */
+    @Override
+    public void close() {
+        pins.stream()
+                .map(PinnedTable::pinId)
+                .filter(pinId -> !offeredPinIds.contains(pinId))
+                .forEach(pinId -> PinnedTable.releaseQuietly(tenant, pinId));
+    }
+
+    /** @param moment tells apart the snapshots of one table; empty for the head */
+    Optional<Found> find(List<TableIdentifier> spellings, String moment, Supplier<Map<String, ?>> terms) {
+        List<TableIdentifier> chosen = spellings.stream()
+                .filter(name -> saved.containsKey(key(name, moment)))
+                .toList();
+        for (TableIdentifier name : chosen.isEmpty() ? spellings : chosen) {
+            String key = key(name, moment);
+            if (!found.containsKey(key)) {
+                Source before = saved.get(key);
+                Optional<Found> fresh = before == null ? lookUp(name, terms.get()) : Optional.of(resume(name, before));
+                fresh.ifPresent(each -> found.putIfAbsent(key, each));
+            }
+            if (found.containsKey(key)) {
+                return Optional.ofNullable(found.get(key));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Call it before any row is read. */
+    void save() {
+        Map<String, Source> all = new HashMap<>(saved);
+        found.forEach((key, each) -> all.put(key, each.source()));
+        if (!all.equals(saved)) {
+            offeredPinIds = pinIds(all);
+            store.accept(all);
+            saved = all;
+        }
+    }
+
+    private static String key(TableIdentifier name, String moment) {
+        return String.join("\u001f", name.namespace().levels()) + "\u001e" + name.name() + "\u001e" + moment;
+    }
+
+    private Optional<Found> lookUp(TableIdentifier name, Map<String, ?> terms) {
+        return ifPresent(() -> pinned(PinnedTable.take(tenant, name, terms)))
+                .or(() -> ifPresent(() -> view(name, ViewStatements.text(tenant, name))));
+    }
+
+    private Found resume(TableIdentifier name, Source source) {
+        return source.hasView()
+                ? view(name, source.getView())
+                : pinned(PinnedTable.resume(tenant, name, source.getPinId()));
+    }
+
+    private Found pinned(PinnedTable table) {
+        pins.add(table);
+        if (definitionChars.addAndGet(table.definitionChars()) > MAX_DEFINITION_CHARS) {
+            throw Failure.TOO_LARGE.because(
+                    "the definitions of the statement's tables and snapshots take over 8 MiB, or about 120,000 columns");
+        }
+        return new Found(
+                table.name(), Source.newBuilder().setPinId(table.pinId()).build(), table);
+    }
+
+    private static Found view(TableIdentifier name, ViewText text) {
+        return new Found(name, Source.newBuilder().setView(text).build(), null);
+    }
+}

@@ -1,0 +1,178 @@
+package io.tallyhouse.query.engine.statement;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.RoutePath;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.Statement;
+import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.scan.Scans;
+import io.tallyhouse.query.engine.syntax.Name;
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTokens;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
+import io.tallyhouse.query.engine.write.TableWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Types;
+
+/** What the steps of one statement share. Text from the tenant reaches the child only through {@link #bind}. */
+public final class StatementContext {
+    record Column(String name, String type) {}
+
+    private final Statement statement;
+    private final Tenant tenant;
+    private final Sandbox sandbox;
+    private final Scans scans;
+    private final Sources sources;
+    private final TargetBinding binding;
+    private final NamespaceResolver namespaces;
+    private final Binder binder;
+    private final SqlTypes types = new SqlTypes();
+    private final Map<String, String> describedTypes = new HashMap<>();
+
+    public StatementContext(
+            Statement statement, Tenant tenant, Sandbox sandbox, Scans scans, Sources sources, TargetBinding binding) {
+        this.statement = statement;
+        this.tenant = tenant;
+        this.sandbox = sandbox;
+        this.scans = scans;
+        this.sources = sources;
+        this.binding = binding;
+        this.namespaces = new NamespaceResolver(tenant);
+        this.binder = new Binder(sandbox, scans, sources, namespaces);
+    }
+
+    Statement statement() {
+        return statement;
+    }
+
+    Tenant tenant() {
+        return tenant;
+    }
+
+    Sandbox sandbox() {
+        return sandbox;
+    }
+
+    Scans scans() {
+        return scans;
+    }
+
+    TargetBinding binding() {
+        return binding;
+    }
+
+    TableWriter writer() {
+        return new TableWriter(tenant, sandbox, scans, statement.id());
+    }
+
+    Namespace home() {
+        return namespaces.of(List.of(statement.namespace()));
+    }
+
+    List<TableIdentifier> spellings(Name name, Namespace home) {
+        return name.spellings(home, namespaces::spelled);
+    }
+
+    Namespace namespace(Name name) {
+        return namespaces.spelled(name);
+    }
+
+    /** Returns the query as the child can run it. */
+    String bind(String query) {
+        return binder.bind(query, home());
+    }
+
+    /** Settles the statement's snapshots, and readies their files for this bound query. */
+    void load(String bound) {
+        sources.save();
+        scans.load(bound);
+    }
+
+    List<Column> columns(String bound) {
+        JsonNode columns = Sql.json(sandbox.run(
+                "SELECT to_json(list([column_name, column_type])) FROM (DESCRIBE FROM (%s))".formatted(bound)));
+        return Streams.stream(columns)
+                .map(column ->
+                        new Column(column.path(0).asText(), column.path(1).asText()))
+                .toList();
+    }
+
+    /** Each has an id that no other of this statement's has. */
+    Types.NestedField field(Column column) {
+        return types.field(column.name(), column.type());
+    }
+
+    Types.NestedField field(String name, SqlTokens type) {
+        return types.field(name, described(type));
+    }
+
+    /** A type as DuckDB's DESCRIBE spells it. */
+    String described(SqlTokens type) {
+        return describedTypes.computeIfAbsent(
+                type.text(),
+                text -> columns(bind("SELECT CAST(NULL AS %s) AS c".formatted(text)))
+                        .getFirst()
+                        .type());
+    }
+
+    /**
+     * Pins the table that the statement writes. Call it before {@link #bind}, so that readings of it share the pin.
+     *
+     * @param rewrites whether it will remove files, which compaction must then leave alone
+     */
+    Optional<PinnedTable> findTarget(Name name, boolean rewrites) {
+        List<TableIdentifier> spellings = spellings(name, home());
+        Optional<PinnedTable> target = sources.find(spellings, "", () -> Map.of("reserve", rewrites))
+                .map(found -> Optional.ofNullable(found.table())
+                        .orElseThrow(() -> Failure.INVALID.because(found.name() + " is a view, not a table")));
+        binding.require(spellings.getFirst(), target.map(table -> table.uuid().toString()), Failure.NO_SUCH_TABLE);
+        return target;
+    }
+
+    PinnedTable target(Name name, boolean rewrites) {
+        return findTarget(name, rewrites)
+                .orElseThrow(() -> Failure.NO_SUCH_TABLE.because(
+                        "there is no table " + spellings(name, home()).getLast()));
+    }
+
+    /** The spelling under which a table or view exists, or else the one for a new one. */
+    TableIdentifier spelling(Name name, boolean isView) {
+        List<TableIdentifier> spellings = spellings(name, home());
+        return spellings.size() == 1
+                ? spellings.getFirst()
+                : spellings.stream()
+                        .filter(each -> exists(each, isView))
+                        .findFirst()
+                        .orElseGet(() -> newName(name));
+    }
+
+    /** Its namespace is spelled as it exists. */
+    TableIdentifier newName(Name name) {
+        return spellings(name, home()).getLast();
+    }
+
+    boolean exists(TableIdentifier name, boolean isView) {
+        return Sources.ifPresent(() -> uuid(name, isView)).isPresent();
+    }
+
+    /** Binds the statement to what has the name. The route that it returns reaches no later holder of that name. */
+    RoutePath bound(RoutePath route, TableIdentifier name, boolean isView) {
+        binding.require(name, Optional.of(uuid(name, isView)), isView ? Failure.NO_SUCH_VIEW : Failure.NO_SUCH_TABLE);
+        return route.with("table-uuid", binding.uuid());
+    }
+
+    private String uuid(TableIdentifier name, boolean isView) {
+        JsonNode uuid = isView
+                ? tenant.rest().get(ViewStatements.route(tenant, name)).requiredAt("/metadata/view-uuid")
+                : tenant.rest().get(tenant.route(name).to("head")).required("table-uuid");
+        return uuid.asText();
+    }
+}

@@ -1,0 +1,154 @@
+package io.tallyhouse.query.engine.statement;
+
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.syntax.ArrowForms;
+import io.tallyhouse.query.engine.syntax.References;
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTokens;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells what kind a statement is, and has it planned. */
+public final class Statements {
+    private static final String[] QUERIES = {"SELECT", "FROM", "VALUES", "TABLE", "WITH", "PIVOT", "UNPIVOT", "("};
+    private static final String[] ROW_CHANGES = {"INSERT INTO", "INSERT OR", "UPDATE", "DELETE FROM", "MERGE INTO"};
+    private static final String[] OTHER_WRITES = {"CREATE", "DROP", "ALTER", "TRUNCATE"};
+
+    private Statements() {}
+
+    public static StatementPlan plan(StatementContext session) {
+        SqlTokens tokens = SqlTokens.of(session.statement().sql());
+        String with = withClause(tokens);
+        if (!isWrite(tokens)) {
+            return new StatementPlan.Query(query(session, tokens));
+        }
+        if (session.statement().readOnly()) {
+            throw Failure.FORBIDDEN.because("these credentials can only read");
+        }
+        if (session.statement().describeOnly()) {
+            return StatementPlan.NOTHING;
+        }
+        if (tokens.peek(ROW_CHANGES)) {
+            References.checkSyntax(Sql.json(session.sandbox().run(References.treeOf(tokens.source()))));
+            return changeRows(session, with, tokens);
+        }
+        return write(session, tokens);
+    }
+
+    /** A text that is too malformed to tell is never planned, so it writes nothing either. */
+    public static boolean onlyReads(String sql) {
+        try {
+            SqlTokens tokens = SqlTokens.of(sql);
+            var _ = withClause(tokens);
+            return !isWrite(tokens);
+        } catch (RequestException malformed) {
+            return true;
+        }
+    }
+
+    private static boolean isWrite(SqlTokens tokens) {
+        return tokens.peek(ROW_CHANGES) || tokens.peek(OTHER_WRITES);
+    }
+
+    static boolean isQuery(SqlTokens tokens) {
+        return tokens.peek(QUERIES);
+    }
+
+    /** Takes a leading WITH only if a change of rows follows it. */
+    private static String withClause(SqlTokens tokens) {
+        if (!tokens.peek("WITH")) {
+            return "";
+        }
+        SqlTokens ahead = tokens.copy();
+        while (!ahead.until("(").isEmpty() || ahead.peek("(")) {
+            if (ahead.isEmpty()) {
+                return "";
+            }
+            ahead.parenthesized();
+            if (ahead.peek(ROW_CHANGES)) {
+                return tokens.upTo(ahead).text();
+            }
+        }
+        return "";
+    }
+
+    private static String query(StatementContext session, SqlTokens tokens) {
+        if (tokens.accept("SHOW")) {
+            return ShowStatements.show(session, tokens);
+        }
+        String prefix =
+                tokens.accept("EXPLAIN ANALYZE") ? "EXPLAIN ANALYZE " : tokens.accept("EXPLAIN") ? "EXPLAIN " : "";
+        String text = tokens.text();
+        if (tokens.peek("DESCRIBE", "DESC", "SUMMARIZE")) {
+            text = tokens.value() + (isQuery(tokens) ? " " : " FROM ") + tokens.text();
+        } else if (!isQuery(tokens)) {
+            throw tokens.unexpected("a query, or INSERT, UPDATE, DELETE, MERGE, TRUNCATE, CREATE, ALTER, DROP or SHOW");
+        }
+        String bound = session.bind(text);
+        if (prefix.isEmpty()) {
+            bound = withExportableTypes(session, bound);
+        }
+        if (!session.statement().describeOnly()) {
+            session.load(bound);
+            return prefix + bound;
+        }
+        return prefix.isEmpty()
+                ? "FROM (%s) LIMIT 0".formatted(bound)
+                : "SELECT '' AS explain_key, '' AS explain_value LIMIT 0";
+    }
+
+    private static String withExportableTypes(StatementContext session, String bound) {
+        List<StatementContext.Column> columns = session.columns(bound);
+        if (columns.stream().allMatch(column -> ArrowForms.of("", column.type()).isEmpty())) {
+            return bound;
+        }
+        List<String> selected = new ArrayList<>();
+        for (StatementContext.Column column : columns) {
+            selected.add(ArrowForms.of("#" + (selected.size() + 1), column.type()) + " AS " + Sql.name(column.name()));
+        }
+        return "SELECT %s FROM (%s)".formatted(String.join(", ", selected), bound);
+    }
+
+    private static StatementPlan changeRows(StatementContext session, String with, SqlTokens tokens) {
+        SqlTokens clauses = tokens.until("RETURNING", "ON CONFLICT", "INSERT OR");
+        if (!tokens.isEmpty()) {
+            throw Failure.UNSUPPORTED.because("RETURNING, ON CONFLICT and INSERT OR are not supported; see MERGE");
+        }
+        if (clauses.accept("INSERT INTO")) {
+            return Insert.plan(session, with, clauses);
+        }
+        if (clauses.accept("MERGE INTO")) {
+            return MergeStatement.plan(session, with, clauses);
+        }
+        if (clauses.accept("DELETE FROM")) {
+            return EditStatements.delete(session, with, clauses);
+        }
+        clauses.expect("UPDATE");
+        return EditStatements.update(session, with, clauses);
+    }
+
+    private static StatementPlan write(StatementContext session, SqlTokens tokens) {
+        if (tokens.accept("TRUNCATE TABLE") || tokens.accept("TRUNCATE")) {
+            return EditStatements.delete(session, "", tokens);
+        }
+        if (tokens.accept("DROP")) {
+            return DdlStatements.drop(session, tokens);
+        }
+        if (tokens.accept("ALTER")) {
+            return Alter.plan(session, tokens);
+        }
+        tokens.expect("CREATE");
+        boolean replaces = tokens.accept("OR REPLACE");
+        if (tokens.accept("TABLE")) {
+            return CreateTable.plan(session, tokens, replaces);
+        }
+        if (tokens.accept("VIEW")) {
+            return ViewStatements.create(session, tokens, replaces);
+        }
+        if (!replaces && (tokens.accept("SCHEMA") || tokens.accept("NAMESPACE"))) {
+            return DdlStatements.createNamespace(session, tokens);
+        }
+        throw tokens.unexpected("TABLE, VIEW or SCHEMA");
+    }
+}

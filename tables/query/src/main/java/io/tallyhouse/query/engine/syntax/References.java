@@ -1,0 +1,161 @@
+package io.tallyhouse.query.engine.syntax;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.tallyhouse.model.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Finds the tables that a query names, in DuckDB's syntax tree, and refuses anything but one plain query. */
+public final class References {
+    /**
+     * A table in a FROM clause, with its alias and its AT clause.
+     *
+     * @param alias as written, with its column names, or empty
+     * @param unit VERSION, TIMESTAMP or empty
+     * @param moment the AT clause's expression
+     */
+    public record Reference(Name name, String alias, String unit, String moment, int start, int end) {}
+
+    /** The others read files, change settings, or run SQL that this check would not see. */
+    private static final Set<String> TABLE_FUNCTIONS =
+            Set.of("range", "generate_series", "unnest", "repeat", "json_each", "json_tree");
+
+    private final NavigableMap<Long, JsonNode> tablesByByteOffset = new TreeMap<>();
+
+    /** The names of WITH queries, in lower case. */
+    private final Multiset<String> inScope = HashMultiset.create();
+
+    private References() {}
+
+    /** The query that gives a statement's tree. */
+    public static String treeOf(String sql) {
+        return "SELECT json_serialize_sql(%s, skip_null := true, skip_empty := true, skip_default := true)"
+                .formatted(Sql.string(sql));
+    }
+
+    public static void checkSyntax(JsonNode tree) {
+        if (tree.path("error_type").asText().equals("parser")) {
+            throw Failure.INVALID.because(
+                    "Parser Error: " + tree.path("error_message").asText());
+        }
+    }
+
+    /** In the order of the text. */
+    public static List<Reference> in(SqlTokens query, JsonNode tree) {
+        checkSyntax(tree);
+        if (tree.path("statements").size() != 1) {
+            throw Failure.UNSUPPORTED.because(
+                    "this is not a query, or it is a PIVOT that does not list its values with IN");
+        }
+        References found = new References();
+        found.walk(tree.get("statements"));
+        List<Reference> references = new ArrayList<>();
+        String source = query.source();
+        int offset = 0;
+        long bytes = 0;
+        for (var table : found.tablesByByteOffset.entrySet()) {
+            while (bytes < table.getKey() && offset < source.length()) {
+                int after = source.offsetByCodePoints(offset, 1);
+                bytes += Utf8.encodedLength(source.substring(offset, after));
+                offset = after;
+            }
+            references.add(read(query.at(offset), offset, table.getValue()));
+        }
+        return references;
+    }
+
+    private static Reference read(SqlTokens tokens, int start, JsonNode table) {
+        Name name = tokens.name();
+        if (!name.last().equals(table.path("table_name").asText())) {
+            throw Failure.UNSUPPORTED.because("cannot read the table name at " + name);
+        }
+        if (!table.has("at_clause")) {
+            // Any alias stays where it is.
+            return new Reference(name, "", "", "", start, tokens.offset());
+        }
+        String alias = tokens.until("AT (").text();
+        tokens.expect("AT");
+        SqlTokens clause = tokens.parenthesized();
+        clause.identifier();
+        clause.expect("= >");
+        return new Reference(
+                name,
+                table.has("alias") ? alias : "AS " + Sql.name(name.last()),
+                table.at("/at_clause/unit").asText(),
+                clause.text(),
+                start,
+                tokens.offset());
+    }
+
+    private void walk(JsonNode node) {
+        JsonNode withQueries = node.at("/cte_map/map");
+        for (JsonNode with : withQueries) {
+            walk(with.path("value"));
+            inScope.add(lowerCase(with.path("key")));
+        }
+        switch (node.path("type").asText()) {
+            case "RECURSIVE_CTE_NODE" -> {
+                walk(node.path("left"));
+                inScope.add(lowerCase(node.path("cte_name")));
+                walk(node.path("right"));
+                inScope.remove(lowerCase(node.path("cte_name")));
+                walk(node.path("modifiers"));
+                walk(node.path("key_targets"));
+            }
+            case "BASE_TABLE" -> note(node);
+            default -> walkChildren(node);
+        }
+        withQueries.forEach(with -> inScope.remove(lowerCase(with.path("key"))));
+    }
+
+    private void walkChildren(JsonNode node) {
+        switch (node.path("type").asText()) {
+            case "TABLE_FUNCTION" ->
+                checkFunction(node.at("/function/function_name").asText());
+            case "SHOW_REF" -> checkDescribes(node);
+            default -> {}
+        }
+        if (node.isArray()) {
+            node.forEach(this::walk);
+        }
+        for (Map.Entry<String, JsonNode> field : node.properties()) {
+            if (field.getValue().isContainerNode() && !field.getKey().equals("cte_map")) {
+                walk(field.getValue());
+            }
+        }
+    }
+
+    private void note(JsonNode table) {
+        String namespace = table.path("schema_name").asText();
+        if (!(namespace.isEmpty() || namespace.equals("recurring"))
+                || !inScope.contains(lowerCase(table.path("table_name")))) {
+            tablesByByteOffset.put(table.path("query_location").asLong(Long.MAX_VALUE), table);
+        }
+    }
+
+    private static String lowerCase(JsonNode name) {
+        return Ascii.toLowerCase(name.asText());
+    }
+
+    private static void checkFunction(String name) {
+        if (!TABLE_FUNCTIONS.contains(Ascii.toLowerCase(name))) {
+            throw Failure.FORBIDDEN.because("the table function %s is not available; these are: %s"
+                    .formatted(name, String.join(", ", new TreeSet<>(TABLE_FUNCTIONS))));
+        }
+    }
+
+    private static void checkDescribes(JsonNode show) {
+        if (!show.has("query")) {
+            throw Failure.UNSUPPORTED.because("SHOW cannot be used within a query");
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.tallyhouse.query.engine.write;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Renewing;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.RestJson;
+import io.tallyhouse.client.http.RoutePath;
+import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.client.storage.StorageKeys;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.Change;
+import io.tallyhouse.query.engine.StoredBody;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.util.UUIDUtil;
+
+/**
+ * Every statement that changes anything does so with one request. It is saved with its key before it is sent, so a rerun
+ * only sends it again, and the catalog applies it once.
+ */
+public final class StatementCommits {
+    private static final int MAX_INLINE_BYTES = 64 << 10;
+
+    private StatementCommits() {}
+
+    public static Change.Builder post(RoutePath route, Object body) {
+        return Change.newBuilder()
+                .setMethod("POST")
+                .setPath(route.toString())
+                .setBody(ByteString.copyFrom(RestJson.write(body)));
+    }
+
+    public static Change.Builder delete(RoutePath route) {
+        return Change.newBuilder().setMethod("DELETE").setPath(route.toString());
+    }
+
+    public static Change.Builder tolerating(Change.Builder change, Failure... failures) {
+        return change.addAllTolerated(Arrays.stream(failures).map(Failure::name).toList());
+    }
+
+    /** Iceberg and Avro refuse a bad definition with exceptions of their own, which another try would only repeat. */
+    public static <T> T checked(Supplier<T> building) {
+        try {
+            return building.get();
+        } catch (IllegalArgumentException | ValidationException | AvroRuntimeException illegal) {
+            throw Failure.INVALID.because(String.valueOf(illegal.getMessage()), illegal);
+        } catch (IllegalStateException illegal) {
+            throw isIcebergs(illegal)
+                    ? Failure.INVALID.because(String.valueOf(illegal.getMessage()), illegal)
+                    : illegal;
+        }
+    }
+
+    /** Anyone else's is a fault of the worker, which is logged and tried again. */
+    private static boolean isIcebergs(IllegalStateException illegal) {
+        return Arrays.stream(illegal.getStackTrace())
+                .map(StackTraceElement::getClassName)
+                .dropWhile(name -> name.startsWith("java."))
+                .limit(1)
+                .anyMatch(name -> name.startsWith("org.apache.iceberg."));
+    }
+
+    /** The key is made only now, since the catalog refuses one that is an hour old, as a long query's id would be. */
+    public static Change seal(Tenant tenant, Change change) {
+        Change.Builder sealed =
+                change.toBuilder().setKey(newKey(tenant.rest().nodes().clock()).toString());
+        if (!change.hasStoredBody() || change.getBody().size() <= MAX_INLINE_BYTES) {
+            return sealed.clearStoredBody().build();
+        }
+        StoredBody.Builder stored =
+                sealed.getStoredBodyBuilder().setSizeBytes(change.getBody().size());
+        stored.setLocation(stored.getLocation() + "/metadata/" + sealed.getKey() + ".commit.json");
+        storage(tenant, stored.getTableUuid())
+                .put(stored.getLocation(), change.getBody().toByteArray());
+        return sealed.clearBody().build();
+    }
+
+    /** Returns how many rows it changed, which is none if its failure was tolerated. */
+    public static long send(Tenant tenant, Change change) {
+        byte[] body = change.hasStoredBody()
+                ? read(tenant, change.getStoredBody())
+                : change.getBody().toByteArray();
+        try {
+            tenant.rest()
+                    .send(
+                            change.getMethod(),
+                            new RoutePath(change.getPath(), ""),
+                            body,
+                            Resend.WITH_KEY,
+                            UUID.fromString(change.getKey()));
+            return change.getRows();
+        } catch (RequestException refused) {
+            if (change.getMayBeOvertaken() && refused.failure() == Failure.ALREADY_EXISTS) {
+                throw Failure.CONFLICT.because(refused.getMessage(), refused);
+            }
+            if (!change.getToleratedList().contains(refused.failure().name())) {
+                throw refused;
+            }
+            return 0;
+        }
+    }
+
+    /** It reads and writes, also while the table has no name yet. */
+    static Storage storage(Tenant tenant, String tableUuid) {
+        RoutePath credentials = tenant.prefix().to("tables", tableUuid, "credentials");
+        return new Storage(
+                tenant.rest().nodes(),
+                new Renewing<>(() -> StorageKeys.parse(tenant.rest().get(credentials)), StorageKeys::remainingLife));
+    }
+
+    /** A UUIDv7 by the cluster's clock, since this machine's may be wrong. */
+    private static UUID newKey(InstantSource clock) {
+        UUID random = UUIDUtil.generateUuidV7();
+        return new UUID(
+                clock.millis() << Short.SIZE | (random.getMostSignificantBits() & 0xFFFF),
+                random.getLeastSignificantBits());
+    }
+
+    private static byte[] read(Tenant tenant, StoredBody stored) {
+        try {
+            return storage(tenant, stored.getTableUuid()).read(stored.getLocation(), 0, stored.getSizeBytes());
+        } catch (RequestException failed) {
+            // The store's refusal must not pass for the catalog's word on the change.
+            throw Resend.WITH_KEY.isSettledBy(failed.failure())
+                    ? Failure.EXPIRED.because("the commit can no longer be read: " + failed.getMessage(), failed)
+                    : failed;
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.tallyhouse.query.service;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryService;
+import io.tallyhouse.catalog.queries.QueryService.Place;
+import io.tallyhouse.catalog.queries.proto.Lifetimes;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.table.TableSettings;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.query.engine.SqlEngine;
+import io.tallyhouse.query.engine.statement.Statements;
+import io.tallyhouse.query.results.JsonRows;
+import io.tallyhouse.query.results.Results;
+import io.tallyhouse.runtime.DiskHealth;
+import io.tallyhouse.runtime.Settings;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+
+/** One node's part in queries. Every node reads results, and one with a worker also runs and tidies queries. */
+public final class LocalQueryService implements QueryService, AutoCloseable {
+    /** Tokens take far more memory than their text, and no slot bounds how many submissions are read at once. */
+    private static final int MAX_CHARS_READ_AT_SUBMISSION = 16 << 10;
+
+    private final QueryLedger ledger;
+    private final Results results;
+    private final InstantSource clock;
+    private final Settings settings;
+    private final Lifetimes lifetimes;
+    private final BufferAllocator memory = new RootAllocator();
+    private volatile Optional<Worker> worker = Optional.empty();
+
+    public LocalQueryService(QueryLedger ledger, ObjectStore store, InstantSource clock, Settings settings) {
+        this.clock = clock;
+        this.ledger = ledger;
+        this.results = new Results(store, settings.get(QuerySettings.MAX_RESULT_BYTES));
+        this.settings = settings;
+        this.lifetimes = Lifetimes.newBuilder()
+                .setRunMs(settings.get(QuerySettings.MAX_RUN).toMillis())
+                .setResultMs(settings.get(QuerySettings.RESULT_LIFETIME).toMillis())
+                .setKeyMs(settings.get(TableSettings.REQUEST_KEY).toMillis())
+                .build();
+    }
+
+    /**
+     * @param engine is closed with the worker
+     * @param accepting false while the node should take no new query
+     * @param disk of the engine
+     */
+    public void startWorker(
+            String node,
+            SqlEngine engine,
+            Submitters submitters,
+            BooleanSupplier accepting,
+            DiskHealth disk,
+            MeterRegistry metrics) {
+        Workshop workshop = new Workshop(ledger, engine, submitters, results, clock, metrics);
+        Tidier tidier = new Tidier(workshop, lifetimes, clock);
+        worker = Optional.of(Worker.start(node, workshop, tidier, accepting, disk, settings));
+    }
+
+    public int runningHere() {
+        return worker.map(Worker::busy).orElse(0);
+    }
+
+    @Override
+    public QueryLedger ledger() {
+        return ledger;
+    }
+
+    @Override
+    public Lifetimes lifetimes() {
+        return lifetimes;
+    }
+
+    @Override
+    public boolean surelyOnlyReads(String sql) {
+        return sql.length() <= MAX_CHARS_READ_AT_SUBMISSION && Statements.onlyReads(sql);
+    }
+
+    @Override
+    public void wake() {
+        worker.ifPresent(Worker::wake);
+    }
+
+    @Override
+    public byte[] arrowPage(Query query, int page) {
+        return results.read(query, page, Function.identity());
+    }
+
+    @Override
+    public Rows jsonRows(Query query, Place from, int limit) {
+        JsonRows.Part part = results.read(query, from.page(), page -> JsonRows.of(page, from.row(), limit, memory));
+        Place next = part.nextRow().map(row -> new Place(from.page(), row)).orElse(new Place(from.page() + 1, 0));
+        return new Rows(
+                part.json(),
+                Optional.of(next).filter(_ -> next.page() < query.getResult().getPages()));
+    }
+
+    @Override
+    public void close() {
+        worker.ifPresent(Worker::close);
+    }
+}

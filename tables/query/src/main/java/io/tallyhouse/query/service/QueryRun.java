@@ -1,0 +1,315 @@
+package io.tallyhouse.query.service;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Timer;
+import io.tallyhouse.catalog.queries.QueryStates;
+import io.tallyhouse.catalog.queries.QuerySubmitters;
+import io.tallyhouse.catalog.queries.proto.Job;
+import io.tallyhouse.catalog.queries.proto.Problem;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.catalog.queries.proto.Result;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.query.engine.Attempt;
+import io.tallyhouse.query.engine.Statement;
+import io.tallyhouse.query.engine.StatementOutcome;
+import io.tallyhouse.query.engine.statement.Statements;
+import io.tallyhouse.query.results.PageWriter;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One worker's hold on one query. It tries the statement until that has an outcome, or the hold is lost. */
+final class QueryRun {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryRun.class);
+    /** About six minutes of pauses. Without an end, a statement that kills its process would do so for a day. */
+    private static final int MAX_TRIES = 20;
+
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
+    /** How long a write that has landed keeps its slot for the sake of the page that repeats its count. */
+    private static final Duration COUNT_PATIENCE = Duration.ofMinutes(1);
+
+    private static final int MAX_MESSAGE_CHARS = 4000;
+
+    /** It must fit one command, and one reply together with the statement. */
+    private static final int MAX_CHECKPOINT_BYTES = 3 << 20;
+    /** These refusals may follow a sending whose reply was lost, and do not show what became of it. */
+    private static final Set<Failure> BEFORE_THE_KEY =
+            Set.of(Failure.UNAUTHENTICATED, Failure.FORBIDDEN, Failure.EXPIRED);
+
+    private static final Set<Failure> PIN_IS_GONE = Set.of(Failure.NOT_FOUND, Failure.EXPIRED);
+
+    private record Landing(StatementOutcome outcome, long atMs) {}
+
+    private final Query query;
+    private final Job job;
+    private final Workshop workshop;
+    private final AtomicBoolean abandoned = new AtomicBoolean();
+    private volatile double progress;
+    private volatile boolean committing;
+    private volatile ByteString checkpoint;
+    /** Whether an earlier try may have sent the change that the checkpoint holds. */
+    private boolean resending;
+
+    private volatile Optional<Landing> landing = Optional.empty();
+    private long saves;
+    private boolean othersWaiting;
+
+    QueryRun(QueryRecord claimed, Workshop workshop) {
+        this.query = claimed.getQuery();
+        this.job = claimed.getJob();
+        this.workshop = workshop;
+        this.committing = query.getCommitting();
+        this.checkpoint = job.getCheckpoint();
+        this.saves = job.getSaves();
+    }
+
+    QueryCommand.Beat.Held held() {
+        return QueryCommand.Beat.Held.newBuilder()
+                .setId(query.getId())
+                .setAttempt(query.getAttempt())
+                .setProgress(progress)
+                .build();
+    }
+
+    boolean isSameAttempt(QueryCommand.Beat.Held held) {
+        return held.getId().equals(query.getId()) && held.getAttempt() == query.getAttempt();
+    }
+
+    /** Whether this is news. */
+    boolean abandon() {
+        return !abandoned.getAndSet(true);
+    }
+
+    /** A statement may compute for hours without a call that would be refused. A cancel cannot undo a commit. */
+    void cancelIfRevoked() {
+        try {
+            try {
+                workshop.submitters().confirm(query);
+            } catch (RequestException refusal) {
+                if (!Workshop.mayPass(refusal)) {
+                    workshop.ledger().cancel(query.getId());
+                }
+            }
+        } catch (RequestException notNow) {
+            LOG.debug("cannot cancel query {}: {}", query.getId().getUuid(), notNow.getMessage());
+        }
+    }
+
+    boolean leftOthersWaiting() {
+        return othersWaiting;
+    }
+
+    void toEnd() {
+        Timer.Sample started = Timer.start(workshop.metrics());
+        String outcome = "lost";
+        try {
+            QueryCommand.End.Builder end = outcome().setId(query.getId()).setAttempt(query.getAttempt());
+            end.setOnlyReads(end.hasProblem() && onlyReads());
+            persist(() -> othersWaiting = workshop.ledger().end(end));
+            outcome = end.hasResult() ? "finished" : "failed";
+        } catch (InterruptedException | RequestException lost) {
+            LOG.debug("query {} is no longer this worker's", query.getId().getUuid());
+        } finally {
+            started.stop(workshop.metrics().timer("tallyhouse.queries", "outcome", outcome));
+        }
+    }
+
+    private QueryCommand.End.Builder outcome() throws InterruptedException {
+        if (query.getMayNotResend()) {
+            return QueryCommand.End.newBuilder().setProblem(problem(Failure.UNKNOWN.because("it was not resent")));
+        }
+        boolean mayStartOver = query.getMayHaveEnded() && !checkpoint.isEmpty() && onlyReads();
+        for (int tries = 1; ; tries++) {
+            RequestException failure;
+            try {
+                return QueryCommand.End.newBuilder().setResult(tryOnce());
+            } catch (RequestException failed) {
+                failure = failed;
+            } catch (RuntimeException bug) {
+                if (!abandoned.get()) {
+                    LOG.error("query {} failed", query.getId().getUuid(), bug);
+                }
+                failure = Failure.UNKNOWN.because("the worker failed; its log has the cause", bug);
+            }
+            // The interrupt may have surfaced as any failure, which must not become the query's.
+            requireHeld();
+            if (landing.isPresent() && (!Workshop.mayPass(failure) || isOutOfPatience(landing.get()))) {
+                LOG.warn(
+                        "query {} landed, and ends with no page: {}",
+                        query.getId().getUuid(),
+                        failure.getMessage());
+                return QueryCommand.End.newBuilder()
+                        .setResult(result(landing.get().outcome(), Result.newBuilder()));
+            }
+            if (mayStartOver && PIN_IS_GONE.contains(failure.failure())) {
+                mayStartOver = false;
+                dropPins();
+            } else if (!Workshop.mayPass(failure) || (committing ? isLongOverdue() : tries >= MAX_TRIES)) {
+                return QueryCommand.End.newBuilder().setProblem(problem(failure));
+            }
+            Thread.sleep(pause(tries));
+        }
+    }
+
+    private boolean onlyReads() {
+        return !committing && Statements.onlyReads(job.getSql());
+    }
+
+    /** A run that the ledger has forgotten may have ended, and released some or all of them. */
+    private void dropPins() {
+        try {
+            workshop.engine().release(workshop.submitters().actingFor(query), checkpoint);
+        } catch (RequestException failure) {
+            LOG.info("the pins of query {} are left to end: {}", query.getId().getUuid(), failure.getMessage());
+        }
+        checkpoint = ByteString.EMPTY;
+    }
+
+    /** A commit cannot be cancelled and outlives the deadline, so nothing else would ever free its slot. */
+    private boolean isLongOverdue() {
+        long deadlineMs = query.getSubmittedAtMs() + query.getLifetimes().getRunMs();
+        return workshop.clock().millis() > deadlineMs + query.getLifetimes().getKeyMs();
+    }
+
+    private boolean isOutOfPatience(Landing known) {
+        return workshop.clock().millis() - known.atMs() > COUNT_PATIENCE.toMillis();
+    }
+
+    private Result tryOnce() throws InterruptedException {
+        resending = committing;
+        PageWriter pages = workshop.results().writer(query.getId());
+        Statement statement = new Statement(
+                UUID.fromString(query.getId().getUuid()),
+                Integer.toString(query.getId().getTenant()),
+                job.getSql(),
+                job.getNamespace(),
+                !QuerySubmitters.clientOf(query).role().includes(TenantRole.WRITE),
+                job.getDescribeOnly());
+        StatementOutcome outcome =
+                workshop.engine().run(workshop.submitters().actingFor(query), statement, new Try(pages));
+        return result(outcome, pages.finish());
+    }
+
+    private static Result result(StatementOutcome outcome, Result.Builder pages) {
+        Result.Builder result = pages.setFilesRead(outcome.filesRead()).setBytesRead(outcome.bytesRead());
+        if (!outcome.isQuery()) {
+            result.setRowsChanged(outcome.rows());
+        }
+        return result.build();
+    }
+
+    private Problem problem(RequestException failure) {
+        String message = Ascii.truncate(String.valueOf(failure.getMessage()), MAX_MESSAGE_CHARS, "...");
+        if ((committing && (Workshop.mayPass(failure) || BEFORE_THE_KEY.contains(failure.failure())))
+                || (resending && !Resend.WITH_KEY.isSettledBy(failure.failure()))) {
+            return QueryStates.problem(Failure.UNKNOWN.because("the write may or may not have landed: " + message));
+        }
+        return QueryStates.problem(
+                (Workshop.mayPass(failure) ? Failure.UNAVAILABLE : failure.failure()).because(message));
+    }
+
+    /** Repeats a command until the ledger has answered it. Only two of its refusals mean that the hold is lost. */
+    private void persist(Runnable command) throws InterruptedException {
+        while (true) {
+            try {
+                command.run();
+                return;
+            } catch (RequestException failure) {
+                if (failure.failure() == Failure.CONFLICT || failure.failure() == Failure.NOT_FOUND) {
+                    abandon();
+                }
+                if (!Workshop.mayPass(failure)) {
+                    throw failure;
+                }
+            }
+            requireHeld();
+            Thread.sleep(FIRST_PAUSE);
+        }
+    }
+
+    private void requireHeld() throws InterruptedException {
+        if (abandoned.get()) {
+            throw new InterruptedException();
+        }
+    }
+
+    private static Duration pause(int tries) {
+        return Comparators.min(FIRST_PAUSE.multipliedBy(1L << Math.min(tries - 1, MAX_TRIES)), LONGEST_PAUSE);
+    }
+
+    private final class Try implements Attempt {
+        private final OutputStream results;
+
+        Try(OutputStream results) {
+            this.results = results;
+        }
+
+        @Override
+        public ByteString checkpoint() {
+            return checkpoint;
+        }
+
+        @Override
+        public void save(ByteString saved) {
+            save(saved, false);
+        }
+
+        @Override
+        public void saveBeforeCommit(ByteString saved) {
+            save(saved, true);
+        }
+
+        /** A write that found nothing to change is planned anew by the next try, which may find something. */
+        @Override
+        public void landed(StatementOutcome outcome) {
+            if (committing && landing.isEmpty()) {
+                landing = Optional.of(new Landing(outcome, workshop.clock().millis()));
+            }
+        }
+
+        @Override
+        public void progress(double fraction) {
+            progress = Double.isNaN(fraction) ? 0 : Math.clamp(fraction, 0, 1);
+        }
+
+        @Override
+        public OutputStream results() {
+            return results;
+        }
+
+        private void save(ByteString saved, boolean beforeCommit) {
+            if (saved.size() > MAX_CHECKPOINT_BYTES) {
+                throw Failure.TOO_LARGE.because("the texts of the views that the statement reads take over 3 MiB");
+            }
+            QueryCommand.Save.Builder save = QueryCommand.Save.newBuilder()
+                    .setId(query.getId())
+                    .setAttempt(query.getAttempt())
+                    .setNumber(++saves)
+                    .setCheckpoint(saved)
+                    .setCommitting(beforeCommit);
+            try {
+                persist(() -> workshop.ledger().save(save));
+            } catch (InterruptedException stopped) {
+                Thread.currentThread().interrupt();
+                throw Failure.UNAVAILABLE.because("the worker has given up the query", stopped);
+            }
+            checkpoint = saved;
+            landing = Optional.empty();
+            committing = beforeCommit;
+            resending = false;
+        }
+    }
+}

@@ -1,0 +1,442 @@
+package io.tallyhouse.query.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryStates;
+import io.tallyhouse.catalog.queries.QuerySubmitters;
+import io.tallyhouse.catalog.queries.proto.Job;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.queries.proto.Room;
+import io.tallyhouse.catalog.table.TableMachine;
+import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.query.engine.Attempt;
+import io.tallyhouse.query.engine.SqlEngine;
+import io.tallyhouse.query.engine.Statement;
+import io.tallyhouse.query.engine.StatementOutcome;
+import io.tallyhouse.replication.Groups;
+import io.tallyhouse.replication.MemoryGroups;
+import io.tallyhouse.runtime.DiskHealth;
+import io.tallyhouse.runtime.Settings;
+import java.io.ByteArrayInputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.iceberg.util.UUIDUtil;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The real ledger and worker, around an engine that fails when it is told to. */
+class WorkerTest {
+    private interface Script {
+        StatementOutcome run(Attempt attempt) throws InterruptedException;
+    }
+
+    private static final ByteString WRITE = ByteString.copyFromUtf8("the prepared write");
+    private static final ByteString PINS = ByteString.copyFromUtf8("the pins");
+    private static final String LONG_READ = "SELECT 1" + ", 1".repeat(10_000);
+    private static final StatementOutcome ONE_ROW_CHANGED = new StatementOutcome(false, 1, 0, 0);
+
+    private final MemoryGroups groups =
+            new MemoryGroups().host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine()));
+    private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
+    private final QueryLedger ledger = new QueryLedger(groups);
+    private final List<ByteString> released = new CopyOnWriteArrayList<>();
+
+    private final AtomicLong diskNanos = new AtomicLong();
+    private final DiskHealth disk = new DiskHealth(diskNanos::get);
+
+    @AutoClose
+    private final LocalQueryService queries = new LocalQueryService(ledger, store, groups.clock(), Settings.DEFAULTS);
+
+    @Test
+    void aWriteOfUnknownOutcomeIsTriedAgainFromItsCheckpointWhichIsThenReleased() {
+        QueryId id = submit();
+        startWorker(attempt -> {
+            if (attempt.checkpoint().equals(WRITE)) {
+                return ONE_ROW_CHANGED;
+            }
+            attempt.saveBeforeCommit(WRITE);
+            throw Failure.UNKNOWN.because("the reply was lost");
+        });
+
+        assertThat(ended(id).getResult().getRowsChanged()).isEqualTo(1);
+        await().until(() -> released.equals(List.of(WRITE)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNAUTHENTICATED, UNKNOWN", "EXPIRED, UNKNOWN", "CONFLICT, CONFLICT"})
+    void aRefusalThatNeverReachedTheKeyLeavesAWriteUnknown(Failure refusal, String reported) {
+        QueryId id = submit();
+        startWorker(attempt -> {
+            attempt.saveBeforeCommit(WRITE);
+            throw refusal.because("no");
+        });
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NO_SUCH_TABLE, UNKNOWN", "TOO_LARGE, UNKNOWN", "INVALID, INVALID"})
+    void aResentWriteFailsOnlyByARefusalThatSettlesItsFirstSending(Failure refusal, String reported) {
+        QueryId id = submit();
+        startWorker(attempt -> {
+            if (attempt.checkpoint().equals(WRITE)) {
+                throw refusal.because("no");
+            }
+            attempt.saveBeforeCommit(WRITE);
+            throw Failure.UNKNOWN.because("the reply was lost");
+        });
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @Test
+    void aCommitThatNeverGetsAnAnswerIsTriedPastItsDeadlineButNotForEver() {
+        QueryId id = submit();
+        AtomicLong tries = new AtomicLong();
+        startWorker(attempt -> {
+            attempt.saveBeforeCommit(WRITE);
+            tries.incrementAndGet();
+            throw Failure.UNAVAILABLE.because("the store is full");
+        });
+        await().until(() -> tries.get() > 0);
+
+        groups.advance(Duration.ofHours(24).plusMinutes(30));
+        long before = tries.get();
+        await().atMost(Duration.ofMinutes(2)).until(() -> tries.get() > before + 1);
+        groups.advance(Duration.ofHours(1));
+
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> !QueryStates.isOpen(ledger.find(id).getQuery()));
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo("UNKNOWN");
+        assertThat(ended(id).getProblem().getMessage()).contains("may or may not have landed", "the store is full");
+    }
+
+    @Test
+    void aWriteThatLandedFinishesThoughItsCountCannotBeStored() {
+        QueryId id = submit();
+        startWorker(attempt -> {
+            if (!attempt.checkpoint().equals(WRITE)) {
+                attempt.saveBeforeCommit(WRITE);
+            }
+            attempt.landed(ONE_ROW_CHANGED);
+            groups.advance(Duration.ofSeconds(40));
+            throw Failure.UNAVAILABLE.because("the store is full");
+        });
+
+        Query ended = ended(id);
+
+        assertThat(ended.getState()).isEqualTo(Query.State.FINISHED);
+        assertThat(ended.getResult().getRowsChanged()).isEqualTo(1);
+    }
+
+    @Test
+    void aWriteThatLostAConflictAndWasCancelledIsNotSentAgainAfterARebuild() {
+        QueryId id = submit();
+        ledger.beat(QueryCommand.Beat.newBuilder().setRoom(Room.FOR_ANYONE).setLeaseMs(1));
+        QueryCommand.Save.Builder save =
+                QueryCommand.Save.newBuilder().setId(id).setAttempt(1);
+        ledger.save(save.setNumber(1).setCheckpoint(WRITE).setCommitting(true));
+        Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
+        ledger.save(save.setNumber(2).clearCheckpoint().setCommitting(false));
+        assertThat(ledger.cancel(id).getQuery().getState()).isEqualTo(Query.State.CANCELLED);
+        groups.advance(Duration.ofMinutes(1));
+        rebuild.run();
+        List<ByteString> sent = new CopyOnWriteArrayList<>();
+
+        startWorker(attempt -> {
+            sent.add(attempt.checkpoint());
+            return ONE_ROW_CHANGED;
+        });
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo("UNKNOWN");
+        assertThat(sent).as("the changes sent").doesNotContain(WRITE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NOT_FOUND", "EXPIRED"})
+    void aReadWhosePinsALostRunReleasedStartsOverAfterARebuild(Failure pinIsGone) {
+        QueryId id = pinnedByADeadWorker("SELECT * FROM t");
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+
+        startWorker(readerOf(pinIsGone));
+
+        assertThat(ended(id).getState()).isEqualTo(Query.State.FINISHED);
+        assertThat(released).contains(PINS);
+    }
+
+    @Test
+    void butWithoutARebuildItKeepsToItsSnapshots() {
+        QueryId id = pinnedByADeadWorker("SELECT * FROM t");
+
+        startWorker(readerOf(Failure.EXPIRED));
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo("EXPIRED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SELECT * FROM t, EXPIRED",
+        "SELECT 'never closed, EXPIRED",
+        "DROP TABLE t, UNKNOWN",
+        "WITH s AS (FROM u) INSERT INTO t FROM s, UNKNOWN"
+    })
+    void afterARebuildOnlyAWritesFailureIsUnknown(String sql, String reported) {
+        QueryId id = pinnedByADeadWorker(sql);
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+
+        startWorker(attempt -> {
+            attempt.save(PINS);
+            throw Failure.EXPIRED.because("no");
+        });
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @Test
+    void aWorkerTellsOfAReadThatWasTooLongToJudgeAtItsSubmission() {
+        QueryId id = submit(LONG_READ);
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+
+        startWorker(_ -> {
+            throw Failure.EXPIRED.because("no");
+        });
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo("EXPIRED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SELECT * FROM t, EXPIRED", "DROP TABLE t, UNKNOWN"})
+    void afterARebuildAReadThatPassesItsDeadlineSaysSo(String sql, String reported) {
+        QueryId id = submit(sql);
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+        groups.advance(Duration.ofDays(1));
+
+        ledger.beat(QueryCommand.Beat.newBuilder());
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SELECT * FROM t, UNAVAILABLE", "DROP TABLE t, UNKNOWN"})
+    void soDoesOneThatLosesItsLastWorker(String sql, String reported) {
+        QueryId id = pinnedByADeadWorker(sql);
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+
+        ledger.beat(QueryCommand.Beat.newBuilder().setMaxLostLeases(1));
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @Test
+    void aLongReadThatIsCancelledAfterARebuildSaysSoToo() {
+        QueryId id = submit(LONG_READ);
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+
+        Query.State state = ledger.cancel(id).getQuery().getState();
+
+        KnownBug.stillFails("FAILED", () -> assertThat(state).isEqualTo(Query.State.CANCELLED));
+    }
+
+    private QueryId pinnedByADeadWorker(String sql) {
+        QueryId id = submit(sql);
+        ledger.beat(QueryCommand.Beat.newBuilder().setRoom(Room.FOR_ANYONE).setLeaseMs(1));
+        ledger.save(QueryCommand.Save.newBuilder()
+                .setId(id)
+                .setAttempt(1)
+                .setNumber(1)
+                .setCheckpoint(PINS));
+        groups.advance(Duration.ofMinutes(1));
+        return id;
+    }
+
+    private static Script readerOf(Failure pinIsGone) {
+        return attempt -> {
+            if (attempt.checkpoint().equals(PINS)) {
+                throw pinIsGone.because("the pin is gone");
+            }
+            attempt.save(ByteString.copyFromUtf8("new pins"));
+            return new StatementOutcome(true, 0, 0, 0);
+        };
+    }
+
+    @Test
+    void aCheckpointThatCannotBeStoredEndsItsQuery() {
+        QueryId id = submit();
+        startWorker(attempt -> {
+            attempt.save(ByteString.copyFrom(new byte[Groups.MAX_COMMAND_BYTES]));
+            return ONE_ROW_CHANGED;
+        });
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo("TOO_LARGE");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, UNAVAILABLE", "true, UNKNOWN"})
+    void aQueryWhoseWorkersKeepDyingIsEnded(boolean committing, String reported) {
+        QueryId id = submit();
+        for (int attempt = 1; attempt <= 4; attempt++) {
+            ledger.beat(QueryCommand.Beat.newBuilder()
+                    .setRoom(Room.FOR_ANYONE)
+                    .setLeaseMs(1)
+                    .setMaxLostLeases(4));
+            ledger.save(QueryCommand.Save.newBuilder()
+                    .setId(id)
+                    .setAttempt(attempt)
+                    .setNumber(attempt)
+                    .setCommitting(committing));
+            groups.advance(Duration.ofMillis(1));
+        }
+
+        startWorker(_ -> ONE_ROW_CHANGED);
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @Test
+    void aQueryOutlivesAnyNumberOfWorkersThatAreStopped() {
+        QueryId id = submit();
+        for (int stopped = 1; stopped <= 6; stopped++) {
+            int attempt = stopped;
+            try (LocalQueryService node = new LocalQueryService(ledger, store, groups.clock(), Settings.DEFAULTS)) {
+                startWorker(node, _ -> {
+                    Thread.sleep(Duration.ofDays(1));
+                    return ONE_ROW_CHANGED;
+                });
+                await().until(() -> ledger.find(id).getQuery().getAttempt() == attempt);
+            }
+            await().until(() -> ledger.find(id).getQuery().getState() == Query.State.QUEUED);
+        }
+
+        startWorker(_ -> ONE_ROW_CHANGED);
+
+        assertThat(ended(id).getResult().getRowsChanged()).isEqualTo(1);
+    }
+
+    @Test
+    void pagesThatOutliveTheirQueryAreSweptAndAnOldOpenQuerysAreNot() {
+        QueryId open = submit();
+        QueryId forgotten = QueryId.newBuilder()
+                .setTenant(1)
+                .setUuid(UUIDUtil.generateUuidV7().toString())
+                .build();
+        for (QueryId id : List.of(open, forgotten)) {
+            store.put("results/%s.1/run/0".formatted(id.getUuid()), new ByteArrayInputStream(new byte[1]));
+        }
+        ledger.beat(QueryCommand.Beat.newBuilder()
+                .setRoom(Room.FOR_ANYONE)
+                .setLeaseMs(Duration.ofDays(9).toMillis()));
+        groups.advance(Duration.ofDays(3));
+
+        startWorker(_ -> ONE_ROW_CHANGED);
+
+        await().untilAsserted(() -> assertThat(store.list("", "", 10))
+                .singleElement()
+                .matches(page -> page.key().contains(open.getUuid())));
+    }
+
+    private QueryId submit() {
+        return submit("INSERT INTO t VALUES (1)");
+    }
+
+    private QueryId submit(String sql) {
+        QueryId id = QueryId.newBuilder()
+                .setTenant(1)
+                .setUuid(UUIDUtil.generateUuidV7().toString())
+                .build();
+        ledger.submit(QueryCommand.Submit.newBuilder()
+                .setId(id)
+                .setSubmitter(QuerySubmitters.of(new Client(
+                        new io.tallyhouse.catalog.tenants.TenantAccount(1, "acme", 1),
+                        Client.FIRST,
+                        TenantRole.WRITE,
+                        1)))
+                .setJob(Job.newBuilder().setSql(sql))
+                .setOnlyReads(queries.surelyOnlyReads(sql))
+                .setKey(RequestKey.newBuilder().setKey("k"))
+                .setLifetimes(queries.lifetimes())
+                .setMaxOpen(1));
+        return id;
+    }
+
+    private Query ended(QueryId id) {
+        return await().until(() -> ledger.find(id).getQuery(), query -> !QueryStates.isOpen(query));
+    }
+
+    @Test
+    void aWorkerWhoseDiskHangsGivesItsQueryUp() {
+        QueryId id = submit();
+        AtomicBoolean stopped = new AtomicBoolean();
+        CompletableFuture<DiskHealth.Io> hang = new CompletableFuture<>();
+        startWorker(_ -> {
+            if (stopped.get()) {
+                return ONE_ROW_CHANGED;
+            }
+            try {
+                hang.complete(disk.begin());
+                diskNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+                Thread.sleep(Duration.ofDays(1));
+                return ONE_ROW_CHANGED;
+            } finally {
+                stopped.set(true);
+            }
+        });
+        await().untilTrue(stopped);
+
+        groups.advance(Duration.ofMinutes(10));
+        hang.join().close();
+
+        assertThat(ended(id).getResult().getRowsChanged()).isEqualTo(1);
+    }
+
+    private void startWorker(Script script) {
+        startWorker(queries, script);
+    }
+
+    private void startWorker(LocalQueryService node, Script script) {
+        SqlEngine engine = new SqlEngine() {
+            @Override
+            public StatementOutcome run(Tenant tenant, Statement statement, Attempt attempt)
+                    throws InterruptedException {
+                return script.run(attempt);
+            }
+
+            @Override
+            public void release(Tenant tenant, ByteString checkpoint) {
+                released.add(checkpoint);
+            }
+
+            @Override
+            public void close() {}
+        };
+        Submitters anyone = new Submitters() {
+            @Override
+            public Tenant actingFor(Query query) {
+                return null;
+            }
+
+            @Override
+            public void confirm(Query query) {}
+        };
+        node.startWorker("node", engine, anyone, () -> true, disk, new SimpleMeterRegistry());
+    }
+}

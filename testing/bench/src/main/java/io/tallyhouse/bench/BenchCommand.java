@@ -1,0 +1,37 @@
+package io.tallyhouse.bench;
+
+import io.tallyhouse.cli.Subcommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "bench",
+        description = "Run a benchmark, on a cluster of its own or on a given one.",
+        subcommands = {
+            CommitBench.class,
+            MixedBench.class,
+            NoisyBench.class,
+            OverloadBench.class,
+            FaultsBench.class,
+            ScaleBench.class,
+            SteadyBench.class,
+            CleanupBench.class,
+            IngestBench.class,
+            QueryBench.class,
+            LoadBench.class,
+            IcebergBench.class,
+            MergeCommand.class
+        },
+        footerHeading = "%nExample:%n",
+        footer = "  tallyhouse bench commit --json commit.json")
+public final class BenchCommand implements Subcommand {
+    @Spec
+    CommandSpec spec;
+
+    @Override
+    public Integer call() {
+        throw new ParameterException(spec.commandLine(), "Missing the name of a benchmark");
+    }
+}

@@ -1,0 +1,76 @@
+package io.tallyhouse.bench.load;
+
+import io.tallyhouse.bench.data.EventFile;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.RoutePath;
+import io.tallyhouse.model.TableId;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+
+/** A workload's tenants and tables on a cluster. A few tenants own most of the tables. */
+public record Fleet(List<Tenant> tenants, List<Member> tables) {
+    private static final Namespace NAMESPACE = Namespace.of("events");
+
+    public record Member(Tenant tenant, Table table, int shard, String commitPath) {
+        public static Member of(Tenant tenant, Table table) {
+            // Fetched now, so that the first upload is like any other.
+            table.storage().keys();
+            TableIdentifier name = table.name();
+            RoutePath commits = RoutePath.ROOT.to(
+                    "v1", tenant.name(), "namespaces", name.namespace().toString(), "tables", name.name(), "commits");
+            return new Member(
+                    tenant, table, TableId.fromUuid(table.uuid()).orElseThrow().shard(), commits.path());
+        }
+    }
+
+    public static Fleet create(Target target, Workload workload, Map<String, String> tableProperties) {
+        return create(target, workload, tableProperties, workload::columnsOf);
+    }
+
+    public static Fleet create(
+            Target target, Workload workload, Map<String, String> tableProperties, IntUnaryOperator columnsOf) {
+        List<Tenant> tenants =
+                Parallel.map("Creating tenants", workload.tenants(), Parallel.callers(), target.progress(), _ -> {
+                    Tenant tenant = target.createTenant();
+                    tenant.createNamespace(NAMESPACE);
+                    return tenant;
+                });
+        int[] owners = owners(workload);
+        return new Fleet(
+                tenants,
+                Parallel.map(
+                        "Creating tables",
+                        workload.tables(),
+                        Parallel.callers(),
+                        target.progress(),
+                        index -> createTable(
+                                tenants.get(owners[index]),
+                                "t" + index,
+                                columnsOf.applyAsInt(index),
+                                tableProperties)));
+    }
+
+    private static Member createTable(Tenant tenant, String name, int columns, Map<String, String> properties) {
+        Schema schema = EventFile.schema(columns);
+        return Member.of(
+                tenant,
+                tenant.createTable(TableIdentifier.of(NAMESPACE, name), schema, EventFile.spec(schema), properties));
+    }
+
+    /** The busiest tables have the lowest numbers; the last few make sure that each tenant has one. */
+    private static int[] owners(Workload workload) {
+        SplittableRandom random = new SplittableRandom(~workload.seed());
+        Zipf tenants = new Zipf(workload.tenants(), 1);
+        int drawn = workload.tables() - workload.tenants();
+        return IntStream.range(0, workload.tables())
+                .map(table -> table < drawn ? tenants.draw(random) : table - drawn)
+                .toArray();
+    }
+}

@@ -1,0 +1,57 @@
+package io.tallyhouse.bench.mixed;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.bench.http.ObjectCall;
+import io.tallyhouse.bench.load.Fleet;
+import io.tallyhouse.client.http.RestJson;
+import io.tallyhouse.client.storage.StorageKeys;
+import java.net.URI;
+import java.util.Map;
+import java.util.Optional;
+
+/** The reply to a load as stock clients send it: for all snapshots, with credentials, and with no ETag. */
+record Loaded(JsonNode reply) {
+    static Loaded from(Errand errand, RequestKind kind, URI node, Fleet.Member member) {
+        Errand.Answer answer = errand.getPart(
+                kind,
+                node,
+                member.tenant(),
+                member.tenant().route(member.table().name()).with("snapshots", "all"),
+                Map.of("X-Iceberg-Access-Delegation", "vended-credentials"));
+        errand.record(kind, answer.nanos());
+        return new Loaded(RestJson.read(answer.reply().body()));
+    }
+
+    JsonNode metadata() {
+        return reply.required("metadata");
+    }
+
+    StorageKeys keys() {
+        return StorageKeys.parse(reply);
+    }
+
+    /** Tallyhouse's id of the current snapshot. */
+    long snapshotId() {
+        return current()
+                .map(snapshot -> snapshot.required("sequence-number").asLong())
+                .orElse(0L);
+    }
+
+    /** A load may answer before the list is rendered, and this read then waits for it. */
+    void readManifestList(Errand errand) {
+        current()
+                .ifPresent(snapshot -> errand.send(
+                        RequestKind.MANIFEST_LIST,
+                        ObjectCall.get(
+                                keys(), snapshot.required("manifest-list").asText())));
+    }
+
+    private Optional<JsonNode> current() {
+        JsonNode id = metadata().path("current-snapshot-id");
+        return metadata()
+                .path("snapshots")
+                .valueStream()
+                .filter(snapshot -> snapshot.required("snapshot-id").equals(id))
+                .findFirst();
+    }
+}

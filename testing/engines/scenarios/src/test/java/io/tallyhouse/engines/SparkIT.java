@@ -1,0 +1,433 @@
+package io.tallyhouse.engines;
+
+import static io.tallyhouse.engines.Lake.LAST_BEFORE_COMPACTION;
+import static io.tallyhouse.engines.Lake.MAX_SNAPSHOTS;
+import static io.tallyhouse.engines.Lake.NO_COMPACTION;
+import static io.tallyhouse.engines.Lake.events;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.harness.Clicks;
+import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.RequestException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SparkIT extends BatchEngineContract<Spark> {
+    private static final String REWRITE =
+            "CALL system.rewrite_data_files(table => 'app.%s', options => map('rewrite-all', 'true'))";
+
+    private static final String DELETE_BY_METADATA =
+            "org.apache.spark.sql.execution.datasources.v2.OptimizeMetadataOnlyDeleteFromTable";
+
+    @Override
+    Spark start() throws IOException {
+        return new Spark(lake);
+    }
+
+    @Override
+    void removeOrphans(String table) {
+        assertThat(engine.sql("""
+                        CALL system.remove_orphan_files(table => 'app.%s', older_than => TIMESTAMP '2100-01-01',
+                          prefix_listing => true)
+                        """, table))
+                .filteredOn(path -> path.endsWith(".parquet"))
+                .doesNotContainAnyElementsOf(lake.table(table).files().paths())
+                .hasSize(2);
+    }
+
+    @Override
+    void expireAllButTheHead(String table) {
+        engine.sql("CALL system.expire_snapshots(table => 'app.%s', older_than => TIMESTAMP '2100-01-01')", table);
+    }
+
+    @Override
+    void purge(String table) {
+        engine.sql("DROP TABLE %s PURGE", table);
+    }
+
+    @Test
+    void changesRowsByCopyingBesideANativeWriterAndCompaction() {
+        changeRowsBesideANativeWriterAndCompaction("copy_on_write", "copy-on-write");
+    }
+
+    @Test
+    void readsIncrementallyAndByTimeAcrossNativeSnapshots() {
+        Table table = lake.create("incremental", NO_COMPACTION);
+        Lake.appendEach(table, 1, 2);
+        engine.sql("INSERT INTO incremental VALUES (3, 'event 3')");
+        Lake.appendEach(table, 4, 5);
+        Instant fifth = Instant.ofEpochMilli(table.load().currentSnapshot().timestampMillis());
+        Lake.enableCompaction(table);
+        Lake.fillAndCompact(table, 6);
+        long head = table.append(Clicks.rows(LAST_BEFORE_COMPACTION + 1));
+
+        String between = "incremental WITH ('start-snapshot-id' = '%d', 'end-snapshot-id' = '%d')";
+        assertThat(engine.rows(between.formatted(1, 4))).isEqualTo(events(2, 4));
+        assertThat(engine.rows(between.formatted(4, head))).isEqualTo(events(5, LAST_BEFORE_COMPACTION + 1));
+        assertThat(engine.rows("incremental TIMESTAMP AS OF '" + fifth + "'")).isEqualTo(events(1, 5));
+    }
+
+    @Test
+    void aSerializableOverwriteIsRefusedOnlyIfANativeCommitConflictsWithIt() {
+        Table table = lake.create("overwritten", NO_COMPACTION);
+        table.append(Clicks.rows(1));
+        String overwrite = """
+                INSERT INTO overwritten WITH ('isolation-level' = 'serializable', 'validate-from-snapshot-id' = '%d')
+                REPLACE WHERE id < 10 SELECT id, 'again' FROM range(1, 2)
+                """;
+
+        assertThatThrownBy(() -> engine.sqlOvertakenBy(() -> table.append(Clicks.rows(2)), overwrite, 1))
+                .hasMessageContaining("Found conflicting files");
+        assertThat(Lake.rows(table)).isEqualTo(events(1, 2));
+
+        engine.sqlOvertakenBy(() -> table.append(Clicks.rows(10)), overwrite, 2);
+        assertThat(Lake.rows(table)).containsExactlyInAnyOrder("1|again", "10|event 10");
+    }
+
+    @Test
+    void aRunningJobCannotUndoARestore() {
+        Table table = lake.create(
+                "restored",
+                Map.of(
+                        "compaction.enabled", "false",
+                        "write.delete.mode", "merge-on-read",
+                        "write.delete.isolation-level", "snapshot",
+                        "write.update.isolation-level", "snapshot"));
+        table.append(Clicks.rows(1, 2, 3, 4));
+        engine.sql("DELETE FROM restored WHERE id = 4");
+
+        for (String job :
+                List.of("UPDATE %s SET name = 'updated' WHERE id = 1", "DELETE FROM %s WHERE id = 1", REWRITE)) {
+            assertThatThrownBy(() -> engine.sqlOvertakenBy(() -> table.restore(1), job, "restored"))
+                    .hasMessageContaining("Cannot commit");
+            assertThat(engine.rows("restored")).isEqualTo(events(1, 4));
+            table.restore(2);
+        }
+        engine.sql(
+                "CALL system.rewrite_position_delete_files(table => 'app.restored', options => map('rewrite-all', 'true'))");
+        engine.sql(
+                "CALL system.expire_snapshots(table => 'app.restored', older_than => TIMESTAMP '2100-01-01', retain_last => 3)");
+        assertThat(table.snapshots()).hasSize(3);
+        assertThat(engine.rows("restored")).isEqualTo(Lake.rows(table)).isEqualTo(events(1, 3));
+    }
+
+    @Test
+    void norOneThatRevivesItsFile() {
+        Table table = lake.create(
+                "revived",
+                Map.of(
+                        "compaction.enabled", "false",
+                        "write.delete.mode", "merge-on-read",
+                        "write.delete.isolation-level", "snapshot",
+                        "write.update.isolation-level", "snapshot"));
+        table.append(Clicks.rows(1, 2, 3, 4));
+        engine.sql("DELETE FROM revived WHERE id = 4");
+        Runnable emptyAndRestore = () -> {
+            table.restore(0);
+            table.restore(1);
+        };
+        String unnumbered = REWRITE.replace("map(", "map('use-starting-sequence-number', 'false', ");
+
+        for (String job :
+                List.of("UPDATE %s SET name = 'updated' WHERE id = 1", "DELETE FROM %s WHERE id = 1", unnumbered)) {
+            table.restore(2);
+            assertThatThrownBy(() -> engine.sqlOvertakenBy(emptyAndRestore, job, "revived"))
+                    .hasMessageContaining("Cannot commit");
+            assertThat(engine.rows("revived")).isEqualTo(events(1, 4));
+        }
+        engine.sql("DELETE FROM revived WHERE id = 4");
+        assertThat(engine.rows("revived")).isEqualTo(Lake.rows(table)).isEqualTo(events(1, 3));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"avro,gzip", "orc,zlib", "orc,zstd", "orc,snappy", "orc,lz4"})
+    void aFileOfAColumnsFormerTypeIsRefusedInEachFormat(String format, String codec) {
+        String name = format + "_" + codec;
+        String define = """
+                CREATE OR REPLACE TABLE %s (id BIGINT, code %s, at TIMESTAMP, local TIMESTAMP_NTZ, price DECIMAL(9, 2),
+                  raw BINARY, parts ARRAY<STRUCT<day: DATE>>, counts MAP<INT, DOUBLE>)
+                TBLPROPERTIES ('write.format.default' = '%s', 'write.%3$s.compression-codec' = '%s')
+                """;
+        String insert = "INSERT INTO %s (id, code) SELECT id, 7 FROM range(1)";
+        engine.sql(define, name, "INT", format, codec);
+
+        assertThatThrownBy(() ->
+                        engine.sqlOvertakenBy(() -> engine.sql(define, name, "STRING", format, codec), insert, name))
+                .hasMessageContaining("code does not read as string");
+        engine.sql(insert, name);
+        assertThat(engine.sql("SELECT code FROM %s", name)).containsExactly("7");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            quoteCharacter = '"',
+            value = {
+                "deleted; 999; DELETE FROM planned.app.%s WHERE id = 5",
+                "updated; 1000; UPDATE planned.app.%s SET v = 1 WHERE id = 5",
+                "merged; 1000; MERGE INTO planned.app.%s t USING (SELECT 5 id) s ON t.id = s.id AND t.id < 10"
+                        + " WHEN MATCHED THEN UPDATE SET v = 1",
+                "packed; 1000; CALL planned.system.rewrite_data_files(table => 'app.%s', where => 'id < 10',"
+                        + " options => map('rewrite-all', 'true'))"
+            })
+    void aWriterThatAsksForPlansKeepsTheOtherRowGroupsOfAFile(String name, String rows, String statement) {
+        engine.sql("""
+                CREATE TABLE %s TBLPROPERTIES ('write.parquet.row-group-size-bytes' = '100')
+                AS SELECT id, 0 AS v FROM range(0, 1000, 1, 1)
+                """, name);
+
+        engine.sql(statement, name);
+
+        assertThat(engine.sql("SELECT count(*) FROM app.%s.snapshots", name)).containsExactly("2");
+        assertThat(engine.sql("SELECT count(*) FROM planned_reader.app.%s WHERE v >= 0", name))
+                .containsExactly(rows);
+    }
+
+    @Test
+    void plannedTimeTravelNeverReadsNullForAPartitionColumnThatHasGone() {
+        engine.sql("CREATE TABLE regions PARTITIONED BY (region) AS SELECT 1 AS id, 'eu' AS region");
+        long first = lake.table("regions").load().currentSnapshot().snapshotId();
+        engine.sql("CREATE OR REPLACE TABLE regions AS SELECT 2 AS id");
+        String query = "SELECT %s FROM %s.app.regions VERSION AS OF %d";
+
+        assertThatThrownBy(() -> engine.sql(query, "*", "planned_reader", first))
+                .hasMessageContaining("the dropped partition column region");
+        assertThat(engine.sql(query, "id", "planned_reader", first)).containsExactly("1");
+        assertThat(engine.sql(query, "*", "planned", first)).containsExactly("1|eu");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"by_day; days(at)", "by_time; at", "by_two; kind, days(at)"})
+    void aDeleteOfOldPartitionsKeepsTheNullOne(String name, String partitioning) {
+        engine.sql("CREATE TABLE %s (id INT, kind INT, at TIMESTAMP) PARTITIONED BY (%s)", name, partitioning);
+        String insert = """
+                INSERT INTO %s SELECT id, nullif(id %% 2, 0), CASE WHEN id > 3 THEN timestamp_seconds(id * 86400) END
+                FROM range(%d)
+                """;
+        String delete = "DELETE FROM %s WHERE at < TIMESTAMP '2020-01-01'";
+
+        // The files of the first are listed from memory, and those of the second are too many for that.
+        engine.sql(insert, name, 6);
+        engine.sql(delete, name);
+        assertThat(engine.sql("SELECT id FROM %s", name)).containsExactlyInAnyOrder("0", "1", "2", "3");
+        engine.sql(insert, name, 24);
+        engine.sql(delete, name);
+        assertThat(engine.sql("SELECT count(*), count(at) FROM %s WHERE id < 99", name))
+                .containsExactly("8|0");
+    }
+
+    @Test
+    void norDoesItBringBackThatPartitionsDeletedRows() {
+        engine.sql("""
+                CREATE TABLE marked (id INT, a INT) PARTITIONED BY (a)
+                TBLPROPERTIES ('write.delete.mode' = 'merge-on-read', 'compaction.enabled' = 'false')
+                """);
+        engine.sql("INSERT INTO marked VALUES (1, NULL), (2, NULL), (3, 1)");
+        engine.sql("DELETE FROM marked WHERE id = 1");
+
+        engine.sql("DELETE FROM marked WHERE a < 5");
+
+        assertThat(engine.sql("SELECT id FROM marked")).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"unequal; a <> 7", "either; a < 5 OR b = 1", "or_a_column; a < 5 OR id = 3"})
+    void aDeleteByAnyConditionKeepsTheNullPartition(String name, String condition) {
+        engine.sql("CREATE TABLE %s (id INT, a INT, b INT) PARTITIONED BY (a, b)", name);
+        engine.sql("INSERT INTO %s VALUES (3, 7, 2)", name);
+        // In a commit of their own, they share a manifest in whatever order Spark lists them.
+        engine.sql("INSERT INTO %s VALUES (1, NULL, 1), (2, NULL, 2)", name);
+
+        engine.sql("DELETE FROM %s WHERE %s", name, condition);
+
+        KnownBug.stillFails(
+                "the null partition",
+                () -> assertThat(engine.sql("SELECT id FROM %s", name))
+                        .as("the null partition")
+                        .contains("2"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"unequal_bounds, a <> 7", "negated_bounds, flag = false"})
+    void andTheNullsOfAFileWhoseOtherRowsAllMatch(String name, String condition) {
+        engine.sql("CREATE TABLE %s (id INT, a INT, flag BOOLEAN)", name);
+        engine.sql("INSERT INTO %s SELECT /*+ COALESCE(1) */ * FROM VALUES (1, NULL, NULL), (2, 3, false)", name);
+
+        engine.sql("DELETE FROM %s WHERE %s", name, condition);
+
+        KnownBug.stillFails(
+                "the row of nulls",
+                () -> assertThat(engine.sql("SELECT id FROM %s", name))
+                        .as("the row of nulls")
+                        .contains("1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"by_rows_of_partitions, 'PARTITIONED BY (a, b, flag)'", "by_rows_of_files, ''"})
+    void withTheManualsSettingEachOfThemKeepsTheNulls(String name, String partitioning) {
+        engine.sql("CREATE TABLE %s (id INT, a INT, b INT, flag BOOLEAN) %s", name, partitioning);
+        engine.sql("INSERT INTO %s VALUES (1, NULL, 2, NULL)", name);
+        engine.sql("SET spark.sql.optimizer.excludedRules=%s", DELETE_BY_METADATA);
+        try {
+            for (String condition : List.of("a <> 7", "NOT flag", "a < 5 OR b = 1", "a < 5 OR id = 3")) {
+                engine.sql("INSERT INTO %s VALUES (2, 3, 2, false)", name);
+                engine.sql("DELETE FROM %s WHERE %s", name, condition);
+                assertThat(engine.sql("SELECT id FROM %s", name)).as(condition).containsExactly("1");
+            }
+        } finally {
+            engine.sql("RESET spark.sql.optimizer.excludedRules");
+        }
+    }
+
+    @Test
+    void anEqualityDeleteOutlastsTheWideningOfItsKey() {
+        List<String> keys = keysAfterWidening("cached_deletes");
+
+        KnownBug.stillFails(
+                "the keys of cached_deletes",
+                () -> assertThat(keys).as("the keys of cached_deletes").containsExactly("1"));
+    }
+
+    @Test
+    void withTheManualsSettingItDoes() {
+        engine.sql("SET `spark.sql.iceberg.executor-cache.enabled`=false");
+        try {
+            assertThat(keysAfterWidening("uncached_deletes")).containsExactly("1");
+        } finally {
+            engine.sql("RESET `spark.sql.iceberg.executor-cache.enabled`");
+        }
+    }
+
+    /** Of the keys 1 and 2, an equality delete removes 2. Spark reads the table before and after the widening. */
+    private List<String> keysAfterWidening(String name) {
+        engine.sql("CREATE TABLE %s (k INT) TBLPROPERTIES ('compaction.enabled' = 'false')", name);
+        engine.sql("INSERT INTO %s VALUES (1), (2)", name);
+        Table table = lake.table(name);
+        Record key = GenericRecord.create(table.schema()).copy("k", 2);
+        DataFile keys = table.write(List.of(key)).getFirst();
+        DeleteFile delete = FileMetadata.deleteFileBuilder(table.spec())
+                .ofEqualityDeletes(1)
+                .withPath(keys.location())
+                .withFileSizeInBytes(keys.fileSizeInBytes())
+                .withRecordCount(1)
+                .build();
+        table.commit(Commit.delete(List.of(delete), List.of()).readAt(1));
+        assertThat(engine.sql("SELECT k FROM %s", name)).containsExactly("1");
+
+        engine.sql("ALTER TABLE %s ALTER COLUMN k TYPE BIGINT", name);
+        return engine.sql("SELECT k FROM %s", name);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "null_partition, a <> 7 OR b = 1, (a <> 7 AND a IS NOT NULL) OR b = 1",
+        "zero_partition, p = 0, p + 0 = 0"
+    })
+    void aSelectJudgesAPartitionAsItWouldItsRows(String name, String condition, String workaround) {
+        engine.sql("CREATE TABLE %s (id INT, a INT, b INT, p DOUBLE) PARTITIONED BY (a, b, p)", name);
+        engine.sql("INSERT INTO %s VALUES (1, NULL, 1, double('-0.0')), (2, NULL, 2, 5)", name);
+
+        assertThat(engine.sql("SELECT id FROM %s WHERE %s", name, workaround)).containsExactly("1");
+        KnownBug.stillFails(
+                "the matching rows",
+                () -> assertThat(engine.sql("SELECT id FROM %s WHERE %s", name, condition))
+                        .as("the matching rows")
+                        .containsExactly("1"));
+    }
+
+    @Test
+    void aScanFinishesAfterItsSnapshotIsCompactedAndExpiredAndItsTableDropped() {
+        // Set at creation, because changing a property loads the table, and that would take a hold of its own.
+        Map<String, String> onlyTheHead = Map.of(MAX_SNAPSHOTS, "1");
+        Table table = lake.create("scanned", onlyTheHead);
+        Lake.appendEach(table, 1, 8);
+        Table unread = lake.create("unread", onlyTheHead);
+        Lake.appendEach(unread, 1, 8);
+        String unheldFile = unread.files().paths().getFirst();
+
+        List<String> rows = engine.sqlOvertakenBy(
+                () -> {
+                    for (Table each : List.of(table, unread)) {
+                        Lake.fillAndCompact(each, 9);
+                        Lake.awaitSnapshots(each, 1);
+                    }
+                    lake.tenant().dropTable(table.name());
+                    // The twin, which no engine has loaded, shows that the collector has had its chance.
+                    await().atMost(TestCluster.PATIENCE)
+                            .untilAsserted(() -> assertThatThrownBy(
+                                            () -> unread.storage().sizeBytes(unheldFile))
+                                    .isInstanceOfSatisfying(
+                                            RequestException.class,
+                                            gone -> assertThat(gone.failure()).isEqualTo(Failure.NOT_FOUND)));
+                },
+                "SELECT id, name FROM scanned");
+
+        assertThat(rows).containsExactlyInAnyOrderElementsOf(events(1, 8));
+    }
+
+    @Test
+    void aLongRewriteFailsCleanlyOnceItsStartHasExpiredAndLandsIfHistoryIsKept() {
+        Table table = lake.create("rewritten", Map.of("compaction.enabled", "false", MAX_SNAPSHOTS, "3"));
+        Lake.appendEach(table, 1, 4);
+        List<String> inputs = table.files().paths();
+
+        assertThatThrownBy(() -> engine.sqlOvertakenBy(
+                        () -> {
+                            Lake.appendEach(table, 5, 10);
+                            Lake.awaitSnapshots(table, 3);
+                        },
+                        REWRITE,
+                        "rewritten"))
+                .hasMessageContaining("Cannot determine history");
+        assertThat(table.files().paths()).hasSize(10).containsAll(inputs);
+        assertThat(Lake.rows(table)).isEqualTo(events(1, 10));
+
+        engine.sql("ALTER TABLE rewritten SET TBLPROPERTIES ('%s' = '100')", MAX_SNAPSHOTS);
+        engine.sqlOvertakenBy(() -> Lake.appendEach(table, 11, 16), REWRITE, "rewritten");
+        assertThat(table.files().paths()).hasSize(7).doesNotContainAnyElementsOf(inputs);
+        assertThat(engine.rows("rewritten")).isEqualTo(Lake.rows(table)).isEqualTo(events(1, 16));
+    }
+
+    @Test
+    void aRecoveringStreamDoesNotRepeatABatchWhoseSnapshotHasExpired(@TempDir Path input, @TempDir Path checkpoint)
+            throws IOException {
+        Table table = lake.create("streamed", NO_COMPACTION);
+        Files.writeString(input.resolve("first.json"), "{\"id\": 1, \"name\": \"event 1\"}");
+        engine.sql("stream %s %s streamed", input, checkpoint);
+        // What a crash between the table's commit and the checkpoint's leaves behind.
+        Path batchDone = checkpoint.resolve("commits/0");
+        Files.delete(batchDone);
+        Files.delete(batchDone.resolveSibling(".0.crc"));
+
+        Lake.appendEach(table, 2, 4);
+        Lake.expireHistory(table);
+        Files.writeString(input.resolve("second.json"), "{\"id\": 5, \"name\": \"event 5\"}");
+        engine.sql("stream %s %s streamed", input, checkpoint);
+
+        assertThat(batchDone).as("the batch ran again").exists();
+        assertThat(Lake.rows(table)).isEqualTo(events(1, 5));
+    }
+}

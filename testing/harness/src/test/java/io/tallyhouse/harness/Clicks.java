@@ -1,0 +1,64 @@
+package io.tallyhouse.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.apache.iceberg.types.Types.NestedField.required;
+
+import com.google.common.collect.Streams;
+import io.tallyhouse.client.Pin;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.data.parquet.RowWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Types;
+
+/** A small table whose rows are told apart by their ids. */
+public final class Clicks {
+    public static final Namespace NAMESPACE = Namespace.of("app");
+    public static final Schema SCHEMA =
+            new Schema(required(1, "id", Types.LongType.get()), optional(2, "name", Types.StringType.get()));
+
+    private Clicks() {}
+
+    public static Table create(Tenant tenant, String name) {
+        return tenant.createTable(TableIdentifier.of(NAMESPACE, name), SCHEMA);
+    }
+
+    public static List<Record> rows(long... ids) {
+        return Arrays.stream(ids)
+                .mapToObj(id -> GenericRecord.create(SCHEMA).copy("id", id, "name", "event " + id))
+                .toList();
+    }
+
+    /** The same rows as a file from our own writer. */
+    public static byte[] parquet(long... ids) {
+        InMemoryOutputFile file = new InMemoryOutputFile();
+        RowWriter writer = new RowWriter(file, SCHEMA, MetricsConfig.getDefault(), ids.length);
+        for (long id : ids) {
+            writer.add(GenericRecord.create(SCHEMA).copy("id", id, "name", UTF_8.encode("event " + id)));
+        }
+        writer.finish();
+        return file.toByteArray();
+    }
+
+    /** Reads the Parquet files of the head, under a pin. */
+    public static List<Long> readIds(Table table) {
+        try (Pin pin = table.pin();
+                CloseableIterable<Record> rows = pin.rows()) {
+            return Streams.stream(rows).map(row -> (Long) row.getField("id")).toList();
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.tallyhouse.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Changes one line in a copy of the real source, compiles it, and runs seeds until a checker reports the harm. */
+class PlantedBugsTest {
+    private static final int MOST_SEEDS = 300;
+
+    enum Bug {
+        ACKNOWLEDGES_BEFORE_THE_SYNC(
+                "replication/log/GroupLog",
+                "writer.afterSync(Math.max(lastPosition, statePosition), task);",
+                "task.run();",
+                "replicas of group . disagree|an acknowledged command was lost|a read was stale"),
+        READS_WITHOUT_A_MAJORITY(
+                "replication/raft/Queries",
+                "QueryPolicy.LINEARIZABLE",
+                "QueryPolicy.EVENTUAL_CONSISTENCY",
+                "a read was stale"),
+        COLLECTS_PINNED_FILES(
+                "catalog/retention/Garbage",
+                "return holder;",
+                "return OptionalLong.empty();",
+                "a pinned snapshot lost|snapshot \\d+ (held|lacks)"),
+        VOTES_FROM_AN_OLD_DISK(
+                "replication/log/SharedLog",
+                "state.setRecovering(true)",
+                "state",
+                "replicas of group . disagree|an acknowledged command was lost|a read was stale"),
+        TAKES_A_LOST_DISK_FOR_A_WITNESS(
+                "replication/replica/Attendance",
+                "lost.size() + knownOld.size() + Math.min(doubtful.size(), minority)",
+                "Math.min(lost.size() + knownOld.size() + doubtful.size(), minority)",
+                "replicas of group . disagree|an acknowledged command was lost|a read was stale"),
+        FORGETS_THE_NEWEST_REQUEST_KEY(
+                "catalog/commit/RequestKeys",
+                "> table.row.getNewestKeyMs()",
+                ">= table.row.getNewestKeyMs()",
+                "a resend got another answer");
+
+        private final String type;
+        private final String right;
+        private final String wrong;
+        private final String report;
+
+        Bug(String type, String right, String wrong, String report) {
+            this.type = type;
+            this.right = right;
+            this.wrong = wrong;
+            this.report = report;
+        }
+
+        void compileInto(Path directory) throws IOException {
+            String module = type.startsWith("catalog/") ? "catalog" : "cluster/replication";
+            Path source = Path.of("../..", module, "src/main/java/io/tallyhouse", type + ".java");
+            String text = Files.readString(source);
+            assertThat(text).as("the line to plant the bug in").contains(right);
+            Path planted = Files.writeString(directory.resolve(source.getFileName()), text.replace(right, wrong));
+            assertThat(ToolProvider.getSystemJavaCompiler()
+                            .run(
+                                    null,
+                                    null,
+                                    null,
+                                    "-proc:none",
+                                    "-cp",
+                                    Reloaded.CLASS_PATH,
+                                    "-d",
+                                    directory.toString(),
+                                    planted.toString()))
+                    .isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(Bug.class)
+    void theCheckersCatchIt(Bug bug, @TempDir Path directory) throws Exception {
+        bug.compileInto(directory);
+        Pattern report = Pattern.compile(bug.report);
+        try (Reloaded buggy = new Reloaded(List.of(directory))) {
+            long seed = 1;
+            while (!report.matcher(buggy.run(seed)).find()) {
+                assertThat(seed++).as("seeds that missed the bug").isLessThan(MOST_SEEDS);
+            }
+            System.out.println(bug + " was caught by seed " + seed);
+            assertThat(Simulation.run(seed, _ -> {}).violation())
+                    .as("the same seed without the bug")
+                    .isEmpty();
+        }
+    }
+}

@@ -1,0 +1,204 @@
+package io.tallyhouse.simulation.clients;
+
+import io.tallyhouse.catalog.names.TableLifecycle;
+import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.replication.Groups;
+import io.tallyhouse.simulation.cluster.SimulatedCluster;
+import io.tallyhouse.simulation.cluster.SimulatedGateway;
+import io.tallyhouse.simulation.world.Chance;
+import io.tallyhouse.simulation.world.World;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.types.Types;
+
+/** The clients and workers of one run, and the tables that they share. */
+public final class SimulatedWorkload {
+    private static final Schema SCHEMA = new Schema(Types.NestedField.optional(1, "amount", Types.LongType.get()));
+    private static final List<DefinitionChange> DEFINITIONS = Stream.of("1", "2", "5")
+            .map(kept -> Definitions.first(
+                    SCHEMA,
+                    PartitionSpec.unpartitioned(),
+                    SortOrder.unsorted(),
+                    Map.of("history.expire.max-snapshots-to-keep", kept)))
+            .toList();
+
+    private final World world;
+    private final Chance chance;
+    private final SimulatedCluster cluster;
+    private final MemoryObjectStore store;
+    private final List<TableRecord> tables = new ArrayList<>();
+    private final List<CompletableFuture<Void>> clients = new ArrayList<>();
+    private long lastSerial;
+    private boolean stopping;
+
+    public SimulatedWorkload(World world, SimulatedCluster cluster) {
+        this.world = world;
+        this.chance = world.chance();
+        this.cluster = cluster;
+        this.store = new MemoryObjectStore(() -> Instant.ofEpochMilli(world.wallTimeMs()));
+    }
+
+    public void start() {
+        TableLifecycle lifecycle = connect().lifecycle();
+        clients.add(repeat(() -> !stopping, 100, 1_000, () -> createOrDrop(lifecycle)));
+        double longestPauseMs = chance.pick(List.of(400, 1_200));
+        for (int count = 0; count < 3; count++) {
+            SimulatedWriter writer = new SimulatedWriter(world, connect().catalog(), store, cluster.settings());
+            clients.add(repeat(() -> !stopping, 30, longestPauseMs, () -> withTable(writer::step)));
+        }
+        for (int count = 0; count < 2; count++) {
+            SimulatedReader reader = new SimulatedReader(world, connect().catalog(), store);
+            clients.add(repeat(() -> !stopping, 20, 600, () -> withTable(reader::step)));
+            SimulatedWorker worker = new SimulatedWorker(world, connect(), new SlowStore(world, store));
+            repeat(() -> true, 100, 1_500, worker::step);
+        }
+    }
+
+    /** Blocks until the clients have their last answers. The workers go on. */
+    public void stop() {
+        stopping = true;
+        clients.forEach(world::await);
+    }
+
+    /** Blocks until each table has taken a commit, and the store holds exactly the files of the retained snapshots. */
+    public void checkEnd() {
+        TableShards shards = connect();
+        SimulatedWriter writer = new SimulatedWriter(world, shards.catalog(), store, cluster.settings());
+        for (TableRecord table : tables) {
+            untilTrue(() -> table.dropSent ? drop(shards.lifecycle(), table) : writer.append(table));
+        }
+        for (TableRecord table : tables) {
+            untilTrue(() -> holdsOnlyWhatItNeeds(shards.catalog().tables(), table));
+            table.checkListings();
+        }
+    }
+
+    private boolean holdsOnlyWhatItNeeds(Tables catalog, TableRecord table) {
+        Set<String> needed = new TreeSet<>();
+        if (!table.dropped) {
+            Head head = table.readHead(catalog);
+            LongStream.rangeClosed(head.getFloor(), head.getSnapshotId())
+                    .forEach(snapshotId -> needed.addAll(table.readFiles(catalog, snapshotId)));
+        }
+        List<String> stored = store.list(table.ref.id().keyPrefix(), "", Integer.MAX_VALUE).stream()
+                .map(object -> TablePaths.pathOfKey(object.key()))
+                .toList();
+        world.require(
+                stored.containsAll(needed),
+                () -> "a retained snapshot lost a file: %s of %s are left".formatted(stored, needed));
+        List<String> garbage =
+                stored.stream().filter(path -> !needed.contains(path)).toList();
+        world.note("table " + table.ref.id().serial() + " still has the garbage " + garbage);
+        return garbage.isEmpty();
+    }
+
+    private void createOrDrop(TableLifecycle lifecycle) {
+        List<TableRecord> live = live();
+        if (live.size() < 2) {
+            TableId id = new TableId(1, 1 + chance.below(cluster.shards()), ++lastSerial);
+            TableName name = TableName.newBuilder()
+                    .addNamespace("simulated")
+                    .setName("t" + id.serial())
+                    .build();
+            lifecycle.create(
+                    id,
+                    Optional.of(name),
+                    false,
+                    chance.pick(DEFINITIONS),
+                    lifecycle.naming(id).logTimeMs() + 2_000);
+            tables.add(new TableRecord(world, new TableRef(id, name)));
+        } else if (chance.oneIn(30)) {
+            drop(lifecycle, chance.pick(live));
+        }
+    }
+
+    private boolean drop(TableLifecycle lifecycle, TableRecord table) {
+        TableLifecycle.Naming naming = lifecycle.naming(table.ref.id());
+        if (naming.name().isPresent()) {
+            world.require(!table.dropped, () -> "a dropped table reappeared");
+            table.dropSent = true;
+            lifecycle.drop(table.ref.id(), naming.version(), naming.logTimeMs() + 2_000);
+            world.count("drops");
+        }
+        world.require(table.dropSent, () -> "a table vanished");
+        table.dropped = true;
+        return true;
+    }
+
+    private void withTable(Consumer<TableRecord> step) {
+        List<TableRecord> choices = chance.oneIn(20) ? tables : live();
+        if (choices.isEmpty()) {
+            return;
+        }
+        TableRecord table = chance.pick(choices);
+        try {
+            step.accept(table);
+        } catch (RequestException failed) {
+            world.require(failed.failure() != Failure.NO_SUCH_TABLE || table.dropSent, () -> "a table vanished");
+            throw failed;
+        }
+    }
+
+    private List<TableRecord> live() {
+        return tables.stream().filter(table -> !table.dropped).toList();
+    }
+
+    private TableShards connect() {
+        Groups gateway = new SimulatedGateway(
+                world, cluster, chance.pick(cluster.machines()), Duration.ofNanos(chance.nanos(500, 8_000)));
+        return new TableShards(gateway, cluster::shards, new SlowStore(world, store), cluster.settings());
+    }
+
+    private void untilTrue(BooleanSupplier step) {
+        while (!attempt(step)) {
+            world.sleep(chance.nanos(500, 1_000));
+        }
+    }
+
+    private CompletableFuture<Void> repeat(
+            BooleanSupplier wanted, double leastPauseMs, double mostPauseMs, Runnable step) {
+        return world.spawn(() -> {
+            while (wanted.getAsBoolean()) {
+                attempt(() -> {
+                    step.run();
+                    return true;
+                });
+                world.sleep(chance.nanos(leastPauseMs, mostPauseMs));
+            }
+        });
+    }
+
+    private boolean attempt(BooleanSupplier step) {
+        try {
+            return step.getAsBoolean();
+        } catch (RequestException failed) {
+            world.count("requests failed as " + failed.failure());
+            return false;
+        }
+    }
+}

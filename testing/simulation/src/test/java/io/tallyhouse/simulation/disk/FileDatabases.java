@@ -1,0 +1,146 @@
+package io.tallyhouse.simulation.disk;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.WritableRows;
+import io.tallyhouse.replication.platform.Disk;
+import io.tallyhouse.replication.rows.Database;
+import io.tallyhouse.replication.rows.Databases;
+import io.tallyhouse.replication.rows.RowSnapshot;
+import io.tallyhouse.simulation.world.Chance;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Function;
+
+/**
+ * Stands in for RocksDB, which cannot run on a simulated disk. Like it, a database loses what was not flushed, flushes
+ * when it likes, needs room to open, and takes no more writes after a flush has failed.
+ */
+public record FileDatabases(Chance chance) implements Databases {
+    @Override
+    public Database create(Path directory) {
+        return new FileDatabase(directory, new VersionedRows());
+    }
+
+    @Override
+    public Database open(Path directory) {
+        VersionedRows rows = new VersionedRows();
+        DatabaseFile.read(directory, rows.at(0));
+        try {
+            Files.write(directory.resolve("options"), new byte[1]);
+            Disk.sync(directory);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+        return new FileDatabase(directory, rows);
+    }
+
+    @Override
+    public void close() {}
+
+    private final class FileDatabase implements Database {
+        private final Path directory;
+        private final VersionedRows rows;
+        private long storedVersion;
+        private long flushedVersion;
+        private UncheckedIOException failure;
+        private boolean closed;
+
+        FileDatabase(Path directory, VersionedRows rows) {
+            this.directory = directory;
+            this.rows = rows;
+        }
+
+        @Override
+        public ByteString run(Function<WritableRows, ByteString> command) {
+            return command.apply(at(storedVersion + 1));
+        }
+
+        @Override
+        public boolean isFull() {
+            return chance.oneIn(4);
+        }
+
+        @Override
+        public void store(byte[] reservedKey, byte[] value) {
+            if (failure != null) {
+                throw failure;
+            }
+            at(++storedVersion).put(reservedKey, value);
+            if (chance.oneIn(200)) {
+                tryFlush();
+            }
+        }
+
+        @Override
+        public byte[] stored(byte[] key) {
+            return at(storedVersion).get(key);
+        }
+
+        @Override
+        public RowSnapshot snapshot(Runnable onClose) {
+            long version = storedVersion;
+            return new RowSnapshot() {
+                @Override
+                public ByteString read(Function<Rows, ByteString> query) {
+                    return query.apply(at(version));
+                }
+
+                @Override
+                public void close() {
+                    onClose.run();
+                }
+            };
+        }
+
+        @Override
+        public long sizeBytes() {
+            return 0;
+        }
+
+        @Override
+        public void flush() {
+            tryFlush();
+            if (failure != null) {
+                throw failure;
+            }
+        }
+
+        @Override
+        public void checkpoint(Path copy) {
+            flush();
+            DatabaseFile.write(copy, at(storedVersion));
+        }
+
+        @Override
+        public void verify(Runnable betweenFiles) {
+            DatabaseFile.read(directory, new VersionedRows().at(0));
+        }
+
+        @Override
+        public void close() {
+            tryFlush();
+            closed = true;
+        }
+
+        private void tryFlush() {
+            try {
+                if (failure == null && flushedVersion < storedVersion) {
+                    DatabaseFile.write(directory, at(storedVersion));
+                    flushedVersion = storedVersion;
+                }
+            } catch (UncheckedIOException problem) {
+                failure = problem;
+            }
+        }
+
+        private WritableRows at(long version) {
+            if (closed) {
+                throw new AssertionError("RocksDB would crash the process, since " + directory + " is closed");
+            }
+            return rows.at(version);
+        }
+    }
+}

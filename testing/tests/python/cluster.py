@@ -1,0 +1,56 @@
+"""A cluster of real node processes, started as a user would start it."""
+
+import json
+import os
+import random
+import socket
+import subprocess
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+LAUNCHER = Path(__file__).parents[3] / "tallyhouse"
+PORTS_PER_CLUSTER = 100
+
+
+@dataclass(frozen=True)
+class Node:
+    url: str
+    s3_url: str
+    pid: int
+
+
+class Cluster:
+    def __init__(self, directory: Path, java_options: str | None) -> None:
+        self.directory = directory
+        self.environment = os.environ | ({"TALLYHOUSE_JAVA_OPTS": java_options} if java_options else {})
+        self.first_port = free_ports()
+        self.admin_token = ""
+        self.nodes: list[Node] = []
+
+    def up(self) -> None:
+        """Starts the nodes that are down."""
+        self._launch("up", "--port", str(self.first_port))
+        described = json.loads((self.directory / "cluster.json").read_text())
+        self.admin_token = described["admin-token"]
+        self.nodes = [Node(node["url"], node["s3-url"], node["pid"]) for node in described["nodes"]]
+
+    def down(self) -> None:
+        self._launch("down")
+
+    def _launch(self, command: str, *options: str) -> None:
+        subprocess.run([LAUNCHER, command, "--dir", self.directory, *options], env=self.environment, check=True)
+
+
+def free_ports() -> int:
+    """The first of a run of unused ports, below those that the kernel gives to outgoing connections."""
+    candidates = range(20_000, 32_000, PORTS_PER_CLUSTER)
+    for first in random.sample(candidates, len(candidates)):
+        with ExitStack() as sockets:
+            try:
+                for port in range(first, first + PORTS_PER_CLUSTER):
+                    sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            except OSError:
+                continue
+        return first
+    raise RuntimeError("no run of free ports")

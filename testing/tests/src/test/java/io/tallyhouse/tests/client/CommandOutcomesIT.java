@@ -1,0 +1,171 @@
+package io.tallyhouse.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.client.http.RestJson;
+import io.tallyhouse.harness.Clicks;
+import io.tallyhouse.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A command does what was typed, and its exit code and advice are true of what it did. */
+class CommandOutcomesIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(1).with("ingest.batch-ms", 10);
+
+    @TempDir
+    Path files;
+
+    @AutoClose
+    private CuttableProxy relay;
+
+    private Tenant tenant;
+    private Table table;
+    private Path events;
+
+    @BeforeEach
+    void signIn() throws IOException {
+        TenantCredentials credentials = CLUSTER.newTenant();
+        tenant = CLUSTER.client().tenant(credentials);
+        table = Clicks.create(tenant, "t");
+        relay = new CuttableProxy(CLUSTER.nodes().getFirst().url());
+        Files.write(files.resolve("tenant.json"), RestJson.write(credentials));
+        events = Files.writeString(files.resolve("events"), "{\"id\": 1}\n{\"id\": 2}\n");
+    }
+
+    @Test
+    void ingestKeepsAPartsKeyUntilAnAnswerSettlesIt() {
+        relay.at("/events", relay::cutAndLoseReply);
+        CommandRun first = run("ingest app.t --part-chars=1", events);
+        first.failsWith(5, "--skip 0 --key ");
+        String advice = first.err().substring(first.err().indexOf("--skip")).strip();
+
+        run("ingest app.t --part-chars=1 " + advice, events).failsWith(5, advice);
+        relay.at("", () -> {});
+        run("ingest app.t --part-chars=100 " + advice, events).failsWith(5, advice);
+        run("ingest app.t --part-chars=1 " + advice, events).lines();
+
+        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+    }
+
+    @Test
+    void pinDoesNotPassAnEndedPinOfASuspendedTenant() throws IOException {
+        table.append(Clicks.rows(1));
+        Path id = files.resolve("pin-id");
+        CompletableFuture<CommandRun> pinned = CompletableFuture.supplyAsync(() -> CommandRun.of(
+                "pin app.t --url " + CLUSTER.nodes().getFirst().url() + " --credentials",
+                files.resolve("tenant.json"),
+                "--",
+                "sh",
+                "-c",
+                "printf %s $TALLYHOUSE_PIN_ID >$0.new; mv $0.new $0; while [ -e $0 ]; do sleep 0.1; done",
+                id));
+        await().atMost(TestCluster.PATIENCE).until(() -> Files.exists(id));
+
+        CLUSTER.admin().endPin(tenant.name(), Files.readString(id));
+        CLUSTER.admin().suspend(tenant.name());
+        Files.delete(id);
+
+        pinned.join().failsWith(1, "files that it read may have been deleted");
+    }
+
+    @Test
+    void ingestStaysWithItsTableThroughARename() {
+        TableIdentifier renamed = TableIdentifier.of("app", "u");
+        relay.at("/events", () -> tenant.renameTable(table.name(), renamed));
+
+        run("ingest app.t --part-chars=1 --create --partition-by none", events).failsWith(1, "--skip 1");
+
+        assertThat(tenant.tables(Clicks.NAMESPACE)).containsExactly(renamed);
+    }
+
+    @Test
+    void anOutageAfterAChangeIsNotReportedAsNoChange() {
+        relay.at("/events", relay::cut);
+        run("ingest app.t --part-chars=1", events).failsWith(6, "--skip 1");
+        relay.at("\"finished\"", relay::cut);
+        run("sql --format json", "INSERT INTO app.t (id) VALUES (3)").failsWith(6, "1 of 1 statements");
+        relay.at("\"finished\"", relay::cut);
+        run("sql", "INSERT INTO app.t (id) VALUES (4); INSERT INTO app.t (id) VALUES (5)")
+                .failsWith(6, "1 of 2 statements");
+        relay.at("\"finished\"", relay::cut);
+        run("sql", "FROM app.t").failsWith(4, "429");
+        relay.at("/tables", relay::cut);
+        run("table create app.u --column id:long").failsWith(6, "the table was created");
+        relay.at("\"owner\"", relay::cut);
+        run("table alter app.u --property owner=ann").failsWith(6, "the table was altered");
+
+        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 3L, 4L);
+    }
+
+    @Test
+    void aTagThatAnotherMakesMeanwhileStays() {
+        table.append(Clicks.rows(1));
+        table.append(Clicks.rows(2));
+        relay.at("/tags?", () -> table.tags().create("friday", 1));
+
+        run("tag create app.t friday --snapshot 2").failsWith(1, "keeps snapshot 1");
+
+        assertThat(table.tags().list()).containsEntry("friday", 1L);
+    }
+
+    @Test
+    void withNoLocaleTextArrivesAsTypedOrIsRefused() throws Exception {
+        assertThat(launch("sql $'SELECT \\'K\\xc3\\xb6ln\\' AS city' --format csv")
+                        .lines())
+                .containsExactly("city", "Köln");
+        launch("sql $'SELECT \\'K\\xf6ln\\''").failsWith(2, "not text in the locale's encoding");
+    }
+
+    @Test
+    void outputThatCannotBeWrittenFailsItsCommand() throws Exception {
+        table.append(Clicks.rows(1));
+
+        launch("read app.t >/dev/full").failsWith(1, "cannot write to standard output");
+        launch("token >/dev/full").failsWith(1, "cannot write to standard output");
+    }
+
+    private CommandRun run(String words, Object... more) {
+        List<Object> rest = new ArrayList<>(List.of(more));
+        rest.addAll(List.of("--url", relay.url(), "--timeout", 300, "--credentials", files.resolve("tenant.json")));
+        return CommandRun.of(words, rest.toArray());
+    }
+
+    /** Runs the launcher as an unpacked archive has it, from a shell with no environment. */
+    private CommandRun launch(String words) throws IOException, InterruptedException {
+        Path home = Files.createTempDirectory(files, "home");
+        Files.copy(Path.of("../../tallyhouse"), home.resolve("tallyhouse"));
+        Files.copy(
+                Path.of("../../scripts/java-env.sh"),
+                Files.createDirectory(home.resolve("scripts")).resolve("java-env.sh"));
+        Files.writeString(
+                Files.createDirectory(home.resolve("lib")).resolve("jvm.options"),
+                "-Xmx256m -XX:TieredStopAtLevel=1 -cp \"%s\"".formatted(System.getProperty("java.class.path")));
+        ProcessBuilder shell = new ProcessBuilder(
+                        "bash",
+                        "-c",
+                        "bash tallyhouse %s --url %s --credentials ../tenant.json"
+                                .formatted(words, CLUSTER.nodes().getFirst().url()))
+                .directory(home.toFile())
+                .redirectOutput(home.resolve("out").toFile())
+                .redirectError(home.resolve("err").toFile());
+        shell.environment().keySet().retainAll(List.of("PATH"));
+        shell.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        return new CommandRun(
+                shell.start().waitFor(), Files.readString(home.resolve("out")), Files.readString(home.resolve("err")));
+    }
+}

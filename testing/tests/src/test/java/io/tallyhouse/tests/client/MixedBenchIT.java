@@ -1,0 +1,71 @@
+package io.tallyhouse.tests.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.client.http.RestJson;
+import io.tallyhouse.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class MixedBenchIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(3);
+
+    @Test
+    void sendsEveryKindOfRequestAndChecksTheAnswers(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("report.json");
+        Path merged = directory.resolve("merged.json");
+
+        // A load so short has every kind only by its seed.
+        CommandRun.of(
+                        "bench mixed --rate 50 --seconds 12 --warm-up 0 --history-every 50 --seed 280 --dir",
+                        CLUSTER.directory(),
+                        "--json",
+                        file)
+                .lines();
+        CommandRun.of("bench merge", file, "--json", merged).lines();
+
+        JsonNode report = RestJson.read(Files.readAllBytes(file));
+        assertThat(report.at("/check/passed").asBoolean()).isTrue();
+        assertThat(report.path("kinds").properties())
+                .isNotEmpty()
+                .allSatisfy(kind -> assertThat(kind.getValue().path("count").asLong())
+                        .as(kind.getKey())
+                        .isGreaterThan(kind.getValue().path("misses").asLong()));
+        assertThat(report.path("reads-checked").asLong()).isGreaterThan(30);
+        assertThat(report.at("/usage/cpu-micros").asLong()).isPositive();
+        assertThat(RestJson.read(Files.readAllBytes(merged)).path("kinds")).isEqualTo(report.path("kinds"));
+    }
+
+    @Test
+    void judgesEachKindBesideHeavyNeighbours(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("report.json");
+
+        CommandRun.of(
+                        "bench noisy --rate 20 --seconds 2 --warm-up 0 --history-every 50 --scale 0.01",
+                        "--only",
+                        "backfills,wide-loads",
+                        "--dir",
+                        CLUSTER.directory(),
+                        "--json",
+                        file)
+                .lines();
+
+        JsonNode windows = RestJson.read(Files.readAllBytes(file)).path("windows");
+        assertThat(windows.findValuesAsText("noise")).containsExactly("quiet", "backfills", "wide-loads", "quiet");
+        assertThat(windows).allSatisfy(window -> {
+            assertThat(window.at("/kinds/post-of-one-event/count").asInt()).isEqualTo(20);
+            assertThat(window.at("/kinds/commit-of-1-file/count").asInt()).isPositive();
+        });
+        assertThat(windows.at("/1/offenders/answers/backfill: HTTP 200").asInt())
+                .isPositive();
+        assertThat(windows.at("/2/offenders/answers/wide commit: HTTP 200").asInt())
+                .isPositive();
+        assertThat(windows.at("/2/offenders/times/load/count").asInt()).isPositive();
+    }
+}

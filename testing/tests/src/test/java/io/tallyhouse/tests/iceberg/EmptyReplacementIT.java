@@ -1,0 +1,262 @@
+package io.tallyhouse.tests.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Joiner;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.harness.Clicks;
+import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.KnownBug;
+import java.io.IOException;
+import java.net.HttpCookie;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.util.JsonUtil;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A {@code REPLACE TABLE} with no query, which sends no snapshot, and which a commit of rows overtakes. */
+class EmptyReplacementIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(1);
+
+    private static final int OTHER_NAMES = 100;
+    private static final String EMPTY_REPLACEMENT = """
+            {"requirements": [], "updates": [
+              {"action": "remove-snapshot-ref", "ref-name": "main"}, {"action": "set-current-schema", "schema-id": 0},
+              {"action": "set-default-spec", "spec-id": 0}, {"action": "set-default-sort-order", "sort-order-id": 0}]}
+            """;
+
+    private final TenantCredentials credentials = CLUSTER.newTenant();
+    private final Table table = Clicks.create(CLUSTER.client().tenant(credentials), "events");
+    private final RESTCatalog catalog =
+            StockClient.connect(CLUSTER.nodes().getFirst().url(), credentials, Map.of());
+
+    @AfterEach
+    void close() throws IOException {
+        catalog.close();
+    }
+
+    @Test
+    void isRefusedIfTheTableWasEmpty() {
+        Transaction overtaken = replacement();
+        table.append(Clicks.rows(1));
+
+        assertThatThrownBy(overtaken::commitTransaction)
+                .isInstanceOf(CommitFailedException.class)
+                .hasMessageContaining("rows were committed");
+        assertThat(Clicks.readIds(table)).containsExactly(1L);
+        replacement().commitTransaction();
+        assertThat(Clicks.readIds(table)).isEmpty();
+    }
+
+    @Test
+    void isRefusedIfTheTableHadRows() {
+        table.append(Clicks.rows(1));
+        Transaction overtaken = replacement();
+        table.append(Clicks.rows(2));
+
+        assertThatThrownBy(overtaken::commitTransaction)
+                .isInstanceOf(CommitFailedException.class)
+                .hasMessageContaining("rows were committed");
+        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+        replacement().commitTransaction();
+        assertThat(Clicks.readIds(table)).isEmpty();
+    }
+
+    @Test
+    void isRefusedThoughItsClientHasLoadedTheNewRowsSince() {
+        table.append(Clicks.rows(1));
+        Transaction overtaken = replacement();
+        table.append(Clicks.rows(2));
+        catalog.loadTable(table.name());
+
+        assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
+        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"replacement", "view", "other tables", "other views"})
+    void isRefusedThoughItsCookieIsLost(String meanwhile) {
+        table.append(Clicks.rows(1));
+        Transaction overtaken = replacement();
+        table.append(Clicks.rows(2));
+        IntStream others = IntStream.range(0, OTHER_NAMES);
+        switch (meanwhile) {
+            case "replacement" -> replacement();
+            case "view" -> catalog.viewExists(table.name());
+            case "other tables" -> others.forEach(this::createOrReplaceOther);
+            default -> others.forEach(other -> catalog.viewExists(StockClient.name("other" + other)));
+        }
+
+        assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
+        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+        replacement().commitTransaction();
+        assertThat(Clicks.readIds(table)).isEmpty();
+    }
+
+    @Test
+    void isRefusedThoughASlowLoadOfAnotherThreadIsAnsweredLater() throws Exception {
+        table.append(Clicks.rows(1));
+        Cookies cookies = new Cookies();
+        assertThat(send("HEAD", "views", cookies.header(), "", cookies)).isEqualTo(404);
+        String sentByBoth = cookies.header();
+        assertThat(send("GET", "tables", sentByBoth, "", cookies)).isEqualTo(200);
+        table.append(Clicks.rows(2));
+        assertThat(send("GET", "tables", sentByBoth, "", cookies)).isEqualTo(200);
+
+        assertThat(send("POST", "tables", cookies.header(), EMPTY_REPLACEMENT, cookies))
+                .isEqualTo(409);
+        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+    }
+
+    @Test
+    void isRefusedThoughItsClientEndedASecondAndBeganAThird() {
+        table.append(Clicks.rows(1));
+        Transaction overtaken = replacement();
+        replacement().commitTransaction();
+        table.append(Clicks.rows(2));
+        replacement();
+
+        assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
+        assertThat(Clicks.readIds(table)).containsExactly(2L);
+        replacement().commitTransaction();
+        assertThat(Clicks.readIds(table)).isEmpty();
+    }
+
+    @Test
+    void andThoughSeveralOthersLandedMeanwhile() {
+        table.append(Clicks.rows(1));
+        Transaction overtaken = replacement();
+        for (int id = 2; id < 5; id++) {
+            Transaction withRows = replacement();
+            withRows.newAppend()
+                    .appendFile(StockClient.write(withRows.table(), id))
+                    .commit();
+            withRows.commitTransaction();
+        }
+        replacement();
+
+        assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
+        assertThat(Clicks.readIds(table)).containsExactly(4L);
+    }
+
+    /** These are also the requests of a client that abandons the first, and runs the refused one again. */
+    @Test
+    void andThoughASecondWasRefusedAndItsClientBeganAThird() {
+        table.append(Clicks.rows(1));
+        Transaction overtaken = replacement();
+        Transaction second = replacement();
+        table.append(Clicks.rows(2));
+        assertThatThrownBy(second::commitTransaction).isInstanceOf(CommitFailedException.class);
+        replacement();
+
+        KnownBug.stillFails(
+                "to raise a throwable",
+                () -> assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class));
+    }
+
+    @Test
+    void landsEachTimeThoughItsClientAsksForAViewFirst() {
+        for (int id = 0; id < 3; id++) {
+            table.append(Clicks.rows(id));
+            catalog.viewExists(table.name());
+
+            replacement().commitTransaction();
+            assertThat(Clicks.readIds(table)).isEmpty();
+        }
+    }
+
+    @Test
+    void landsThoughItsClientReplacedOtherTablesMeanwhile() {
+        table.append(Clicks.rows(1));
+        Transaction slow = replacement();
+        IntStream.range(0, OTHER_NAMES).forEach(this::createOrReplaceOther);
+
+        slow.commitTransaction();
+        assertThat(Clicks.readIds(table)).isEmpty();
+    }
+
+    @Test
+    void landsOnATableThatItsClientCreatedAndFilled() {
+        createOrReplaceOther(0);
+        org.apache.iceberg.Table other = catalog.loadTable(StockClient.name("other0"));
+        other.newAppend().appendFile(StockClient.write(other, 1)).commit();
+
+        createOrReplaceOther(0);
+        assertThat(StockClient.readIds(catalog.loadTable(StockClient.name("other0"))))
+                .isEmpty();
+    }
+
+    @Test
+    void landsOverRowsThatCameBeforeItBegan() {
+        table.append(Clicks.rows(1));
+        replacement().commitTransaction();
+        catalog.loadTable(table.name());
+        table.append(Clicks.rows(2));
+
+        replacement().commitTransaction();
+        assertThat(Clicks.readIds(table)).isEmpty();
+    }
+
+    private Transaction replacement() {
+        return catalog.buildTable(table.name(), Clicks.SCHEMA).replaceTransaction();
+    }
+
+    private void createOrReplaceOther(int number) {
+        catalog.buildTable(StockClient.name("other" + number), Clicks.SCHEMA)
+                .createOrReplaceTransaction()
+                .commitTransaction();
+    }
+
+    /** Sends the given cookies, which may be older than those that the reply is added to. */
+    private int send(String method, String collection, String sent, String body, Cookies cookies) throws Exception {
+        URI node = CLUSTER.nodes().getFirst().url();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest signIn = HttpRequest.newBuilder(node.resolve("/v1/oauth/tokens"))
+                    .header("Content-Type", "application/x-www-form-urlencoded")
+                    .POST(BodyPublishers.ofString("grant_type=client_credentials&client_id=%s&client_secret=%s"
+                            .formatted(credentials.clientId(), credentials.clientSecret())))
+                    .build();
+            String token = JsonUtil.mapper()
+                    .readTree(http.send(signIn, BodyHandlers.ofString()).body())
+                    .get("access_token")
+                    .asText();
+            HttpRequest request = HttpRequest.newBuilder(node.resolve("/v1/%s/namespaces/%s/%s/events"
+                            .formatted(credentials.name(), Clicks.NAMESPACE, collection)))
+                    .headers("Authorization", "Bearer " + token, "Content-Type", "application/json", "Cookie", sent)
+                    .method(method, BodyPublishers.ofString(body))
+                    .build();
+            HttpResponse<Void> reply = http.send(request, BodyHandlers.discarding());
+            reply.headers().allValues("Set-Cookie").forEach(cookies::set);
+            return reply.statusCode();
+        }
+    }
+
+    private static final class Cookies {
+        private final Map<String, String> byName = new TreeMap<>();
+
+        void set(String header) {
+            HttpCookie.parse(header).forEach(cookie -> byName.put(cookie.getName(), cookie.getValue()));
+        }
+
+        String header() {
+            return Joiner.on("; ").withKeyValueSeparator('=').join(byName);
+        }
+    }
+}

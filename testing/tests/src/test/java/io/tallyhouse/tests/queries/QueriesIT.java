@@ -1,0 +1,215 @@
+package io.tallyhouse.tests.queries;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.client.Queries;
+import io.tallyhouse.client.Query;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.harness.Clicks;
+import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.harness.TestNode;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.runtime.DiskProbe;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Queries on three nodes, with faults. */
+class QueriesIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(3)
+            .with("query.slots", 2)
+            .with("query.lease-seconds", 3)
+            .with("sql.threads", 1)
+            .with("maintenance.poll-ms", 50)
+            .with("ingest.batch-ms", 1);
+
+    private final TenantSql sql = TenantSql.newTenant(CLUSTER);
+
+    @AfterEach
+    void heal() throws IOException, InterruptedException {
+        CLUSTER.restartAndSettle();
+        CLUSTER.admin().openQueries().forEach(query -> CLUSTER.admin().cancelQuery(query.tenant(), query.queryId()));
+    }
+
+    @Test
+    void aLargeResultIsReadThroughAnyNodeAfterItsWorkerHasDied() {
+        Query query = sql.queries().run("SELECT range, md5(range::text) FROM range(100000) ORDER BY 1");
+        assertThat(query.await().pages()).isGreaterThan(3);
+        CLUSTER.admin().check(problem -> fail(problem.toString()));
+        TestNode worker = CLUSTER.node(query.status().worker());
+        worker.kill();
+
+        for (TestNode node : CLUSTER.otherThan(worker)) {
+            assertThat(CLUSTER.signIn(sql.credentials(), node)
+                            .queries()
+                            .byId(query.id())
+                            .rows()
+                            .rows()
+                            .mapToLong(row -> row.get(0).asLong())
+                            .toArray())
+                    .isEqualTo(LongStream.range(0, 100_000).toArray());
+        }
+    }
+
+    @Test
+    void aQueryOutlivesCompactionExpiryTheDropOfItsInputAndItsWorker() throws IOException {
+        sql.queries().run("CREATE TABLE t (id BIGINT)");
+        Table table = sql.table("t");
+        table.updateProperties(change -> change.set("history.expire.max-snapshots-to-keep", "1"));
+        IntStream.rangeClosed(1, 20).forEach(id -> table.events().post("{\"id\": %d}".formatted(id)));
+        Query query = sql.queries().submit("SELECT count(*), sum(id), max(n) FROM t, " + TenantSql.slow(9));
+        TestNode worker = CLUSTER.node(TenantSql.awaitState(query, "running").worker());
+        String tenant = sql.credentials().name();
+        // The worker extends a pin only once it has saved it for a rerun.
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> CLUSTER.admin()
+                        .pins(tenant)
+                        .anyMatch(pin -> pin.kind().equals("pin")
+                                && pin.expiresAtMs()
+                                        > System.currentTimeMillis()
+                                                + Duration.ofHours(1).toMillis()));
+        List<ProcessHandle> sandboxes = worker.freezeSandboxes();
+
+        // A table is compacted at once when it has this many new files.
+        IntStream.range(0, 130).forEach(_ -> table.events().post("{\"id\": 1000}"));
+        await().atMost(TestCluster.PATIENCE).until(() -> table.head().totalDataFiles() < 100);
+        await().atMost(TestCluster.PATIENCE).until(() -> table.snapshots().count() == 1);
+        sql.tenant().dropTable(TableIdentifier.of(Clicks.NAMESPACE, "t"));
+        sql.queries().run("CREATE TABLE t AS SELECT 7 AS id");
+        assertThat(CLUSTER.admin().pins(tenant)).anyMatch(pin -> pin.table() == null && pin.snapshotId() == 20);
+        assertThat(query.status().state()).isEqualTo("running");
+        worker.kill();
+        sandboxes.forEach(ProcessHandle::destroyForcibly);
+
+        assertThat(TenantSql.rows(query)).containsExactly("[20,210,1]");
+        assertThat(query.status().attempts()).isGreaterThan(1);
+        await().atMost(TestCluster.PATIENCE)
+                .until(() ->
+                        CLUSTER.admin().pins(tenant).noneMatch(pin -> pin.kind().equals("pin")));
+    }
+
+    @Test
+    void aWorkerWhoseDiskFailsTakesNoQueries() throws IOException {
+        TestNode bad = CLUSTER.node(sql.queries().run("SELECT 1").status().worker());
+        Path probe = bad.disk().resolve("sql").resolve(DiskProbe.FILE);
+        await().atMost(TestCluster.PATIENCE).until(() -> {
+            Files.deleteIfExists(probe);
+            return probe.toFile().mkdir();
+        });
+        try {
+            // A worker is the first to hear of a query that is submitted through its own node.
+            Queries queries = CLUSTER.signIn(sql.credentials(), bad).queries();
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> IntStream.range(0, 10)
+                            .noneMatch(_ ->
+                                    queries.run("SELECT 1").status().worker().equals(bad.id())));
+        } finally {
+            Files.delete(probe);
+        }
+    }
+
+    @Test
+    void aWriteHappensOnceWhenItsPausedWorkerComesBackBesideItsSuccessor() throws IOException {
+        sql.queries().run("CREATE TABLE t (n BIGINT)");
+        Query query = sql.queries().submit("INSERT INTO t SELECT n FROM " + TenantSql.slow(3));
+        TestNode worker = CLUSTER.node(TenantSql.awaitState(query, "running").worker());
+        worker.pause();
+        await().atMost(TestCluster.PATIENCE).until(query::status, status -> status.attempts() > 1);
+        worker.resume();
+
+        assertThat(query.await().rowsChanged()).isEqualTo(1);
+        assertThat(sql.rows("SELECT * FROM t")).containsExactly("[1]");
+    }
+
+    @Test
+    void underKillsEveryWriteThatFinishedLandedOnceAndNoCancelledOneDid() throws Exception {
+        sql.queries().run("CREATE TABLE t (id BIGINT)");
+        AtomicBoolean writing = new AtomicBoolean(true);
+        AtomicLong ids = new AtomicLong();
+        Map<Long, Query> writes = new ConcurrentHashMap<>();
+        List<CompletableFuture<Void>> writers = IntStream.range(0, 6)
+                .mapToObj(seed -> CompletableFuture.runAsync(
+                        () -> {
+                            for (Random random = new Random(seed); writing.get(); ) {
+                                long id = ids.incrementAndGet();
+                                writes.put(id, insertAndPerhapsCancel(id, random));
+                            }
+                        },
+                        Thread::startVirtualThread))
+                .toList();
+        for (TestNode node : CLUSTER.nodes()) {
+            long target = ids.get() + 30;
+            await().atMost(TestCluster.PATIENCE).until(() -> ids.get() > target);
+            node.kill();
+            CLUSTER.restartAndSettle();
+        }
+        writing.set(false);
+        writers.forEach(CompletableFuture::join);
+
+        Map<String, List<Long>> byState = writes.keySet().stream()
+                .sorted()
+                .collect(Collectors.groupingBy(
+                        id -> writes.get(id).status(Duration.ofSeconds(30)).state()));
+        assertThat(byState).containsOnlyKeys("finished", "cancelled");
+        assertThat(sql.rows("SELECT id FROM t ORDER BY id"))
+                .isEqualTo(
+                        byState.get("finished").stream().map("[%d]"::formatted).toList());
+    }
+
+    @Test
+    void aTenantThatFillsTheWorkersLeavesRoomForAnotherAndAnOperatorCanStopIt() {
+        List<Query> flood = IntStream.range(0, 12)
+                .mapToObj(_ -> sql.queries().submit(TenantSql.ENDLESS))
+                .toList();
+        await().atMost(TestCluster.PATIENCE).until(() -> running(flood) == 3);
+
+        assertThat(TenantSql.newTenant(CLUSTER).rows("SELECT 42")).containsExactly("[42]");
+        assertThat(running(flood)).isEqualTo(3);
+
+        assertThat(CLUSTER.admin().openQueries()).hasSize(12);
+        flood.forEach(query -> CLUSTER.admin().cancelQuery(sql.credentials().name(), query.id()));
+        assertThat(sql.rows("SELECT 43")).containsExactly("[43]");
+    }
+
+    private Query insertAndPerhapsCancel(long id, Random random) {
+        Query query = sql.queries().submit("INSERT INTO t VALUES (" + id + ")");
+        if (random.nextInt(3) == 0
+                && !query.status(Duration.ofMillis(random.nextInt(150))).hasEnded()) {
+            try {
+                query.cancel();
+            } catch (RequestException tooLate) {
+                assertThat(tooLate.failure()).isEqualTo(Failure.CONFLICT);
+            }
+        }
+        query.status(Duration.ofSeconds(1));
+        await().atMost(TestCluster.PATIENCE)
+                .pollDelay(Duration.ZERO)
+                .until(() -> query.status().hasEnded());
+        return query;
+    }
+
+    private static long running(List<Query> queries) {
+        return queries.stream()
+                .filter(query -> query.status().state().equals("running"))
+                .count();
+    }
+}

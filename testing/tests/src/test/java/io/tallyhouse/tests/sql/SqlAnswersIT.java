@@ -1,0 +1,200 @@
+package io.tallyhouse.tests.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.bench.query.Tpch;
+import io.tallyhouse.harness.Clicks;
+import io.tallyhouse.query.engine.StatementOutcome;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The same rows must give the same answers as in plain DuckDB. */
+class SqlAnswersIT extends SqlTest {
+    private static final String EVENTS = """
+            SELECT n AS id, CAST(hash(n, 1) % 500 AS INTEGER) AS user_id,
+                ['view', 'view', 'view', 'signup', 'cart', 'purchase'][CAST(1 + hash(n, 2) % 6 AS INTEGER)] AS event,
+                TIMESTAMPTZ '2027-01-01' + to_seconds(CAST(hash(n, 3) % (21 * 86400) AS BIGINT)) AS happened,
+                json_object('plan', ['free', 'pro'][CAST(1 + hash(n, 4) % 2 AS INTEGER)]) AS properties
+            FROM range(60000) AS numbers(n)""";
+
+    private static final Map<String, String> MODELS = Map.of(
+            "funnel", """
+            WITH viewed AS (SELECT user_id, min(happened) AS t FROM events WHERE event = 'view' GROUP BY ALL),
+            signed AS (SELECT e.user_id, min(e.happened) AS t FROM events e JOIN viewed v USING (user_id)
+                WHERE e.event = 'signup' AND e.happened BETWEEN v.t AND v.t + INTERVAL 1 DAY GROUP BY ALL),
+            bought AS (SELECT e.user_id, min(e.properties ->> 'plan') AS plan FROM events e JOIN signed s USING (user_id)
+                WHERE e.event = 'purchase' AND e.happened BETWEEN s.t AND s.t + INTERVAL 1 DAY GROUP BY ALL)
+            SELECT plan, count(viewed.user_id) AS views, count(signed.user_id) AS signups, count(bought.user_id) AS purchases
+            FROM viewed LEFT JOIN signed USING (user_id) LEFT JOIN bought USING (user_id) GROUP BY ALL""",
+            "retention", """
+            WITH cohorts AS (SELECT user_id, min(happened)::DATE AS cohort FROM events WHERE event = 'signup' GROUP BY 1)
+            SELECT cohort, happened::DATE - cohort AS days_later, count(DISTINCT user_id) AS users
+            FROM events JOIN cohorts USING (user_id) WHERE happened >= cohort AND happened < '2027-01-15' GROUP BY ALL""",
+            "sessions", """
+            WITH gaps AS (SELECT *, happened - lag(happened) OVER (PARTITION BY user_id ORDER BY happened, id) AS gap FROM events),
+            numbered AS (SELECT *, count(*) FILTER (gap IS NULL OR gap > INTERVAL 30 MINUTE)
+                OVER (PARTITION BY user_id ORDER BY happened, id) AS session FROM gaps)
+            SELECT user_id, session, min(happened) AS began, string_agg(event, '>' ORDER BY happened, id) AS path
+            FROM numbered GROUP BY ALL""");
+
+    @Test
+    void answersAllOfTpch(@TempDir Path files) {
+        Tpch tpch = new Tpch(files, 0.05, 6);
+        tpch.generate();
+        tpch.load(tenant, Clicks.NAMESPACE);
+        tpch.localViews().forEach(plain::run);
+
+        for (int number = 1; number <= Tpch.QUERIES; number++) {
+            List<String> statements = Tpch.statements(number);
+            for (String view : statements.subList(0, statements.size() - 1)) {
+                plain.run(view);
+                run(view);
+            }
+            String query = statements.getLast();
+            assertThat(plain.rows(query))
+                    .as("query %d has an answer", number)
+                    .isNotEmpty()
+                    .doesNotContain("null");
+            assertSameAsPlain(query);
+        }
+    }
+
+    @Test
+    void buildsFunnelRetentionAndSessionModels() {
+        run("CREATE TABLE events PARTITIONED BY (day(happened)) AS " + EVENTS);
+        plain.run("CREATE TABLE events AS " + EVENTS);
+
+        MODELS.forEach((name, model) -> {
+            assertSameAsPlain(model);
+            long rows = run("CREATE TABLE %s AS %s".formatted(name, model)).rows();
+            plain.run("CREATE TABLE %s AS %s".formatted(name, model));
+            assertThat(rows).isGreaterThan(1);
+            assertSameAsPlain("FROM " + name);
+        });
+    }
+
+    @Test
+    void pruningSkipsFilesAndNeverChangesAnAnswer() {
+        Random random = new Random(5);
+        RandomTables tables = new RandomTables(random, tenant, plain);
+        try (TestEngine unpruned = new TestEngine(scratch, Map.of("sql.prune", false))) {
+            for (String partitioning : RandomTables.PARTITIONINGS) {
+                String table = tables.create(engine, partitioning);
+                long filesWith = 0;
+                long filesWithout = 0;
+                for (int round = 0; round < 40; round++) {
+                    String sql = tables.query(table);
+                    TestEngine.Query with = engine.query(tenant, sql);
+                    TestEngine.Query without = unpruned.query(tenant, sql);
+                    filesWith += with.finish().filesRead();
+                    filesWithout += without.finish().filesRead();
+                    assertThat(with.rows())
+                            .as("%s, by %s", sql, partitioning)
+                            .isEqualTo(without.rows())
+                            .isEqualTo(plain.rows(sql));
+                }
+                assertThat(filesWith).as(partitioning).isLessThan(filesWithout * 9 / 10);
+            }
+        }
+    }
+
+    @Test
+    void prunesThroughViewsJoinsAndFoldedConstants() {
+        run("CREATE TABLE events PARTITIONED BY (day(happened)) AS " + EVENTS);
+        run("CREATE VIEW recent AS SELECT happened AS t, user_id AS who FROM events WHERE happened >= '2027-01-20'");
+
+        assertThat(filesFor("SELECT count(*) FROM events")).isEqualTo(21);
+        assertThat(filesFor("SELECT count(*) FROM events WHERE happened::DATE = '2027-01-03'"))
+                .isEqualTo(1);
+        assertThat(filesFor("SELECT count(*) FROM events WHERE happened > now() + INTERVAL 500 YEAR"))
+                .isZero();
+        assertThat(filesFor("SELECT count(*) FROM recent")).isEqualTo(2);
+        assertThat(filesFor("SELECT count(*) FROM recent WHERE t < TIMESTAMP '2027-01-20' + INTERVAL 1 DAY"))
+                .isEqualTo(1);
+        assertThat(filesFor("SELECT count(*) FROM recent JOIN events ON who = user_id WHERE happened < '2027-01-02'"))
+                .isEqualTo(3);
+        assertThat(filesFor("SELECT count(*) FROM events WHERE id IN (-1, -2, -3, -4, -5, -6, -7, -80)"))
+                .isZero();
+        assertThat(filesFor("SELECT count(*) FROM events WHERE event LIKE 'zz%'"))
+                .isZero();
+    }
+
+    @Test
+    void aRowGroupWithANaNDoesNotHideItsOtherValuesFromAFilter() {
+        run("CREATE TABLE t AS SELECT CASE WHEN range = 0 THEN 'NaN'::DOUBLE ELSE range END AS x FROM range(300000)");
+
+        assertThat(table("t").files().dataFiles()).hasSize(1);
+        assertRows("FROM t WHERE x < 3", "1", "2");
+    }
+
+    @Test
+    void aFilterTooLongForTheCatalogOnlyPrunesNothing() {
+        run("CREATE TABLE t AS SELECT 7 AS n, 7 AS m");
+        String terms = IntStream.range(0, 400)
+                .mapToObj(n -> "(n > %d AND m < %d)".formatted(n, n + 2))
+                .collect(Collectors.joining(" OR "));
+
+        assertRows("FROM t WHERE " + terms, "7|7");
+    }
+
+    @Test
+    void joinsATableOfFourTimesTheCacheWithItselfInLessMemoryThanItTakes() {
+        String rows =
+                "SELECT n AS id, (n * 7919) %% 1600000 AS other, md5(n::VARCHAR) || md5((-n)::VARCHAR) AS padding FROM range(%d, %d) AS t(n)";
+        run("CREATE TABLE big WITH ('compaction.enabled' = 'false') AS " + rows.formatted(0, 0));
+        for (int start = 0; start < 1_600_000; start += 50_000) {
+            run("INSERT INTO big " + rows.formatted(start, start + 50_000));
+        }
+        plain.run("CREATE TABLE big AS " + rows.formatted(0, 1_600_000));
+        long cacheBytes = table("big").files().dataFiles().stream()
+                        .mapToLong(DataFile::fileSizeInBytes)
+                        .sum()
+                / 4;
+        String join = "SELECT count(*), sum(hash(a.padding, b.padding) % 1000) FROM big a JOIN big b ON a.other = b.id";
+
+        try (TestEngine small = new TestEngine(
+                scratch, Map.of("sql.cache-bytes", cacheBytes, "sql.memory-bytes", 128 << 20, "sql.threads", 2))) {
+            TestEngine.Query query = small.query(tenant, join);
+            CompletableFuture<StatementOutcome> running = CompletableFuture.supplyAsync(query::finish);
+            long peakBytes = 0;
+            while (!running.isDone()) {
+                peakBytes = Math.max(
+                        peakBytes,
+                        small.files("cache").stream()
+                                .mapToLong(file -> file.toFile().length())
+                                .sum());
+            }
+
+            assertThat(running.join().bytesRead()).isGreaterThanOrEqualTo(8 * cacheBytes);
+            assertThat(query.rows()).isEqualTo(plain.rows(join));
+            assertThat(peakBytes).isBetween(cacheBytes / 2, cacheBytes);
+        }
+    }
+
+    @Test
+    void scansAStreamAgainForEachStepOfARecursion() {
+        String edges = "SELECT n AS child, n // 2 AS parent, {'tags': [n, NULL]} AS more FROM range(1, 5000) AS t(n)";
+        run("CREATE TABLE edges PARTITIONED BY (truncate(2000, child)) AS " + edges);
+        plain.run("CREATE TABLE edges AS " + edges);
+
+        assertSameAsPlain("""
+                WITH RECURSIVE below AS (SELECT 3::BIGINT AS node, 0 AS depth
+                    UNION ALL SELECT child, depth + 1 FROM below JOIN edges ON parent = node)
+                SELECT depth, count(*), max(more.tags[1]) FROM below JOIN edges ON child = node GROUP BY ALL""");
+        assertSameAsPlain(
+                "WITH edges AS (FROM edges WHERE child < 9), \"é\" AS (FROM Edges) /* é */ FROM \"é\", edges e2");
+        assertSameAsPlain("SELECT count(*) FROM (FROM edges LIMIT 10)");
+    }
+
+    private long filesFor(String sql) {
+        return run(sql).filesRead();
+    }
+}

@@ -1,0 +1,252 @@
+package io.tallyhouse.tests.sql;
+
+import static io.tallyhouse.harness.TestCluster.PATIENCE;
+import static io.tallyhouse.model.Failure.CONFLICT;
+import static io.tallyhouse.model.Failure.INVALID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.harness.Clicks;
+import io.tallyhouse.model.KnownBug;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.iceberg.PartitionSpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement that reads its target starts over when another changes what it read, and only then. */
+class SqlConflictsIT extends SqlTest {
+    private static final String UPSERT = "MERGE INTO t USING (SELECT 5 AS k) s ON t.k = s.k"
+            + " WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (s.k, 1)";
+    private static final String INSERT_IF_ABSENT = "INSERT INTO t SELECT 5, 1 WHERE NOT EXISTS (FROM t WHERE k = 5)";
+    private static final String CREATE = "CREATE TABLE t (k INTEGER, n INTEGER) WITH ('compaction.enabled' = 'false')";
+
+    /** Each pair touches no file in common, and must give what the second and then the first give in plain DuckDB. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                UPSERT + "|" + UPSERT,
+                UPSERT + "|" + INSERT_IF_ABSENT,
+                INSERT_IF_ABSENT + "|" + INSERT_IF_ABSENT,
+                INSERT_IF_ABSENT + "|UPDATE t SET k = 5 WHERE k = 1",
+                "INSERT INTO t SELECT max(k) + 1, 0 FROM v|INSERT INTO t SELECT max(k) + 1, 0 FROM v",
+                "INSERT INTO t SELECT k + 10, n FROM t WHERE k = 1|DELETE FROM t WHERE k = 1",
+                "UPDATE t SET n = 9 WHERE k IN (2, 5)|UPDATE t SET k = 5 WHERE k = 1",
+                "DELETE FROM t WHERE k >= 2|" + UPSERT,
+                "DELETE FROM t WHERE k = 1 AND EXISTS (FROM t WHERE k = 2)|DELETE FROM t WHERE k = 2",
+                "TRUNCATE t|" + UPSERT,
+                "CREATE OR REPLACE TABLE t AS SELECT 5 AS k, 7 AS n|" + UPSERT
+            })
+    void overlappingStatementsActOneAfterTheOther(String overtaken, String overtaking) {
+        for (String sql : List.of(
+                "CREATE TABLE t (k INTEGER, n INTEGER)",
+                "CREATE VIEW v AS FROM t",
+                "INSERT INTO t VALUES (1, 0)",
+                "INSERT INTO t VALUES (2, 0)")) {
+            run(sql);
+            plain.run(sql);
+        }
+        plain.run(overtaking);
+        plain.run(overtaken);
+
+        assertThat(startsOver(overtaken, () -> run(overtaking))).isTrue();
+        assertSameAsPlain("FROM t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " PARTITIONED BY (k)"})
+    void anEditOfOtherRowsDoesNotStopIt(String partitioning) {
+        run("CREATE TABLE t (k INTEGER, n INTEGER)" + partitioning + " WITH ('compaction.enabled' = 'false')");
+        List.of(1, 2, 3).forEach(k -> run("INSERT INTO t VALUES (%d, 0)".formatted(k)));
+
+        assertThat(startsOver("UPDATE t SET n = 1 WHERE k = 1", () -> {
+                    run("UPDATE t SET n = 2 WHERE k = 2");
+                    run("DELETE FROM t WHERE k = 3");
+                    run(INSERT_IF_ABSENT);
+                }))
+                .isFalse();
+        assertRows("FROM t", "1|1", "2|2", "5|1");
+    }
+
+    @Test
+    void mergesThatNameTheirPartitionsStopEachOtherOnlyWithinOne() {
+        run("CREATE TABLE t (day DATE, k INTEGER, n INTEGER) PARTITIONED BY (day)");
+        String merge = "MERGE INTO t USING (SELECT %2$d AS k) s ON t.k = s.k AND t.day = '%1$s'"
+                + " WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES ('%1$s', s.k, 1)";
+
+        assertThat(startsOver(merge.formatted("2027-01-05", 1), () -> run(merge.formatted("2027-01-06", 1))))
+                .isFalse();
+        assertThat(startsOver(merge.formatted("2027-01-05", 2), () -> run(merge.formatted("2027-01-05", 2))))
+                .isTrue();
+        assertRows("SELECT day(day), k, n FROM t", "5|1|1", "6|1|1", "5|2|2");
+    }
+
+    @Test
+    void anOverlapIsFoundBehindLaterEditsOfOtherRows() {
+        run(CREATE);
+        run("INSERT INTO t VALUES (1, 0)");
+
+        assertThat(startsOver(INSERT_IF_ABSENT, () -> {
+                    run(UPSERT);
+                    run("INSERT INTO t VALUES (2, 0)");
+                    run("DELETE FROM t WHERE k = 1");
+                }))
+                .isTrue();
+        assertRows("FROM t", "2|0", "5|1");
+    }
+
+    @Test
+    void aBlindInsertNeitherStopsNorIsStopped() {
+        run(CREATE);
+        run("CREATE TABLE other AS SELECT 5 AS k, 8 AS n");
+
+        assertThat(startsOver(UPSERT, () -> run("INSERT INTO t FROM other"))).isFalse();
+        assertThat(startsOver("INSERT INTO t VALUES (5, 0)", () -> run("UPDATE t SET n = -n")))
+                .isFalse();
+        assertRows("FROM t", "5|-1", "5|-8", "5|0");
+    }
+
+    @Test
+    void ingestCompactionAndExpiryDoNotStopItButAnEditAmongThemDoes() {
+        Table table = tenant.createTable(
+                name("t"),
+                Clicks.SCHEMA,
+                PartitionSpec.unpartitioned(),
+                Map.of("history.expire.max-snapshots-to-keep", "1"));
+        table.append(Clicks.rows(0));
+        String insert = "INSERT INTO t (id) SELECT %d WHERE NOT EXISTS (FROM t WHERE id = %<d)";
+
+        assertThat(startsOver(insert.formatted(-1), () -> compactAndExpire(table)))
+                .isFalse();
+        assertThat(startsOver(insert.formatted(-2), () -> {
+                    run(insert.formatted(-2));
+                    compactAndExpire(table);
+                }))
+                .isTrue();
+        assertRows("SELECT id FROM t WHERE id < 0", "-1", "-2");
+    }
+
+    @Test
+    void anEditOfOtherRowsDoesNotStopItOnceTheSnapshotBeforeThatHasExpired() {
+        run(
+                "CREATE TABLE t (k INTEGER, n INTEGER) PARTITIONED BY (k) WITH ('history.expire.max-snapshots-to-keep' = '1')");
+        run("INSERT INTO t VALUES (1, 0), (2, 0)");
+
+        boolean startedOver = startsOver("UPDATE t SET n = 1 WHERE k = 1", () -> {
+            List.of("INSERT INTO t VALUES (3, 0)", "DELETE FROM t WHERE k = 3", "INSERT INTO t VALUES (4, 0)")
+                    .forEach(this::run);
+            await().atMost(PATIENCE).until(() -> table("t").snapshots().count() == 1);
+        });
+
+        assertRows("FROM t", "1|1", "2|0", "4|0");
+        assertThat(startedOver).as("it started over").isFalse();
+    }
+
+    @Test
+    void norDoesItOnceRowsHaveAlsoBeenAppendedToWhatItRead() {
+        run(
+                "CREATE TABLE t (k INTEGER, n INTEGER) PARTITIONED BY (k) WITH ('history.expire.max-snapshots-to-keep' = '1')");
+        run("INSERT INTO t VALUES (1, 0), (2, 0)");
+
+        boolean startedOver = startsOver("UPDATE t SET n = 1 WHERE k = 1 AND n = 0", () -> {
+            List.of("INSERT INTO t VALUES (3, 0)", "DELETE FROM t WHERE k = 3", "INSERT INTO t VALUES (1, -5), (1, 5)")
+                    .forEach(this::run);
+            await().atMost(PATIENCE).until(() -> table("t").snapshots().count() == 1);
+        });
+
+        assertRows("FROM t", "1|1", "2|0", "1|-5", "1|5");
+        KnownBug.stillFails(
+                "it started over",
+                () -> assertThat(startedOver).as("it started over").isFalse());
+    }
+
+    @Test
+    void aBlindInsertDoesNotStopAReplacementThatReadsItsTableAndChangesItsColumns() {
+        run("CREATE TABLE t AS SELECT 1 AS k");
+
+        boolean startedOver = startsOver(
+                "CREATE OR REPLACE TABLE t AS SELECT k, 0 AS n FROM t", () -> run("INSERT INTO t VALUES (2)"));
+
+        assertRows("SELECT k FROM t", "1", "2");
+        KnownBug.stillFails(
+                "it started over",
+                () -> assertThat(startedOver).as("it started over").isFalse());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CREATE TABLE t AS SELECT 1 AS k", "CREATE TABLE t (k INTEGER)"})
+    void newRowsDoNotStopAReplacementThatChangesTheColumnsAndDoesNotReadItsTable(String create) {
+        run(create);
+        TestEngine.Query replace = engine.query(tenant, "CREATE OR REPLACE TABLE t AS SELECT 5 AS k, 7 AS n");
+        AtomicInteger commits = new AtomicInteger();
+        replace.beforeCommit = () -> {
+            run("INSERT INTO t VALUES (2)");
+            commits.incrementAndGet();
+            replace.beforeCommit = commits::incrementAndGet;
+        };
+
+        replace.finish();
+
+        assertThat(commits).hasValue(1);
+        assertRows("FROM t", "5|7");
+    }
+
+    @Test
+    void everyUpsertOfACrowdLandsOnOneRow() {
+        run(CREATE);
+        Executor threads = Thread::startVirtualThread;
+        IntStream.range(0, 8)
+                .mapToObj(_ -> CompletableFuture.runAsync(() -> run(UPSERT), threads))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        assertRows("FROM t", "5|8");
+    }
+
+    @Test
+    void aNativeWriterCanAskTheSame() {
+        Table table = Clicks.create(tenant, "t");
+        table.append(Clicks.rows(0));
+        assertThat(table.commit(Commit.append(table.write(Clicks.rows(1))).uneditedSince(0)))
+                .isEqualTo(2);
+        Commit late = Commit.append(table.write(Clicks.rows(2)));
+
+        assertFails(CONFLICT, "snapshot 2 edited the table", () -> table.commit(late.uneditedSince(1)));
+        assertFails(INVALID, "no snapshot 3", () -> table.commit(late.uneditedSince(3)));
+        assertThat(table.commit(late.uneditedSince(2))).isEqualTo(3);
+    }
+
+    /** The others act at the last moment, after the statement has looked for conflicts itself. */
+    private boolean startsOver(String sql, Runnable others) {
+        TestEngine.Query query = engine.query(tenant, sql);
+        AtomicBoolean tookNewSnapshots = new AtomicBoolean();
+        query.beforeCommit = () -> {
+            others.run();
+            query.afterSave = () -> tookNewSnapshots.set(true);
+        };
+        query.finish();
+        return tookNewSnapshots.get();
+    }
+
+    private void compactAndExpire(Table table) {
+        table.commit(Commit.append(LongStream.range(1, 71)
+                .parallel()
+                .mapToObj(id -> table.write(Clicks.rows(id)).getFirst())
+                .toList()));
+        table.events()
+                .post("{\"id\": 0, \"seen_%d\": true}"
+                        .formatted(table("t").head().snapshotId()));
+        await().atMost(PATIENCE).until(() -> table("t").head().totalDataFiles() < 20);
+    }
+}

@@ -1,0 +1,180 @@
+package io.tallyhouse.tests.sql;
+
+import static io.tallyhouse.harness.TestCluster.PATIENCE;
+import static io.tallyhouse.model.Failure.FORBIDDEN;
+import static io.tallyhouse.model.Failure.INVALID;
+import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
+import static io.tallyhouse.model.Failure.TOO_LARGE;
+import static io.tallyhouse.model.Failure.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Timeouts;
+import io.tallyhouse.client.http.Trust;
+import io.tallyhouse.model.RequestException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** The guards as a tenant meets them. The two layers beneath them are tested one by one in the query module. */
+class SqlGuardsIT extends SqlTest {
+    @Test
+    void refusesFilesSettingsAndExtensions() throws IOException {
+        Path secret = Files.writeString(scratch.resolve("secret.csv"), "word\nswordfish\n");
+        run("CREATE TABLE t AS SELECT 1 AS n");
+
+        for (String function : List.of(
+                "read_text('%s')",
+                "read_csv('%s')",
+                "glob('%s')",
+                "query('FROM ''%s''')",
+                "main.query_table('%s')",
+                "duckdb_settings()")) {
+            String call = function.formatted(secret);
+            assertRefused(FORBIDDEN, "is not available", "FROM " + call);
+            assertRefused(FORBIDDEN, "is not available", "UPDATE t SET n = (SELECT count(*) FROM %s)".formatted(call));
+            assertRefused(
+                    FORBIDDEN,
+                    "is not available",
+                    "CREATE VIEW v AS WITH x AS (FROM range((FROM %s))) FROM x".formatted(call));
+            assertRefused(FORBIDDEN, "is not available", "FROM t AT (VERSION => (FROM %s))".formatted(call));
+        }
+        for (String sql : List.of(
+                "FROM '%s'",
+                "COPY t TO '%s'",
+                "EXPLAIN ANALYZE COPY t TO '%s'",
+                "ATTACH '%s'",
+                "EXPORT DATABASE '%s'",
+                "LOAD '%s'",
+                "INSTALL '%s'",
+                "SET threads = 99",
+                "PRAGMA threads = 99",
+                "CALL checkpoint()",
+                "CREATE MACRO m() AS 1",
+                "CREATE TEMP TABLE x AS SELECT 1",
+                "CREATE TABLE u AS SELECT 1) TO '%s' --",
+                "INSERT INTO t SELECT 1)) TO '%s' (FORMAT csv",
+                "SELECT 1; COPY t TO '%s'",
+                "SELECT '\0'")) {
+            assertThatThrownBy(() -> run(sql.formatted(secret)))
+                    .as(sql)
+                    .isInstanceOf(RequestException.class)
+                    .hasMessageNotContaining("swordfish");
+        }
+        assertThat(secret).hasContent("word\nswordfish\n");
+        assertRows("SELECT current_setting('threads') <= 4, current_setting('enable_external_access')", "true|false");
+    }
+
+    @Test
+    void neverLetsTwoTenantsShareAProcessOrATable() {
+        Tenant other = CLUSTER.client().tenant(CLUSTER.newTenant());
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        try (TestEngine fresh = new TestEngine(scratch, Map.of())) {
+            fresh.run(tenant, "FROM t");
+            fresh.run(tenant, "FROM t");
+            assertThat(fresh.children()).as("the tenant's, and a spare").hasSize(2);
+
+            assertFails(NO_SUCH_TABLE, "app.t", () -> fresh.run(other, "FROM t"));
+            assertThat(fresh.children()).hasSize(3);
+        }
+    }
+
+    @Test
+    void endsAStatementAtEachLimitAndServesTheNext() {
+        Map<String, Object> limits = Map.of("sql.memory-bytes", 64 << 20, "sql.disk-bytes", 16 << 20, "sql.threads", 2);
+        try (TestEngine tight = new TestEngine(scratch, limits);
+                TestEngine unconfined = new TestEngine(
+                        scratch, Map.of("sql.memory-bytes", 64 << 20, "sql.threads", 2, "sql.confine", false));
+                TestEngine hasty = new TestEngine(scratch, Map.of("sql.max-seconds", 1, "sql.threads", 1))) {
+            String noise = "SELECT md5(range::TEXT) AS noise FROM range(1000000000)";
+            assertFails(
+                    TOO_LARGE,
+                    "sql.memory-bytes",
+                    () -> tight.run(tenant, "SELECT len(list(range)) FROM range(1000000000)"));
+            // DuckDB does not count the memory of these lists, so without the kernel only the watch stops them.
+            String uncounted = "SELECT sum(len(range(range, 200000))) FROM range(100000)";
+            assertFails(TOO_LARGE, "sql.memory-bytes", () -> tight.run(tenant, uncounted));
+            assertFails(TOO_LARGE, "needs more memory than", () -> unconfined.run(tenant, uncounted));
+            assertFails(TOO_LARGE, "sql.disk-bytes", () -> tight.run(tenant, noise + " ORDER BY 1"));
+            assertFails(TOO_LARGE, "sql.disk-bytes", () -> tight.run(tenant, "CREATE TABLE t AS " + noise));
+            assertFails(
+                    TOO_LARGE,
+                    "sql.max-seconds",
+                    () -> hasty.run(tenant, "SELECT max(hash(range)) FROM range(1000000000000)"));
+            assertFails(TOO_LARGE, "64 MiB", () -> engine.run(tenant, "SELECT repeat('x', 70000000)"));
+
+            assertThat(tight.rows(tenant, "SELECT 1")).containsExactly("1");
+            assertThat(tight.files("children"))
+                    .noneMatch(file -> file.toString().matches(".*/(spill|outputs)/.*"));
+        }
+    }
+
+    @Test
+    void leavesTheDisksReserveAloneAndStillAnswers() {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        try (TestEngine cramped = new TestEngine(scratch, Map.of("sql.reserved-bytes", 1L << 60))) {
+            assertThat(cramped.rows(tenant, "FROM t")).containsExactly("1");
+            assertThat(cramped.files("cache")).isEmpty();
+            assertFails(
+                    UNAVAILABLE,
+                    "sql.reserved-bytes",
+                    () -> cramped.run(tenant, "CREATE TABLE u AS SELECT md5(range::TEXT) FROM range(1000000000)"));
+        }
+    }
+
+    @Test
+    void aTenantWhoseDownloadsWaitHoldsUpNoOthers() throws IOException, InterruptedException {
+        Tenant other = CLUSTER.client().tenant(CLUSTER.newTenant());
+        engine.run(other, "CREATE TABLE t AS SELECT 1 AS n");
+        for (String table : List.of("a", "b")) {
+            run("CREATE TABLE %s PARTITIONED BY (range) AS FROM range(8)".formatted(table));
+        }
+        // A download asks the time to sign its request, so this holds it up as a limit on its tenant's bytes would.
+        AtomicInteger waiting = new AtomicInteger();
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        InstantSource stuck = () -> {
+            waiting.incrementAndGet();
+            ended.join();
+            return Instant.now();
+        };
+        List<URI> urls = List.of(CLUSTER.local().nodes().getFirst().url());
+        try (Tallyhouse house = Tallyhouse.connect(urls, Timeouts.DEFAULT, Trust.of(Optional.empty()), stuck);
+                TestEngine shared = new TestEngine(scratch, Map.of())) {
+            Tenant limited = house.signIn(tenant.token());
+            Thread scan = Thread.startVirtualThread(() -> shared.run(limited, "FROM a UNION ALL FROM b"));
+            try {
+                await().atMost(PATIENCE).until(() -> waiting.get() >= 8);
+
+                assertThat(CompletableFuture.supplyAsync(
+                                () -> shared.rows(other, "FROM t"), Thread::startVirtualThread))
+                        .succeedsWithin(PATIENCE)
+                        .isEqualTo(List.of("1"));
+            } finally {
+                ended.complete(null);
+                scan.join();
+            }
+        }
+    }
+
+    @Test
+    void refusesAStatementThatIsTooDeepOrMalformed() {
+        assertRefused(INVALID, "", "SELECT " + "(".repeat(100_000) + "1" + ")".repeat(100_000) + " + ");
+        assertRefused(TOO_LARGE, "levels deep", "SELECT 1" + " + 1".repeat(900));
+        assertRefused(INVALID, "never closed", "SELECT '" + "''".repeat(100_000));
+        assertRefused(INVALID, "expected a query", " -- nothing");
+        assertRefused(INVALID, "Referenced column \"nope\" not found", "SELECT nope FROM range(1)");
+        assertRows("SELECT $x$;'$x$, E'\\';', 1 AS \"a;\" /* /* ; */ ; */;;", ";'|';|1");
+    }
+}

@@ -1,0 +1,172 @@
+package io.tallyhouse.torture;
+
+import com.google.common.base.Throwables;
+import com.google.common.io.MoreFiles;
+import io.tallyhouse.cli.local.ClusterFile;
+import io.tallyhouse.cli.local.LocalCluster;
+import io.tallyhouse.torture.check.Coverage;
+import io.tallyhouse.torture.check.Violation;
+import io.tallyhouse.torture.client.Address;
+import io.tallyhouse.torture.client.Clients;
+import io.tallyhouse.torture.client.OptionalLoad;
+import io.tallyhouse.torture.fault.Fault;
+import io.tallyhouse.torture.fault.Nemesis;
+import io.tallyhouse.torture.fault.Network;
+import io.tallyhouse.torture.fault.Progress;
+import io.tallyhouse.torture.history.History;
+import io.tallyhouse.torture.history.HistoryEvent.Answered;
+import io.tallyhouse.torture.history.HistoryEvent.DisksFull;
+import io.tallyhouse.torture.history.HistoryEvent.Sent;
+import io.tallyhouse.torture.history.HistoryEvent.Struck;
+import io.tallyhouse.torture.history.HistoryEvent.Unexpected;
+import io.tallyhouse.torture.history.Span;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run: a cluster of three, clients, and faults until the time is up and enough has been done. */
+record Torture(
+        Path directory,
+        long seed,
+        Duration length,
+        List<Fault> faults,
+        Set<OptionalLoad> loads,
+        Map<String, String> overrides,
+        PrintWriter out) {
+    private static final Logger LOG = LoggerFactory.getLogger(Torture.class);
+
+    /** A slow machine gets this much longer to do enough. */
+    private static final Duration OVERTIME = Duration.ofMinutes(10);
+
+    /** Added to the production flags. They leave the compilers alone, since one has given wrong answers. */
+    private static final List<String> JVM_OPTIONS = List.of("-Xms256m", "-Xmx2g");
+
+    /** Short times and small buffers, so that all background work, flushes and copies of rows happen throughout. */
+    static final Map<String, String> SETTINGS = Map.of(
+            "cluster.shards",
+            "6",
+            "orphan.grace-seconds",
+            Long.toString(Clients.ORPHAN_GRACE.toSeconds()),
+            "iceberg.hold-seconds",
+            Long.toString(Clients.HOLD.toSeconds()),
+            "token.seconds",
+            "86400",
+            "compaction.quiet-seconds",
+            "5",
+            "compaction.threads",
+            "2",
+            "maintenance.lease-seconds",
+            "10",
+            "maintenance.poll-ms",
+            "300",
+            "replication.log-retained-bytes",
+            Integer.toString(4 << 20),
+            "replication.write-buffer-bytes",
+            Integer.toString(16 << 20));
+
+    /** Leaves the nodes' logs in the directory, and returns the record. */
+    History run() throws IOException, InterruptedException {
+        Map<String, String> settings = new HashMap<>(SETTINGS);
+        settings.putAll(overrides);
+        History history = new History();
+        LOG.debug("Starting a run with {}", settings);
+        try (LocalCluster cluster = LocalCluster.startTemporary(directory, 3, settings, JVM_OPTIONS);
+                Network network = new Network();
+                Nemesis nemesis = new Nemesis(cluster, network, history, faults, seed)) {
+            List<Address> fronts = new ArrayList<>();
+            for (ClusterFile.Entry node : cluster.nodes()) {
+                fronts.add(network.front(node));
+            }
+            try (Clients clients = new Clients(fronts, history, loads)) {
+                nemesis.takeOver();
+                clients.prepare(cluster.adminToken(), "", seed);
+                clients.start();
+                strike(nemesis, new Progress(history, clients.busyTables()), history);
+                nemesis.awaitRecovery();
+                clients.finish();
+                RecordedAudit.run(
+                        cluster.nodes().stream().map(ClusterFile.Entry::url).toList(),
+                        cluster.adminToken(),
+                        history,
+                        out);
+            } catch (IOException | RuntimeException stuck) {
+                history.unexpected("the run could not go on: " + Throwables.getStackTraceAsString(stuck));
+            }
+        }
+        noteLoggedErrors(directory, history);
+        return history;
+    }
+
+    static void report(Struck fault, long commits, PrintWriter out) {
+        out.printf(
+                Locale.ROOT,
+                "%6.1f to %6.1f s  %-32s %,7d commits so far%n",
+                fault.span().beginUs() / 1e6,
+                fault.span().endUs() / 1e6,
+                fault.fault(),
+                commits);
+    }
+
+    private void strike(Nemesis nemesis, Progress progress, History history) throws IOException, InterruptedException {
+        long endUs = history.nowUs() + TimeUnit.MICROSECONDS.convert(length);
+        long latestUs = endUs + TimeUnit.MICROSECONDS.convert(OVERTIME);
+        while (history.nowUs() < endUs || (history.nowUs() < latestUs && needsMore(history))) {
+            Struck fault = nemesis.strike(progress);
+            report(fault, history.all(Sent.class).count(), out);
+            awaitAcknowledgement(history, fault.span());
+        }
+    }
+
+    /** A run that has failed already needs no more. */
+    private boolean needsMore(History history) {
+        List<String> lacking = Coverage.shortfalls(history, loads).stream()
+                .map(Violation::evidence)
+                .toList();
+        boolean more =
+                !lacking.isEmpty() && history.all(Unexpected.class).findAny().isEmpty();
+        if (more) {
+            out.println("Going on, for lack of " + String.join("; ", lacking));
+        }
+        return more;
+    }
+
+    /** Faults that came faster than nodes can start would leave nothing to check. Recovery may still be under way. */
+    private static void awaitAcknowledgement(History history, Span fault) throws InterruptedException {
+        long latestUs = history.nowUs() + TimeUnit.MINUTES.toMicros(1);
+        while (history.nowUs() < latestUs
+                && history.all(Answered.class)
+                                .filter(answer -> answer.status() == 200 && fault.isBefore(answer.span()))
+                                .count()
+                        < 50) {
+            Thread.sleep(200);
+        }
+    }
+
+    /** Clients see a bug only as a 500, which a fault could also cause. */
+    static void noteLoggedErrors(Path directory, History history) throws IOException {
+        boolean disksWereFull = history.all(DisksFull.class).findAny().isPresent();
+        try (DirectoryStream<Path> logs = Files.newDirectoryStream(directory, "node*.log")) {
+            for (Path log : logs) {
+                String blow = Fault.DAMAGED_FILES + " " + MoreFiles.getNameWithoutExtension(log);
+                boolean wasDamaged = history.all(Struck.class)
+                        .anyMatch(struck -> struck.fault().equals(blow));
+                Files.readAllLines(log).stream()
+                        .filter(line -> line.contains(" ERROR ") && !(wasDamaged && line.contains("damaged")))
+                        .filter(line -> !(disksWereFull && line.contains("No space left")))
+                        .forEach(line -> history.unexpected(log.getFileName() + " has " + line));
+            }
+        }
+    }
+}

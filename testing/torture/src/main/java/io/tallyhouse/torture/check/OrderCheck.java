@@ -1,0 +1,64 @@
+package io.tallyhouse.torture.check;
+
+import static java.util.Comparator.comparingLong;
+
+import io.tallyhouse.torture.history.HistoryEvent.HeadSeen;
+import io.tallyhouse.torture.history.HistoryEvent.Sent;
+import io.tallyhouse.torture.history.HistoryEvent.Terms;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One table's snapshot ids, against real time and against the terms of its commits. */
+record OrderCheck(List<CommitFate> commits, List<HeadSeen> heads, Consumer<Violation> report) {
+    /** Returns the highest id that was known at each time. */
+    HighWater run() {
+        List<CommitFate> landed = commits.stream()
+                .filter(CommitFate::landed)
+                .sorted(comparingLong(CommitFate::snapshotId))
+                .toList();
+        HighWater known = new HighWater();
+        landed.forEach(commit -> known.note(commit.success().orElseThrow().span(), commit.snapshotId()));
+        heads.forEach(head -> known.note(head.span(), head.snapshotId()));
+        for (HeadSeen head : heads) {
+            long least = known.before(head.span().beginUs());
+            if (head.snapshotId() < least) {
+                report.accept(Promise.FRESH.brokenBy("%s began after snapshot %d was known", head, least));
+            }
+        }
+        CommitFate previous = null;
+        for (CommitFate commit : landed) {
+            boolean mayShare = previous != null && previous.isPost() && commit.isPost();
+            long taken = Math.max(
+                    previous == null || mayShare ? 0 : previous.snapshotId(),
+                    known.before(commit.sent().span().beginUs()));
+            if (commit.snapshotId() <= taken) {
+                report.accept(Promise.INCREASING.brokenBy("%s came after snapshot %d", commit, taken));
+            }
+            previous = commit;
+        }
+        checkConflicts(landed);
+        return known;
+    }
+
+    private void checkConflicts(List<CommitFate> landed) {
+        boolean restoresAreKnown = commits.stream().noneMatch(commit -> commit.isRestore() && commit.isInDoubt());
+        Map<String, CommitFate> removers = new HashMap<>();
+        for (CommitFate commit : landed) {
+            Sent sent = commit.sent();
+            if (sent.terms() == Terms.BASE && commit.snapshotId() != sent.snapshotId() + 1) {
+                report.accept(Promise.CONFLICTS.brokenBy("%s landed on another base", commit));
+            }
+            if (commit.isRestore()) {
+                removers.clear();
+            }
+            for (String path : sent.removedPaths()) {
+                CommitFate earlier = removers.put(path, commit);
+                if (earlier != null && restoresAreKnown) {
+                    report.accept(Promise.CONFLICTS.brokenBy("%s and %s removed the same file", earlier, commit));
+                }
+            }
+        }
+    }
+}

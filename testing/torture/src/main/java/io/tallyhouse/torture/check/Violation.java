@@ -1,0 +1,3 @@
+package io.tallyhouse.torture.check;
+
+public record Violation(Promise promise, String evidence) {}

@@ -1,0 +1,61 @@
+package io.tallyhouse.torture.client;
+
+import io.tallyhouse.torture.history.HistoryEvent.Inherited;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Passes one name from table to table, and sends each the requests of the last, which give only that name. */
+final class Succession {
+    private static final String NAME = "heir";
+    private static final String FORMER_NAME = "retired";
+
+    private final Caller caller;
+    /** Every table gets the same post, so a copy that waited through several of them adds nothing unforeseen. */
+    private final UUID postKey = UUID.randomUUID();
+
+    private @Nullable KeyedRequest lastRestore;
+    private boolean hasRetired;
+
+    Succession(Caller caller) {
+        this.caller = caller;
+    }
+
+    void reign() {
+        long beginUs = caller.history().nowUs();
+        KeyedRequest.create(caller, NAME).mustSucceed(caller);
+        TorturedTable table = TorturedTable.named(caller.tenant(), NAME);
+        SentChange post = new Poster(caller, table).repeatable(postKey);
+        caller.oneForEachNode().forEach(post::attempt);
+        long posted = post.settle(caller).orThrow("a post to " + table.id()).snapshotId();
+        SentChange.append(caller, table, List.of(Patient.get(table::uploadRow))).settle(caller);
+        resendLastRestore();
+        new Watcher(caller, table).readEverything();
+        lastRestore = new KeyedRequest("POST", table.route("/restore"), Map.of("snapshot-id", posted));
+        lastRestore.mustSucceed(caller);
+        vacate();
+        caller.history().add(new Inherited(caller.history().since(beginUs), table.id()));
+    }
+
+    /** If it reached the name's new table, it would take a row from that. */
+    private void resendLastRestore() {
+        if (lastRestore != null) {
+            for (Caller loyal : caller.oneForEachNode()) {
+                AttemptReply reply = lastRestore.attempt(loyal);
+                if (!reply.isOpen() && reply.status() != 410) {
+                    caller.history().unexpected("a restore of the name's last table got " + reply);
+                }
+            }
+        }
+    }
+
+    private void vacate() {
+        if (hasRetired) {
+            KeyedRequest.drop(caller, FORMER_NAME).mustSucceed(caller);
+        }
+        hasRetired = caller.random().nextBoolean();
+        (hasRetired ? KeyedRequest.rename(caller, NAME, FORMER_NAME) : KeyedRequest.drop(caller, NAME))
+                .mustSucceed(caller);
+    }
+}

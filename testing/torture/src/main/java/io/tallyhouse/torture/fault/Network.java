@@ -1,0 +1,70 @@
+package io.tallyhouse.torture.fault;
+
+import io.tallyhouse.cli.local.ClusterFile;
+import io.tallyhouse.server.config.ConfigFile;
+import io.tallyhouse.torture.client.Address;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Puts a relay on every path between two nodes, and between the clients and each node. */
+public final class Network implements AutoCloseable {
+    static final String CLIENTS = "clients";
+
+    private record Direction(String from, String to) {}
+
+    private final Map<Direction, Valve> valves = new HashMap<>();
+    private final List<TcpProxy> relays = new ArrayList<>();
+
+    /** The node as clients reach it. */
+    public Address front(ClusterFile.Entry node) throws IOException {
+        return new Address(
+                node.id(),
+                URI.create("http://" + relay(CLIENTS, node.id(), node.url().getPort())),
+                URI.create("http://" + relay(CLIENTS, node.id(), node.s3Url().getPort())));
+    }
+
+    /** From its next start, the node dials its peers through relays. */
+    void reroute(String node, Path configFile, List<String> peers) throws IOException {
+        Map<String, String> lines = ConfigFile.read(configFile);
+        for (String peer : peers) {
+            String key = "member." + peer + ".peer-address";
+            lines.put(
+                    key, relay(node, peer, URI.create("tcp://" + lines.get(key)).getPort()));
+        }
+        ConfigFile.write(configFile, lines);
+    }
+
+    void set(String from, String to, Valve.Setting setting) {
+        valve(from, to).set(setting);
+    }
+
+    void setBothWays(String one, String other, Valve.Setting setting) {
+        set(one, other, setting);
+        set(other, one, setting);
+    }
+
+    void heal() {
+        valves.values().forEach(valve -> valve.set(Valve.Setting.OPEN));
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (TcpProxy relay : relays) {
+            relay.close();
+        }
+    }
+
+    private String relay(String from, String to, int port) throws IOException {
+        relays.add(new TcpProxy(port, valve(from, to), valve(to, from)));
+        return relays.getLast().address();
+    }
+
+    private Valve valve(String from, String to) {
+        return valves.computeIfAbsent(new Direction(from, to), _ -> new Valve());
+    }
+}

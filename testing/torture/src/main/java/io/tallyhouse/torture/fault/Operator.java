@@ -1,0 +1,46 @@
+package io.tallyhouse.torture.fault;
+
+import io.tallyhouse.bench.faults.Machine;
+import io.tallyhouse.bench.faults.Monitor;
+import io.tallyhouse.torture.history.History;
+import java.io.IOException;
+import java.util.List;
+
+/** Looks after the cluster as its operator would, and does only what the manual tells one to. */
+record Operator(List<Machine> machines, Machine damageable, Monitor monitor, History history) implements AutoCloseable {
+    void awaitRedundancy() throws IOException, InterruptedException {
+        monitor.awaitRedundancy(() -> {
+            reviveTheDead();
+            for (Machine machine : machines) {
+                if (monitor.hasHaltedReplica(machine.url())) {
+                    restartHalted(machine);
+                }
+            }
+            return machines.stream().map(Machine::url).toList();
+        });
+    }
+
+    /** Call only when every node should be up. */
+    void reviveTheDead() throws IOException {
+        for (Machine machine : machines) {
+            if (!machine.isUp()) {
+                history.unexpected(machine + " died by itself");
+                machine.start();
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        monitor.close();
+    }
+
+    /** A replica that meets damaged rows halts until its node is restarted. */
+    private void restartHalted(Machine machine) throws IOException {
+        if (!machine.equals(damageable)) {
+            history.unexpected(machine + " halted a replica, though its disk was never damaged");
+        }
+        machine.stop();
+        machine.start();
+    }
+}

@@ -1,0 +1,126 @@
+package io.tallyhouse.torture.fault;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.bench.faults.Machine;
+import io.tallyhouse.cli.local.LocalCluster;
+import io.tallyhouse.client.Admin;
+import io.tallyhouse.client.ClusterStatus;
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.server.config.Members;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Changes the members, and kills a founder during each move. In the end the founders are alone again, as clients need. */
+final class Reshaper implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofMinutes(4);
+    private static final Duration POLL = Duration.ofMillis(250);
+    private static final int LONGEST_PAUSE_MS = 3_000;
+
+    private final LocalCluster cluster;
+    private final List<Machine> founders;
+    private final Tallyhouse house;
+
+    Reshaper(LocalCluster cluster, List<Machine> founders) {
+        this.cluster = cluster;
+        this.founders = founders;
+        this.house = Tallyhouse.connect(founders.stream().map(Machine::url).toList());
+    }
+
+    void addShard(Random random) throws IOException, InterruptedException {
+        int count = admin().cluster().shards().size() + 1;
+        order(admin -> admin.setShardCount(count));
+        disturbUntil(random, "a new shard", status -> status.shards().size() == count);
+    }
+
+    /** All that the victim holds goes to a visitor, and comes back. */
+    void drain(Machine victim, Random random) throws IOException, InterruptedException {
+        Machine visitor = add(Optional.empty(), random);
+        order(admin -> admin.drainNode(victim.id()));
+        disturbUntil(
+                random,
+                "the drain of " + victim,
+                status -> status.node(victim.id())
+                        .filter(node -> node.state().equals("drained"))
+                        .isPresent());
+        order(admin -> admin.resumeNode(victim.id()));
+        remove(visitor, random);
+    }
+
+    /** A visitor dies for good with its share, and another takes its place. */
+    void replace(Random random) throws IOException, InterruptedException {
+        Machine lost = add(Optional.empty(), random);
+        lost.kill();
+        remove(add(Optional.of(lost.id()), random), random);
+    }
+
+    @Override
+    public void close() {
+        house.close();
+    }
+
+    private Machine add(Optional<String> replaces, Random random) throws IOException, InterruptedException {
+        Machine visitor = new Machine(
+                cluster, cluster.addNode(node -> order(admin -> admin.addNode(Members.toRequest(node, replaces)))));
+        disturbUntil(
+                random,
+                "the arrival of " + visitor,
+                status -> status.node(visitor.id())
+                                .filter(node -> node.placementGroups() > 0)
+                                .isPresent()
+                        && replaces.flatMap(status::node).isEmpty());
+        return visitor;
+    }
+
+    private void remove(Machine visitor, Random random) throws IOException, InterruptedException {
+        order(admin -> admin.removeNode(visitor.id()));
+        disturbUntil(
+                random,
+                "the removal of " + visitor,
+                status -> status.node(visitor.id()).isEmpty() && !visitor.isUp());
+    }
+
+    private void disturbUntil(Random random, String change, Predicate<ClusterStatus> done)
+            throws IOException, InterruptedException {
+        Machine bystander = founders.get(random.nextInt(founders.size()));
+        Thread.sleep(random.nextInt(LONGEST_PAUSE_MS));
+        bystander.kill();
+        Thread.sleep(random.nextInt(LONGEST_PAUSE_MS));
+        bystander.start();
+        Instant latest = Instant.now().plus(PATIENCE);
+        for (ClusterStatus status = admin().cluster();
+                !(status.settled() && status.allHealthy() && done.test(status));
+                status = admin().cluster()) {
+            if (Instant.now().isAfter(latest)) {
+                throw new IOException(change + " did not end: " + status);
+            }
+            Thread.sleep(POLL);
+        }
+    }
+
+    /** Every order may be given again. */
+    private void order(Consumer<Admin> order) {
+        for (Instant latest = Instant.now().plus(PATIENCE); ; Uninterruptibles.sleepUninterruptibly(POLL)) {
+            try {
+                order.accept(admin());
+                return;
+            } catch (RequestException failed) {
+                boolean mayPass = failed.failure() == Failure.UNAVAILABLE || failed.failure() == Failure.UNKNOWN;
+                if (!mayPass || Instant.now().isAfter(latest)) {
+                    throw failed;
+                }
+            }
+        }
+    }
+
+    private Admin admin() {
+        return house.admin(cluster.adminToken());
+    }
+}
