@@ -12,10 +12,6 @@
   <artifactId>tallyhouse-catalog</artifactId>
   <description>The shard state machines: names, tables, pins, expiry</description>
 
-  <properties>
-    <forkCount>0.125C</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>

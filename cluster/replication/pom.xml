@@ -52,22 +52,6 @@
 
   <build>
     <plugins>
-      <!-- The tests cause errors on purpose. -Dlog.level=INFO shows them. -->
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <systemPropertyVariables>
-            <logback.configurationFile>logback-replication.xml</logback.configurationFile>
-          </systemPropertyVariables>
-          <!-- Most of their time is spent waiting out timeouts. -->
-          <properties>
-            <configurationParameters>
-              junit.jupiter.execution.parallel.enabled = true
-              junit.jupiter.execution.parallel.mode.classes.default = concurrent
-            </configurationParameters>
-          </properties>
-        </configuration>
-      </plugin>
       <!-- Other modules' tests use this module's in-memory implementations and contract suites. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -76,6 +60,9 @@
             <goals>
               <goal>test-jar</goal>
             </goals>
+            <configuration>
+              <excludes>logback-test.xml</excludes>
+            </configuration>
           </execution>
         </executions>
       </plugin>

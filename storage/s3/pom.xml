@@ -13,10 +13,6 @@
   <artifactId>tallyhouse-s3</artifactId>
   <description>The store's S3 front</description>
 
-  <properties>
-    <forkCount>0.125C</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>

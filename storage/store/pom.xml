@@ -13,10 +13,6 @@
   <artifactId>tallyhouse-store</artifactId>
   <description>The replicated object store</description>
 
-  <properties>
-    <forkCount>0.125C</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>

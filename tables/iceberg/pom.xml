@@ -13,10 +13,6 @@
   <artifactId>tallyhouse-iceberg</artifactId>
   <description>Rendering tables as Iceberg, and importing Iceberg commits</description>
 
-  <properties>
-    <forkCount>0.125C</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>

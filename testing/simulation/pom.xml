@@ -13,10 +13,6 @@
   <artifactId>tallyhouse-simulation</artifactId>
   <description>Replication, the catalog and collection on a simulated network, disk and clock</description>
 
-  <properties>
-    <forkCount>0.125C</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>

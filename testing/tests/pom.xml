@@ -79,7 +79,7 @@
         <executions>
           <execution>
             <id>older-sdk</id>
-            <phase>pre-integration-test</phase>
+            <phase>package</phase>
             <goals>
               <goal>copy</goal>
             </goals>
@@ -96,7 +96,7 @@
           </execution>
         </executions>
       </plugin>
-      <!-- Classes named *IT start real clusters, and each wants about five cores. Pick some with -Dit.test=NameIT. -->
+      <!-- Classes named *IT start real clusters. scripts/test runs them side by side. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
@@ -107,26 +107,10 @@
         </configuration>
         <executions>
           <execution>
-            <id>side-by-side</id>
-            <goals>
-              <goal>integration-test</goal>
-            </goals>
-            <configuration>
-              <excludedGroups>whole-machine</excludedGroups>
-              <forkCount>0.2C</forkCount>
-              <!-- The short classes of `sql` then come last, so that all forks end at about the same time. -->
-              <runOrder>alphabetical</runOrder>
-            </configuration>
-          </execution>
-          <execution>
-            <id>alone</id>
             <goals>
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
-            <configuration>
-              <groups>whole-machine</groups>
-            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -5,12 +5,13 @@ import os
 import random
 import socket
 import subprocess
-from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
 LAUNCHER = Path(__file__).parents[3] / "tallyhouse"
 PORTS_PER_CLUSTER = 100
+
+_reservations: list[socket.socket] = []
 
 
 @dataclass(frozen=True)
@@ -43,14 +44,19 @@ class Cluster:
 
 
 def free_ports() -> int:
-    """The first of a run of unused ports, below those that the kernel gives to outgoing connections."""
+    """The first of a run of unused ports, below those that the kernel gives to outgoing connections.
+
+    This process listens on the last of them until it ends, which tells the tests beside it that the run is taken.
+    """
     candidates = range(20_000, 32_000, PORTS_PER_CLUSTER)
     for first in random.sample(candidates, len(candidates)):
-        with ExitStack() as sockets:
-            try:
-                for port in range(first, first + PORTS_PER_CLUSTER):
-                    sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
-            except OSError:
-                continue
+        *usable, last = range(first, first + PORTS_PER_CLUSTER)
+        try:
+            _reservations.append(socket.create_server(("127.0.0.1", last)))
+            for port in usable:
+                with socket.socket() as probe:
+                    probe.bind(("127.0.0.1", port))
+        except OSError:
+            continue
         return first
     raise RuntimeError("no run of free ports")

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 /** Its clients take all the CPU that they can get, which would starve the tests that time a recovery. */
-@Tag("whole-machine")
+@Tag("own-cores-8")
 class TortureIT {
     /** A slow machine makes this longer, and fails it only if ten more minutes do not get enough acknowledged. */
     @Test

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.TestFactory;
  * Every pair of fates on two of three nodes. Each case serves every acknowledged write, or refuses and says why.
  * {@code -Dcases=REGEX} picks some by their names.
  */
-@Tag("whole-machine")
+@Tag("own-cores-10")
 class DiskPairsIT {
     private static final Pattern CHOSEN = Pattern.compile(System.getProperty("cases", ""));
     private static final int CASES_PER_LANE =

@@ -9,11 +9,13 @@ import io.tallyhouse.harness.TestNode;
 import io.tallyhouse.tests.client.CommandRun;
 import java.io.IOException;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An ordinary week under load: one machine is away, the others reboot, and nobody is called. */
+@Tag("own-cores-6")
 class GoneMachineIT {
     static final Duration GONE_FOR = Duration.ofSeconds(30);
 

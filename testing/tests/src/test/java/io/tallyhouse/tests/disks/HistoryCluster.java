@@ -28,6 +28,8 @@ final class HistoryCluster {
             .with("member.node1.roles", "catalog,store")
             .with("member.node2.roles", "catalog,store")
             .with("member.node3.roles", "catalog,store")
+            // As under ZGC, so that the archive of classes that scripts/test makes fits these nodes too.
+            .withJvmOptions("-XX:-UseCompressedOops")
             .withJvmOptions("-XX:TieredStopAtLevel=1", "-XX:-UseZGC", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2");
 
     private final List<Images> images = new ArrayList<>();

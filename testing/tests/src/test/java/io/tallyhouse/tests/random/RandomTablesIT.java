@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Random tables give every reader the rows that a plain model gives. {@code scripts/random-tables} runs other seeds. */
+/** Random tables give every reader the rows that a plain model gives. {@code -Drandom.seed=N} runs other seeds. */
 class RandomTablesIT {
     /** Together they draw every type, transform and step, and catch the journal's planted faults. */
     private static final long[] SEEDS = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 26, 29, 31, 59, 70, 10397, 10911};

@@ -1,3 +1,4 @@
+<!-- The tests cause errors on purpose. -Dlog.level=INFO shows them. -->
 <configuration>
   <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
     <encoder>

@@ -1,0 +1,40 @@
+"""Archives the classes that a cluster test loads, so that its JVMs map them and need not parse and verify them.
+
+That saves a third of the CPU time of a node's start, and leaves the compilers alone: journal/design/ci-time.md.
+"""
+
+import re
+import subprocess
+import time
+from pathlib import Path
+
+from . import jobs
+from .build import libraries
+from .commands import JAVA, Commands
+from .costs import Costs
+from .suites import Suite
+
+TRAINING_TEST = "MainPathIT#committedRows*"
+TRAINING_LIMIT_SECONDS = 300
+# An archive fits only JVMs that lay their objects out alike, and this is how a node does.
+OBJECT_LAYOUT = ["-XX:+UseCompactObjectHeaders", "-XX:-UseCompressedOops"]
+
+
+def create(training: Suite, scratch: Path) -> list[str]:
+    """Returns the options that make a JVM use the archive. Without one the tests are only slower."""
+    began = time.monotonic()
+    listing = ["-XX:TieredStopAtLevel=1", f"-XX:DumpLoadedClassList={scratch}/%p.loaded"]
+    list(jobs.run([training], Costs(), Commands([], {training.directory: listing}), scratch, TRAINING_LIMIT_SECONDS))
+    (scratch / "classes").write_text(_merge(list(scratch.glob("*.loaded"))))
+    options = [*OBJECT_LAYOUT, f"-XX:SharedArchiveFile={scratch}/classes.jsa", "-Xlog:cds*=off,aot*=off"]
+    dump = ["-Xshare:dump", "-XX:+UseZGC", f"-XX:SharedClassListFile={scratch}/classes"]
+    if subprocess.run([JAVA, *options, *dump, "--class-path", libraries(training.directory)]).returncode:
+        return []
+    print(f"Archived the nodes' classes in {time.monotonic() - began:.0f} s.")
+    return options
+
+
+def _merge(lists: list[Path]) -> str:
+    """Each JVM numbers the classes in its own way, and a killed one leaves half of its last line."""
+    lines = (line for file in lists for line in file.read_text().splitlines()[:-1] if " source: " not in line)
+    return "\n".join(dict.fromkeys(re.sub(r" id: \d+$", "", line) for line in lines if not line.startswith("@cp")))

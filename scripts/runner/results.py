@@ -1,0 +1,60 @@
+"""Judges a suite that has ended, from its exit code and its report in JUnit's XML."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from xml.etree import ElementTree
+
+FAILURE_LINES = 8
+LOG_LINES = 20
+
+
+@dataclass
+class Verdict:
+    passed: int
+    skipped: int
+    failures: list[str]
+
+    @property
+    def tests(self) -> int:
+        return self.passed + self.skipped + len(self.failures)
+
+
+def judge(output: Path, exit_code: int, *, timed_out: bool, has_tests: bool) -> Verdict:
+    verdict = Verdict(0, 0, [])
+    for report in output.glob("TEST-*.xml"):
+        try:
+            for case in ElementTree.parse(report).iter("testcase"):
+                _count(case, verdict)
+        except ElementTree.ParseError as problem:
+            verdict.failures.append(f"{report.name} is unreadable: {problem}")
+    if timed_out:
+        verdict.failures.append("timed out; its log ends with the stacks of its threads")
+    elif exit_code != 0 and not verdict.failures:
+        verdict.failures.append("\n".join([f"exited with {exit_code}", *log_lines(output)[-LOG_LINES:]]))
+    elif has_tests and not verdict.passed and not verdict.failures:
+        verdict.failures.append("ran no test")
+    return verdict
+
+
+def log_lines(output: Path) -> list[str]:
+    return (output / "log").read_text(errors="replace").splitlines()
+
+
+def _count(case: ElementTree.Element, verdict: Verdict) -> None:
+    problem = next((child for child in case if child.tag in ("failure", "error")), None)
+    skip = case.find("skipped")
+    if problem is not None:
+        verdict.failures.append("\n".join([case.get("name", ""), *_gist(problem.text or problem.get("message") or "")]))
+    # The test of a known issue has run, and has failed as it should.
+    elif skip is None or skip.get("type") == "pytest.xfail":
+        verdict.passed += 1
+    else:
+        verdict.skipped += 1
+
+
+def _gist(trace: str) -> list[str]:
+    """What pytest marks as the error, or a Java trace without the frames of libraries."""
+    lines = [line for line in trace.splitlines() if line.strip()]
+    marked = [line for line in lines if line.startswith(("E  ", ">  "))]
+    ours = [line for line in lines if not line.startswith("\tat ") or "io.tallyhouse" in line]
+    return (marked or ours)[:FAILURE_LINES]
