@@ -1,5 +1,5 @@
 # For `promtool test rules`: each fault raises its own alert, and a healthy node raises none.
-rule_files: [../../deploy/alerts.yml]
+rule_files: [../../../deploy/alerts.yml]
 tests:
   - name: healthy
     interval: 1m
