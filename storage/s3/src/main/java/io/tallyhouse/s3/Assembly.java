@@ -17,8 +17,12 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Joins an upload's parts into their object. Any node may run it, any number of times, also at once. */
-record Assembly(ObjectStore store, Completion completion) {
+/**
+ * Joins an upload's parts into their object. Any node may run it, any number of times, also at once.
+ *
+ * @param wantsNewKey the request has {@code If-None-Match: *}. Only other bytes fail that, since the same may be a resend's
+ */
+record Assembly(ObjectStore store, Completion completion, boolean wantsNewKey) {
     private static final Logger LOG = LoggerFactory.getLogger(Assembly.class);
 
     StoredObject run() throws IOException {
@@ -29,7 +33,7 @@ record Assembly(ObjectStore store, Completion completion) {
         if (found.getLast()
                 .filter(existing -> existing.size() != completion.size())
                 .isPresent()) {
-            throw S3Exception.keyTaken();
+            throw keyTaken();
         }
         List<StoredObject> parts = found.subList(0, completion.parts().size()).stream()
                 .flatMap(Optional::stream)
@@ -48,6 +52,9 @@ record Assembly(ObjectStore store, Completion completion) {
                 index -> store.read(parts.get(index), 0, parts.get(index).size()))) {
             return store.put(completion.key(), content);
         } catch (RequestException failed) {
+            if (failed.failure() == Failure.ALREADY_EXISTS) {
+                throw keyTaken();
+            }
             if (failed.failure() != Failure.NOT_FOUND) {
                 throw failed;
             }
@@ -66,15 +73,19 @@ record Assembly(ObjectStore store, Completion completion) {
             offsets[index + 1] = offsets[index] + completion.parts().get(index).size();
         }
         if (object.size() != completion.size()) {
-            throw S3Exception.keyTaken();
+            throw keyTaken();
         }
         try (InputStream content =
                 verified(index -> store.read(object, offsets[index], offsets[index + 1] - offsets[index]))) {
             content.transferTo(OutputStream.nullOutputStream());
         } catch (S3Exception otherBytes) {
-            throw S3Exception.keyTaken();
+            throw keyTaken();
         }
         return object;
+    }
+
+    private S3Exception keyTaken() {
+        return wantsNewKey ? ObjectWrites.keyExists() : S3Exception.keyTaken();
     }
 
     /** All parts in order, opened one at a time. */

@@ -42,8 +42,8 @@ record MultipartUploads(ObjectStore store, ObjectWrites writes, RandomGenerator 
         Upload upload = resume(call);
         Completion completion = Completion.read(call, upload);
         Payload.checkSize(completion.size(), maxObjectBytes);
-        writes.checkConditions(call);
-        SlowReply.send(call.exchange(), new Assembly(store, completion)::run, object -> {
+        Assembly assembly = new Assembly(store, completion, ObjectWrites.wantsNewKey(call));
+        SlowReply.send(call.exchange(), assembly::run, object -> {
             ObjectWrites.giveReceipt(call, writes.receipts().issue(object));
             return result("CompleteMultipartUploadResult", upload).add("ETag", ETags.of(object));
         });

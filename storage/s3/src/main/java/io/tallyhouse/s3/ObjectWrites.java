@@ -89,15 +89,23 @@ record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBy
     }
 
     /** No write replaces another, so {@code If-None-Match: *} only adds a refusal of the same bytes. */
-    void checkConditions(Call call) {
+    private void checkConditions(Call call) {
+        if (wantsNewKey(call) && store.find(call.key()).isPresent()) {
+            throw keyExists();
+        }
+    }
+
+    static boolean wantsNewKey(Call call) {
         String ifNoneMatch = call.exchange().header(HttpHeaderNames.IF_NONE_MATCH);
         if (call.exchange().header(HttpHeaderNames.IF_MATCH) != null
                 || (ifNoneMatch != null && !ifNoneMatch.equals("*"))) {
             throw S3Error.NOT_IMPLEMENTED.because("objects are written once; the only condition is If-None-Match: *");
         }
-        if (ifNoneMatch != null && store.find(call.key()).isPresent()) {
-            throw S3Error.PRECONDITION_FAILED.because("the key exists");
-        }
+        return ifNoneMatch != null;
+    }
+
+    static S3Exception keyExists() {
+        return S3Error.PRECONDITION_FAILED.because("the key exists");
     }
 
     static S3Exception markerWithContent() {

@@ -98,6 +98,32 @@ class MultipartTest {
     }
 
     @Test
+    void soDoesOneThatAsksForANewKey() {
+        List<CompletedPart> parts = uploadBoth();
+
+        assertThat(completeIfNew(front, parts)).isEqualTo(completeIfNew(otherNode, parts));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void otherBytesFailThatCondition(int longerBy) {
+        List<CompletedPart> parts = uploadBoth();
+        front.put(KEY, new byte[WHOLE.length + longerBy]);
+
+        assertRefused(412, "PreconditionFailed", () -> completeIfNew(front, parts));
+    }
+
+    private String completeIfNew(Front node, List<CompletedPart> parts) {
+        return node.client
+                .completeMultipartUpload(request -> request.bucket(BUCKET)
+                        .key(KEY)
+                        .uploadId(uploadId)
+                        .ifNoneMatch("*")
+                        .multipartUpload(upload -> upload.parts(parts)))
+                .eTag();
+    }
+
+    @Test
     void aCompletionThatIsOvertakenByItsResendSucceedsToo() {
         List<CompletedPart> parts = uploadBoth();
         AtomicReference<String> resent = new AtomicReference<>();
