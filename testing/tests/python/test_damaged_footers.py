@@ -1,52 +1,70 @@
-"""One flipped bit in a posted footer, which makes an optional column required."""
+"""One flipped bit in a posted footer, which changes whether a column is required."""
+
+import re
+from typing import Any
 
 import pyarrow as pa
 import pytest
 
-from tenants import NAMESPACE, Tenant, ids_in, parquet
+from tenants import NAMESPACE, NativeTable, Tenant, parquet, rows
 
-IDS = [10, 11, 12, 13, 14, 15]
-# In Thrift's compact form, the column's repetition and then its name.
-OPTIONAL_ID = b"\x25\x02\x18\x02id"
-REQUIRED_ID = b"\x25\x00\x18\x02id"
-# A list of the counts of nulls and of values, and an empty one.
-HISTOGRAM = b"\x19\x26\x00\x0c"
-NO_HISTOGRAM = b"\x19\x06"
-
-
-class OtherValuesError(Exception):
-    pass
-
-
-def without_histogram(file: bytes) -> bytes:
-    """Many writers store none, but pyarrow always does."""
-    assert file.count(HISTOGRAM) == 1
-    footer_bytes = int.from_bytes(file[-8:-4], "little") - len(HISTOGRAM) + len(NO_HISTOGRAM)
-    return file[:-8].replace(HISTOGRAM, NO_HISTOGRAM) + footer_bytes.to_bytes(4, "little") + file[-4:]
-
-
-@pytest.mark.parametrize(
-    "has_histograms",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=OtherValuesError, reason="the levels are decoded as values"),
-        ),
-    ],
+COLUMNS = {
+    "longs": [10, 11, 12, 13, 14, 15],
+    "zeros": [0] * 100,
+    "holes": [10, None, 12, None, 14, 15] * 5,
+    "text": ["a", "bb", "", "a"],
+    "flags": [True, False, True],
+    "lists": [[1, 2], [3]],
+    "structs": [{"x": 1}, {"x": 2}],
+}
+# In Thrift's compact form, a column's repetition and then the start of its name.
+REPETITION = re.compile(rb"[\x15\x25\x35]([\x00\x02])\x18(?:\x01[cx]|\x07element)")
+# The histograms of both kinds of level, which end a column's metadata.
+HISTOGRAMS = re.compile(
+    rb"([\x19\x29])(?:\x06|\x26..)\x19(?:\x06|\x26N{2}|\x36N{3}|\x46N{4})(?=\0\0)".replace(
+        b"N", rb"(?:[\x80-\xff]?[\0-\x7f])"
+    ),
+    re.DOTALL,
 )
-def test_a_column_that_became_required_is_refused(tenant: Tenant, has_histograms: bool) -> None:
-    table = tenant.pyiceberg().create_table(f"{NAMESPACE}.ids", pa.schema([("id", pa.int64())]))
-    sound = parquet(pa.table({"id": IDS}), write_page_checksum=True)
-    if not has_histograms:
-        sound = without_histogram(sound)
-    assert sound.count(OPTIONAL_ID) == 1
 
-    def post(file: bytes) -> None:
-        tenant.call("POST", f"namespaces/{NAMESPACE}/tables/ids/files", data=file)
-        if (ids := ids_in(table.refresh())) != IDS:
-            raise OtherValuesError(ids)
 
-    with pytest.raises(AssertionError, match=r"400.*damaged"):
-        post(sound.replace(OPTIONAL_ID, REQUIRED_ID))
-    post(sound)
+def without_histograms(file: bytes) -> bytes:
+    """They would give the damage away. Many writers store none, but pyarrow always does."""
+    start = len(file) - 8 - int.from_bytes(file[-8:-4], "little")
+    footer = HISTOGRAMS.sub(b"\\1\x06\x19\x06", file[start:-8])
+    return file[:start] + footer + len(footer).to_bytes(4, "little") + file[-4:]
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize("has_dictionary", [False, True])
+@pytest.mark.parametrize("values", COLUMNS.values(), ids=COLUMNS)
+def test_a_column_that_became_required_or_optional_is_refused(
+    tenant: Tenant, values: list[Any], has_dictionary: bool, version: str
+) -> None:
+    optional = pa.table({"c": values})
+    loaded = tenant.pyiceberg().create_table(f"{NAMESPACE}.flipped", optional.schema)
+    table = NativeTable(tenant, "flipped")
+    required = pa.schema([optional.field("c").with_nullable(False)])
+    sources = [optional] if None in values else [optional, optional.cast(required)]
+
+    for source in sources:
+        sound = without_histograms(
+            parquet(source, use_dictionary=has_dictionary, data_page_version=version, store_schema=False)
+        )
+        places = [found.start(1) for found in REPETITION.finditer(sound)]
+        assert places
+        for place in places:
+            damaged = bytearray(sound)
+            damaged[place] ^= 2
+            with pytest.raises(AssertionError, match=r"400.*damaged.*is required"):
+                table.call("POST", "files", data=bytes(damaged))
+        table.call("POST", "files", data=sound)
+
+    assert loaded.refresh().scan().to_arrow()["c"].to_pylist() == values * len(sources)
+
+
+def test_histograms_show_it_even_in_a_trusted_footer(table: NativeTable) -> None:
+    damaged = parquet(rows(1, 2), write_page_checksum=True).replace(b"\x25\x02\x18\x02id", b"\x25\x00\x18\x02id")
+
+    with pytest.raises(AssertionError, match=r"400.*damaged.*other levels"):
+        table.call("POST", "files?trust-footer=true", data=damaged)

@@ -2,11 +2,15 @@ package io.tallyhouse.data.parquet;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tallyhouse.data.pages.PageFit;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.zip.CRC32;
 import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.page.DataPage;
 import org.apache.parquet.column.page.DataPageV1;
@@ -26,11 +30,16 @@ final class ChunkPages implements PageReader {
     private record Page(PageHeader header, ByteBuffer body) {}
 
     private final ColumnMetaData chunk;
+    private final ColumnDescriptor column;
+    private final boolean mayBePadded;
     private final PageCodecs codecs;
     private final Queue<Page> pages = new ArrayDeque<>(2);
     private @Nullable Page dictionary;
 
-    ChunkPages(ColumnMetaData chunk, ByteBuffer bytes, PageCodecs codecs) {
+    ChunkPages(
+            ColumnMetaData chunk, ColumnDescriptor column, boolean mayBePadded, ByteBuffer bytes, PageCodecs codecs) {
+        this.column = column;
+        this.mayBePadded = mayBePadded;
         this.chunk = chunk;
         this.codecs = codecs;
         long values = 0;
@@ -77,8 +86,10 @@ final class ChunkPages implements PageReader {
 
     private DataPage firstVersion(Page page) {
         DataPageHeader header = page.header().data_page_header;
+        ByteBuffer plain = held(whole(page));
+        new PageFit(column, header.num_values, header.encoding).require(plain, mayBePadded);
         return new DataPageV1(
-                whole(page),
+                BytesInput.from(plain),
                 header.num_values,
                 page.header().uncompressed_page_size,
                 null,
@@ -93,17 +104,29 @@ final class ChunkPages implements PageReader {
         ByteBuffer body = page.body();
         int levelBytes = header.repetition_levels_byte_length + header.definition_levels_byte_length;
         ByteBuffer values = body.slice(levelBytes, body.remaining() - levelBytes);
+        ByteBuffer plain = header.is_compressed && values.hasRemaining()
+                ? held(codecs.decompress(chunk.codec, values, page.header().uncompressed_page_size - levelBytes))
+                : values;
+        ByteBuffer levels = body.slice(header.repetition_levels_byte_length, header.definition_levels_byte_length);
+        new PageFit(column, header.num_values, header.encoding).require(levels, plain);
         return DataPageV2.uncompressed(
                 header.num_rows,
                 header.num_nulls,
                 header.num_values,
                 BytesInput.from(body.slice(0, header.repetition_levels_byte_length)),
-                BytesInput.from(body.slice(header.repetition_levels_byte_length, header.definition_levels_byte_length)),
+                BytesInput.from(levels),
                 encoding(header.encoding),
-                header.is_compressed && values.hasRemaining()
-                        ? codecs.decompress(chunk.codec, values, page.header().uncompressed_page_size - levelBytes)
-                        : BytesInput.from(values),
+                BytesInput.from(plain),
                 null);
+    }
+
+    /** It copies only what a codec gives as a stream. */
+    private static ByteBuffer held(BytesInput bytes) {
+        try {
+            return bytes.toInputStream().slice(Math.toIntExact(bytes.size()));
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
     }
 
     private BytesInput whole(Page page) {

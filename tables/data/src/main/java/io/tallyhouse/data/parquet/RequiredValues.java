@@ -6,6 +6,7 @@ import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.google.common.io.LittleEndianDataInputStream;
 import io.tallyhouse.data.columns.Footers;
+import io.tallyhouse.data.pages.PackedRuns;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.IOException;
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntConsumer;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.parquet.bytes.BytesUtils;
@@ -131,7 +131,7 @@ final class RequiredValues {
     private void checkPages(ChunkWindow pages, ColumnMetaData chunk, Witness witness, PageCodecs codecs)
             throws IOException {
         int width = BytesUtils.getWidthFromMaxInt(witness.column().getMaxDefinitionLevel());
-        IntConsumer check = level -> {
+        PackedRuns.Visitor check = (level, _) -> {
             requireSmall(++levelsRead <= MAX_STORED_LEVELS);
             String field = witness.required().get(level);
             checkArgument(field == null, "the required column %s has nulls", field);
@@ -143,8 +143,8 @@ final class RequiredValues {
             int values = PostedFooter.values(header);
             checkArgument(values >= 0 && header.compressed_page_size >= 0, "a page's size is negative");
             if (values > 0) {
-                forEachLevel(
-                        levels(header, pages, offset, chunk.codec, witness.column(), codecs), width, values, check);
+                ByteBuffer levels = levels(header, pages, offset, chunk.codec, witness.column(), codecs);
+                checkArgument(PackedRuns.read(levels, width, values, check), "its levels are damaged");
             }
             offset += header.compressed_page_size;
             left -= values;
@@ -193,32 +193,6 @@ final class RequiredValues {
         byte[] levels = new byte[length];
         in.readFully(levels);
         return ByteBuffer.wrap(levels);
-    }
-
-    /** Parquet's own decoder allocates whatever a run says, and takes a step for each of its values. */
-    private static void forEachLevel(ByteBuffer runs, int width, int values, IntConsumer each) {
-        for (long left = values; left > 0; ) {
-            long header = 0;
-            for (int shift = 0, part = 0x80; part >= 0x80; shift += 7) {
-                checkArgument(shift < Integer.SIZE, "its levels are damaged");
-                part = Byte.toUnsignedInt(runs.get());
-                header |= (long) (part & 0x7F) << shift;
-            }
-            boolean isPacked = (header & 1) == 1;
-            long count = Math.min(left, (header >> 1) * (isPacked ? Byte.SIZE : 1));
-            left -= count;
-            checkArgument(count > 0, "its levels are damaged");
-            long bits = 0;
-            int bitCount = 0;
-            for (long stored = isPacked ? count : 1; stored > 0; stored--) {
-                for (; bitCount < width; bitCount += Byte.SIZE) {
-                    bits |= Byte.toUnsignedLong(runs.get()) << bitCount;
-                }
-                each.accept((int) (bits & ((1 << width) - 1)));
-                bits >>= width;
-                bitCount -= width;
-            }
-        }
     }
 
     private ByteBuffer read(ObjectStore store, StoredObject object, long offset, long length) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.data.parquet;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
 import io.tallyhouse.data.columns.BoundedThrift;
@@ -69,11 +70,14 @@ final class StoredFile {
             }
         }
         List<ColumnMetaData> wanted = new ArrayList<>(columns.size());
+        Map<List<String>, ColumnDescriptor> described = HashMap.newHashMap(columns.size());
         for (ColumnDescriptor column : columns) {
             ColumnChunk chunk = byPath.get(Arrays.asList(column.getPath()));
             checkArgument(chunk != null, "a row group lacks %s, or has it encrypted", column);
             wanted.add(chunk.meta_data);
+            described.put(chunk.meta_data.path_in_schema, column);
         }
+        boolean mayBePadded = footer.isSetCreated_by() && footer.created_by.startsWith("fastparquet");
         wanted.sort(Comparator.comparingLong(StoredFile::start));
 
         Map<List<String>, PageReader> pages = HashMap.newHashMap(wanted.size());
@@ -86,7 +90,8 @@ final class StoredFile {
             ByteBuffer run = bytes(start, end - start);
             for (ColumnMetaData chunk : wanted.subList(first, next)) {
                 ByteBuffer own = run.slice((int) (start(chunk) - start), Math.toIntExact(chunk.total_compressed_size));
-                pages.put(chunk.path_in_schema, new ChunkPages(chunk, own, codecs));
+                ColumnDescriptor column = requireNonNull(described.get(chunk.path_in_schema));
+                pages.put(chunk.path_in_schema, new ChunkPages(chunk, column, mayBePadded, own, codecs));
             }
         }
         return new Group(group.num_rows, pages);

@@ -1,0 +1,61 @@
+package io.tallyhouse.data.pages;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Parquet's runs of levels or indexes. Its own decoder allocates whatever a run says, and takes a step for each value. */
+public final class PackedRuns {
+    public interface Visitor {
+        void accept(int value, int times);
+    }
+
+    private PackedRuns() {}
+
+    /** Moves the buffer past the runs that hold this many values. False if it has too few, or a malformed one. */
+    public static boolean read(ByteBuffer runs, int width, int values, @Nullable Visitor each) {
+        for (int left = values; left > 0; ) {
+            long header = varint(runs);
+            boolean isPacked = (header & 1) == 1;
+            int count = (int) Math.min(left, (header >> 1) * (isPacked ? Byte.SIZE : 1));
+            int stored = isPacked ? count : 1;
+            if (count <= 0 || Math.ceilDiv((long) stored * width, Byte.SIZE) > runs.remaining()) {
+                return false;
+            }
+            if (each != null) {
+                unpack(runs, width, stored, count / stored, each);
+            }
+            // Some writers leave out the padding of the last run.
+            long bytes = isPacked ? (header >> 1) * width : Math.ceilDiv(width, Byte.SIZE);
+            runs.position(runs.position() + (int) Math.min(bytes, runs.remaining()));
+            left -= count;
+        }
+        return true;
+    }
+
+    /** Negative if it is malformed. */
+    static long varint(ByteBuffer bytes) {
+        long value = 0;
+        for (int shift = 0; shift < Integer.SIZE && bytes.hasRemaining(); shift += 7) {
+            byte part = bytes.get();
+            value |= (long) (part & 0x7F) << shift;
+            if (part >= 0) {
+                return value;
+            }
+        }
+        return -1;
+    }
+
+    private static void unpack(ByteBuffer run, int width, int stored, int times, Visitor each) {
+        int at = run.position();
+        long bits = 0;
+        int bitCount = 0;
+        for (int left = stored; left > 0; left--) {
+            for (; bitCount < width; bitCount += Byte.SIZE) {
+                bits |= Byte.toUnsignedLong(run.get(at++)) << bitCount;
+            }
+            each.accept((int) (bits & ((1L << width) - 1)), times);
+            bits >>= width;
+            bitCount -= width;
+        }
+    }
+}
