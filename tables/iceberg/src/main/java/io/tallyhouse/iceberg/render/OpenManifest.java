@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.render;
 
+import io.tallyhouse.iceberg.compat.DistinctAvroNames;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.model.catalog.FileEntry;
 import java.io.IOException;
@@ -38,8 +39,9 @@ final class OpenManifest<F extends ContentFile<F>> {
     }
 
     static OpenManifest<?> of(
-            Shelf shelf, Rendition rendition, OutputFile output, long shownId, Map<String, String> properties) {
+            Shelf shelf, Rendition rendition, OutputFile file, long shownId, Map<String, String> properties) {
         PartitionSpec spec = withoutFixed(rendition.spec(shelf.specId()));
+        OutputFile output = DistinctAvroNames.ifNeeded(spec, file);
         return shelf.content() == ManifestContent.DATA
                 ? new OpenManifest<>(
                         DataFile.class, ManifestFiles.write(2, spec, output, shownId, properties), rendition)

@@ -40,8 +40,6 @@ public final class PyIcebergLimits {
                     "Arrow spoils a map from which it takes rows",
             "ArrowInvalid: Can't view array .* nulls in input cannot be viewed as non-nullable.*",
                     "Arrow cannot widen a required field of a null struct",
-            "TypeError: Type not recognized: (uuid_fixed|decimal_\\d+_\\d+),.*",
-                    "it reads no Avro schema that uses a type twice",
             "ZeroDivisionError: .* in bin_pack_arrow_table.*", "it cannot write a partition of NaN",
             "UnicodeEncodeError: .*surrogates not allowed.* in max_as_bytes.*", "it raises a bound to a surrogate");
 
