@@ -1,5 +1,7 @@
 package io.tallyhouse.gateway.iceberg;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Request;
@@ -15,8 +17,11 @@ record PlanHandlers(Backend backend, ScanPlanner planner) {
     Response plan(Request request) {
         PlanningMode.refuseThoseItWouldMislead(request);
         ObjectNode body = request.json();
+        JsonNode filter = body.hasNonNull("filter") ? body.get("filter") : BooleanNode.TRUE;
+        body.remove("filter");
         PlanTableScanRequest scan = Request.validated("scan", () -> PlanTableScanRequestParser.fromJson(body));
-        PlanPage page = backend.onTable(request, table -> planner.plan(table, scan, PlanningMode.isJava(request)));
+        PlanPage page =
+                backend.onTable(request, table -> planner.plan(table, scan, filter, PlanningMode.isJava(request)));
         return Response.streamed(json -> {
             json.writeStartObject();
             json.writeStringField("status", "completed");

@@ -1,5 +1,8 @@
 package io.tallyhouse.iceberg.plan;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -49,6 +52,7 @@ import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.rest.requests.PlanTableScanRequest;
+import org.apache.iceberg.util.JsonUtil;
 
 /** Plans scans from the catalog's rows, a page at a time, so that a client need read no manifest. */
 public final class ScanPlanner {
@@ -109,6 +113,12 @@ public final class ScanPlanner {
 
     /** @param isForJava Iceberg's Java library asks, which needs {@link WholePartitions} */
     public PlanPage plan(TableRef table, PlanTableScanRequest request, boolean isForJava) {
+        Expression filter = Objects.requireNonNullElse(request.filter(), Expressions.alwaysTrue());
+        return plan(table, request, parse(ExpressionParser.toJson(filter)), isForJava);
+    }
+
+    /** @param filter takes the place of the request's, and may have any of the {@link PredicateForms} */
+    public PlanPage plan(TableRef table, PlanTableScanRequest request, JsonNode filter, boolean isForJava) {
         if (request.startSnapshotId() != null) {
             throw Failure.UNSUPPORTED.because("planning an incremental scan is not supported: read the manifests");
         }
@@ -130,7 +140,7 @@ public final class ScanPlanner {
         TableLayout layout = layouts.of(table.id(), held.getDefinition());
         List<Schema> schemas = schemasSince(snapshot.get(), listing, layout);
         DroppedPartitionColumns.refuseIfSelected(request, schemas, layout);
-        PlanTask task = IcebergRefusals.checked("scan", () -> describe(request, schemas, layout, isForJava))
+        PlanTask task = IcebergRefusals.checked("scan", () -> describe(request, filter, schemas, layout, isForJava))
                 .setTableUuid(table.id().toString())
                 .setSnapshotId(snapshot.get().id())
                 .build();
@@ -151,7 +161,7 @@ public final class ScanPlanner {
         TableId table = tables.apply(task.getTableUuid())
                 .orElseThrow(() -> Failure.NOT_FOUND.because("the plan-task does not exist"));
         // The client could have changed it, and it is copied into the reply.
-        IcebergRefusals.check("plan-task", () -> ExpressionParser.fromJson(bounded(task.getResidualJson())));
+        IcebergRefusals.check("plan-task", () -> parse(bounded(task.getResidualJson())));
         return page(
                 table,
                 layouts.of(
@@ -180,9 +190,9 @@ public final class ScanPlanner {
     }
 
     private static PlanTask.Builder describe(
-            PlanTableScanRequest request, List<Schema> schemas, TableLayout layout, boolean isForJava) {
-        Expression filter = Objects.requireNonNullElse(request.filter(), Expressions.alwaysTrue());
-        String residual = bounded(ExpressionParser.toJson(filter));
+            PlanTableScanRequest request, JsonNode sent, List<Schema> schemas, TableLayout layout, boolean isForJava) {
+        String residual = bounded(sent.toString());
+        Expression filter = ExpressionParser.fromJson(new PredicateForms(schemas).withTerms(sent));
         ScanFilters filters = new ScanFilters(filter, request.caseSensitive(), schemas);
         PlanTask.Builder task = PlanTask.newBuilder();
         if (isForJava) {
@@ -195,6 +205,17 @@ public final class ScanPlanner {
                 .addAllStatisticsFieldIds(Objects.requireNonNullElse(request.statsFields(), List.<String>of()).stream()
                         .flatMap(name -> filters.fieldIds(name).stream())
                         .toList());
+    }
+
+    private static JsonNode parse(String filterJson) {
+        try {
+            return JsonUtil.mapper()
+                    .readerFor(JsonNode.class)
+                    .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readValue(filterJson);
+        } catch (JsonProcessingException malformed) {
+            throw new IllegalArgumentException("its filter is not JSON", malformed);
+        }
     }
 
     static String bounded(String filterJson) {
