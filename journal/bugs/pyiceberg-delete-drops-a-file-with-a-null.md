@@ -1,6 +1,6 @@
 # PyIceberg's delete by an inequality drops a whole file that has a null
 
-This bug is open.
+The server now refuses such a delete. The last section says what is left.
 
 **Found by** an independent tester (a model), on the engines.
 
@@ -9,7 +9,7 @@ This bug is open.
 **Cause.** For those two tests, PyIceberg's `_StrictMetricsEvaluator` says that every row of a file matches if the column has any null or NaN. It then drops the file unread.
 It does the same with no server. Its makers corrected this in their pull request 3521, which is in the first candidate for 0.12. We read that change, but did not run it.
 
-**Why the server does not stop it.** The commit does not carry its condition. On one file, the wrong delete and a rightful one of every row have the same summary, and mark the same entry as deleted.
+**Why the server did not stop it at first.** The commit does not carry its condition. On one file, the wrong delete and a rightful one of every row have the same summary, and mark the same entry as deleted.
 
 | remedy | why it fails |
 |---|---|
@@ -39,5 +39,23 @@ The fixer (a model) found this by reading `_expression_to_complementary_pyarrow`
 
 **Workaround.** `and s is not null` keeps the rows, as does `and s is not nan` for a NaN. `docs/guides/engines.md` says so.
 
-**Tests.** `test_pyiceberg_deletes.py#test_a_delete_by_inequality_keeps_the_equal_rows` is expected to fail against real nodes, and the test after it shows the workaround for nulls.
+**Tests.** `test_pyiceberg_deletes.py#test_a_delete_by_inequality_keeps_the_equal_rows` and the three tests after it failed before the refusal below.
 `test_pyiceberg_faults.py#test_drops_a_file_with_a_null_for_an_inequality_by_the_same_commit_as_for_every_row` shows the fault with no server, and compares the commits.
+
+## The refusal
+
+Once PyIceberg 0.12 was released with its fix, "refuse both" had a remedy to offer, and we took it. `UnreadDrops` refuses a `delete` snapshot of a release before 0.12 if it drops a file in which a column is partly null or NaN.
+It takes the counts from the manifests that the commit replaces. Those are read anyway, are exactly what PyIceberg saw, and include files from earlier in the same transaction, whose NaNs and late columns the first guard had missed.
+
+| option | verdict |
+|---|---|
+| Refuse only a delete that leaves some file | It misses the reported case, in which the table had one file. |
+| Let a delete of whole partitions pass | `day = 5 and s != 'keep'` makes the same commit as `day = 5`. |
+| Refuse an `overwrite` of every file too | It would stop the plain `overwrite(rows)` of nearly every real table, to catch a rare filter. |
+| Refuse that only if the new rows have no null in the column | A nightly job would fail on the first night without a null, and pandas keeps nulls under `!=`, so the loss would remain. |
+| **Refuse all but an overwrite of every file, unless the writer vouches for its filter** | Chosen. The other rows were judged by reading PyIceberg's source, and not built. |
+
+**Cost.** Right deletes and partition overwrites of older releases are refused too, until the program is upgraded or passes `tallyhouse.null-safe-filter`. Other clients' commits do no more work.
+
+**What is left.** An `overwrite` by `!=` that drops every file still loses the equal rows, as `test_so_does_an_overwrite` shows. And every release, 0.12.0 included, drops the null rows of a file whose statistics rule out the constant,
+as `test_a_delete_by_inequality_keeps_a_file_of_nulls` shows. That follows Iceberg's rule that a null differs from any value, though PyIceberg keeps such rows when it reads the file. We ran 0.12.0 once by hand: it kept the equal rows, and was not refused.

@@ -1,6 +1,7 @@
 """PyIceberg's deletes must keep the other rows, and never bring back those of an equality delete, which it ignores."""
 
 import uuid
+from contextlib import suppress
 from typing import Any
 
 import pyarrow as pa
@@ -8,8 +9,9 @@ import pyarrow.parquet as pq
 import pytest
 from pyiceberg.exceptions import BadRequestError
 
-from tenants import ARROW_SCHEMA, NativeTable, ids_in, rows
+from tenants import ARROW_SCHEMA, NAMESPACE, NativeTable, Tenant, ids_in, parquet, rows
 
+WITH_A_NULL = pa.table({"id": [1, 2, 3], "kind": ["keep", "drop", None]}, schema=ARROW_SCHEMA)
 PLANNING = pytest.mark.parametrize("planned", ["false", "true"])
 
 
@@ -97,16 +99,97 @@ def test_a_whole_file_goes_whatever_was_deleted_from_it(table: NativeTable) -> N
 
 
 def delete_beside_a_null(table: NativeTable, condition: str) -> None:
-    table.load().append(pa.table({"id": [1, 2, 3], "kind": ["keep", "drop", None]}, schema=ARROW_SCHEMA))
+    table.load().append(WITH_A_NULL)
     table.load().delete(condition)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyIceberg drops a whole file for the sake of one null")
-@pytest.mark.parametrize("condition", ["kind != 'keep'", "kind not in ('keep', 'x')"])
+@pytest.mark.parametrize("condition", ["kind != 'keep'", "kind not in ('keep', 'x')", "id < 5 and not kind = 'keep'"])
 def test_a_delete_by_inequality_keeps_the_equal_rows(table: NativeTable, condition: str) -> None:
-    delete_beside_a_null(table, condition)
+    with pytest.raises(BadRequestError, match=r"nulls or NaNs in 'kind'.*before 0\.12"):
+        delete_beside_a_null(table, condition)
+
+    assert table.ids() == [1, 2, 3]
+
+
+def test_so_does_one_in_the_transaction_that_wrote_them(table: NativeTable) -> None:
+    transaction = table.load().transaction()
+    transaction.append(WITH_A_NULL)
+    transaction.delete("kind != 'keep'")
+
+    with pytest.raises(BadRequestError, match="nulls or NaNs"):
+        transaction.commit_transaction()
+
+
+def test_so_does_one_beside_a_nan(tenant: Tenant) -> None:
+    scores = pa.table({"score": [1.0, 2.0, float("nan")]})
+    table = tenant.pyiceberg().create_table(f"{NAMESPACE}.scores", scores.schema)
+    NativeTable(tenant, "scores").call("POST", "files", data=parquet(scores))
+
+    with pytest.raises(BadRequestError, match="nulls or NaNs in 'score'"):
+        table.refresh().delete("score != 1.0")
+
+
+@pytest.mark.parametrize(
+    "spares_a_file",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks unfiltered")),
+    ],
+)
+def test_so_does_an_overwrite(table: NativeTable, spares_a_file: bool) -> None:
+    table.load().append(WITH_A_NULL)
+    if spares_a_file:
+        table.load().append(pa.table({"id": [4], "kind": ["keep"]}, schema=ARROW_SCHEMA))
+
+    with suppress(BadRequestError):
+        table.load().overwrite(rows(7), overwrite_filter="kind != 'keep'")
 
     assert 1 in table.ids()
+
+
+def test_an_overwrite_of_everything_drops_a_file_with_a_null(table: NativeTable) -> None:
+    table.load().append(WITH_A_NULL)
+
+    table.load().overwrite(rows(7))
+
+    assert table.ids() == [7]
+
+
+def test_so_does_a_delete_whose_filter_is_vouched_for(table: NativeTable) -> None:
+    table.load().append(WITH_A_NULL)
+
+    table.load().delete("id < 5", snapshot_properties={"tallyhouse.null-safe-filter": "true"})
+
+    assert table.ids() == []
+
+
+@pytest.mark.parametrize("release", ["0.12.0", "1.0.0"])
+def test_so_does_a_release_without_the_fault(table: NativeTable, release: str) -> None:
+    table.load().append(WITH_A_NULL)
+    newer = load(table, "false")
+    newer.catalog._session.headers["X-Client-Version"] = f"PyIceberg {release}"
+
+    newer.delete("id < 5")
+
+    assert table.ids() == []
+
+
+def test_files_whose_columns_have_no_nulls_or_nothing_else_are_dropped(table: NativeTable) -> None:
+    table.load().append(rows(1, 2))
+    table.load().append(pa.table({"id": [3, 4], "kind": [None, None]}, schema=ARROW_SCHEMA))
+
+    table.load().delete("id < 5")
+
+    assert table.ids() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyIceberg takes a null to differ from any value")
+def test_a_delete_by_inequality_keeps_a_file_of_nulls(table: NativeTable) -> None:
+    table.load().append(pa.table({"id": [1], "kind": [None]}, schema=ARROW_SCHEMA))
+
+    table.load().delete("kind != 'keep'")
+
+    assert table.ids() == [1]
 
 
 @pytest.mark.parametrize("condition", ["kind != 'keep'", "kind not in ('keep', 'x')"])

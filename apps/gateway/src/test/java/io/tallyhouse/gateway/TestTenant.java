@@ -1,19 +1,17 @@
 package io.tallyhouse.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.catalog.names.Names;
 import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.TableName;
-import java.net.URLEncoder;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.types.Types;
 
 /** A tenant that has signed in. */
@@ -69,7 +67,7 @@ public final class TestTenant {
                         _ -> Definitions.first(schema, spec, SortOrder.unsorted(), properties),
                         Optional.empty());
         return new TestTable(
-                gateway.store(), caller, id, prefix + "/namespaces/ns/tables/" + URLEncoder.encode(name, UTF_8));
+                gateway.store(), caller, id, prefix + "/namespaces/ns/tables/" + RESTUtil.encodePathSegment(name));
     }
 
     public ApiReply rename(String from, String to) {

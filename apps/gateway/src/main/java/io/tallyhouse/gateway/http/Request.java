@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.iceberg.compat.JavaLibrary;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
@@ -82,7 +83,8 @@ public final class Request {
     }
 
     public String path(String parameter) {
-        return UrlEncoding.decode(requireNonNull(encodedPath.get(parameter), parameter));
+        return UrlEncoding.decode(
+                JavaLibrary.withoutPlusSigns(requireNonNull(encodedPath.get(parameter), parameter), this::header));
     }
 
     public List<String> namespace() {

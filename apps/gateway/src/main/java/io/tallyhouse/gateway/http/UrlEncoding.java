@@ -11,7 +11,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Strict decoding of paths, query strings and forms. A plus is a space in all three, as Iceberg's Java client sends. */
+/** Strict decoding of paths, query strings and forms. A plus sign is a space, so a path's must be escaped first. */
 public final class UrlEncoding {
     private UrlEncoding() {}
 

@@ -2,6 +2,8 @@ package io.tallyhouse.gateway.iceberg;
 
 import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.iceberg.compat.JavaLibrary;
+import io.tallyhouse.iceberg.compat.PyIceberg;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.TableLayout;
@@ -35,9 +37,10 @@ final class PlanningMode {
 
     /** A table or catalog that was loaded from an earlier release still asks for plans. */
     static void refuseThoseItWouldMislead(Request request) {
-        if (PyIceberg.sent(request)) {
+        if (PyIceberg.namedIn(request::header).isPresent()) {
             throw Failure.UNSUPPORTED.because("PyIceberg may not plan on the server, because it could get the files of"
-                    + " another table or schema than it loaded: set rest-scan-planning-enabled=false");
+                    + " another table or schema than it loaded: set scan-planning-mode=client, or before 0.12"
+                    + " rest-scan-planning-enabled=false");
         }
         if (mayWrite(request.client()) && isJava(request)) {
             throw Failure.UNSUPPORTED.because(
@@ -47,7 +50,7 @@ final class PlanningMode {
     }
 
     static boolean isJava(Request request) {
-        return request.header("X-Client-Version").orElse("").startsWith("Apache Iceberg");
+        return JavaLibrary.isNamedIn(request::header);
     }
 
     private static boolean mayWrite(Client client) {

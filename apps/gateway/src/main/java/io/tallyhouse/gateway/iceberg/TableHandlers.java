@@ -18,6 +18,7 @@ import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.iceberg.commit.CommitRequest;
 import io.tallyhouse.iceberg.commit.NewTables;
 import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
+import io.tallyhouse.iceberg.compat.PyIceberg;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -88,7 +89,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         ReplacementCookie cookie = new ReplacementCookie(request);
         CommitRequest commit = CommitRequest.of(Bodies.update(request), request.requestKey())
                 .afterLoading(cookie.loadedSnapshotId())
-                .byPyIceberg(PyIceberg.sent(request));
+                .byPyIceberg(PyIceberg.namedIn(request::header));
         if (!commit.replacesAnyHead() && !commit.createsTable()) {
             return apply(request, commit);
         }

@@ -10,6 +10,7 @@ import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.Route;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.iceberg.compat.PyIceberg;
 import io.tallyhouse.model.Failure;
 import java.time.Duration;
 
@@ -29,8 +30,8 @@ public record ConfigRoutes(Duration requestKeyLifetime) implements RouteSet {
         }
         ObjectNode reply = Json.object();
         reply.putObject("defaults");
-        // PyIceberg's request for a plan does not say which table or columns it loaded, so it must plan for itself.
-        reply.putObject("overrides").put("prefix", tenant).put("rest-scan-planning-enabled", "false");
+        ObjectNode overrides = reply.putObject("overrides").put("prefix", tenant);
+        PyIceberg.overrides(PyIceberg.namedIn(request::header)).forEach(overrides::put);
         reply.put("idempotency-key-lifetime", requestKeyLifetime.toString());
         ArrayNode endpoints = reply.putArray("endpoints");
         routes.all().stream().filter(Route::standard).forEach(route -> endpoints.add(route.toString()));

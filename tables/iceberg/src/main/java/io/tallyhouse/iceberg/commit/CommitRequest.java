@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.tallyhouse.iceberg.compat.PyIceberg;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.Summaries;
@@ -35,12 +36,12 @@ public record CommitRequest(
         List<MetadataUpdate> updates,
         List<RequestKey> keys,
         Optional<Long> loadedId,
-        boolean isByPyIceberg) {
+        Optional<PyIceberg> pyIceberg) {
     private static final int MAX_UPDATES = 100_000;
     private static final int MAX_SNAPSHOTS = 100;
 
     public CommitRequest(List<UpdateRequirement> requirements, List<MetadataUpdate> updates, List<RequestKey> keys) {
-        this(requirements, updates, keys, Optional.empty(), false);
+        this(requirements, updates, keys, Optional.empty(), Optional.empty());
     }
 
     /**
@@ -65,11 +66,11 @@ public record CommitRequest(
     }
 
     public CommitRequest afterLoading(Optional<Long> snapshotId) {
-        return new CommitRequest(requirements, updates, keys, snapshotId, isByPyIceberg);
+        return new CommitRequest(requirements, updates, keys, snapshotId, pyIceberg);
     }
 
-    public CommitRequest byPyIceberg(boolean isSo) {
-        return new CommitRequest(requirements, updates, keys, loadedId, isSo);
+    public CommitRequest byPyIceberg(Optional<PyIceberg> release) {
+        return new CommitRequest(requirements, updates, keys, loadedId, release);
     }
 
     public boolean createsTable() {

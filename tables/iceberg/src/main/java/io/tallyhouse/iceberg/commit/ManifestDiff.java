@@ -52,17 +52,23 @@ final class ManifestDiff {
     private final TableFileIO io;
     private final Function<String, Optional<FoundObject>> tails;
     private final ImportMemory.Share memory;
+    private final Consumer<ContentFile<?>> formerFiles;
     private final UntrustedAvro avro;
     private final Map<String, FileEntry> formerDeletes = new HashMap<>();
     private int manifestsRead;
 
-    /** @param tails the manifests that we have shown without storing them, by path */
+    /**
+     * @param tails the manifests that we have shown without storing them, by path
+     * @param formerFiles is given each file of the manifests that the compared snapshots dropped
+     */
     ManifestDiff(
             TableId table,
             TableLayout layout,
             ObjectStore store,
             Function<String, Optional<FoundObject>> tails,
-            ImportMemory.Share memory) {
+            ImportMemory.Share memory,
+            Consumer<ContentFile<?>> formerFiles) {
+        this.formerFiles = formerFiles;
         this.tails = tails;
         this.table = table;
         this.layout = layout;
@@ -94,6 +100,7 @@ final class ManifestDiff {
         forEachLive(parent, child, file -> {
             memory.take(OBJECT_BYTES + (long) file.location().length());
             unseen.put(file.location(), file.dataSequenceNumber());
+            formerFiles.accept(file);
             if (file instanceof DeleteFile deletes) {
                 FileEntry entry = scopeOf(deletes);
                 memory.take(2L * OBJECT_BYTES + entry.getSerializedSize());

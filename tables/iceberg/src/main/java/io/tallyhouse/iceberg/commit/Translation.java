@@ -5,6 +5,7 @@ import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.compat.DoubledZeros;
 import io.tallyhouse.iceberg.compat.MisjudgedDeletes;
 import io.tallyhouse.iceberg.compat.UnappliedDeletes;
+import io.tallyhouse.iceberg.compat.UnreadDrops;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.TableListing;
@@ -89,8 +90,9 @@ final class Translation {
             edit.ifPresent(DefinitionEdit::requireClientsSpecIds);
             TableLayout layout = edit.isPresent() ? layouts.after(table, change.build()) : layouts.of(table, present);
             commit.setHoldsHead(true);
-            ManifestDiff diff =
-                    new ManifestDiff(table, layout, store, path -> lists.tailManifest(table, present, path), memory);
+            UnreadDrops drops = new UnreadDrops(request.pyIceberg(), layout.schema());
+            ManifestDiff diff = new ManifestDiff(
+                    table, layout, store, path -> lists.tailManifest(table, present, path), memory, drops::note);
             commit.addAllSnapshots(snapshots.read(
                     diff,
                     blind.map(BlindAppend::parent).orElseGet(this::currentManifests),
@@ -102,7 +104,8 @@ final class Translation {
                         .forEach(draft -> misjudged.keepThoseThatApply(draft, diff.formerDeletes()));
             }
             new DroppedDeletes(tables, listing).requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
-            if (request.isByPyIceberg()) {
+            if (request.pyIceberg().isPresent()) {
+                drops.refuse(commit.getSnapshotsList(), tables, table);
                 DoubledZeros.refuse(commit.getSnapshotsList(), layout);
                 new UnappliedDeletes(tables, listing, layout.schema())
                         .requireNoneIsCopiedOver(commit.getSnapshotsList());

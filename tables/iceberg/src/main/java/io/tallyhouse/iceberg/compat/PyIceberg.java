@@ -1,0 +1,40 @@
+package io.tallyhouse.iceberg.compat;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The release of PyIceberg that sent a request. Some of its faults would lose rows. */
+public record PyIceberg(int major, int minor) {
+    private static final Pattern NAME = Pattern.compile("PyIceberg(?:[/ ]([0-9]{1,4})\\.([0-9]{1,4}))?");
+
+    /** Before 0.11, it names itself only as the user agent, which a proxy may replace. One with no version counts as old. */
+    public static Optional<PyIceberg> namedIn(Function<String, Optional<String>> headers) {
+        return Stream.of("X-Client-Version", "User-Agent")
+                .map(header -> NAME.matcher(headers.apply(header).orElse("")))
+                .filter(Matcher::lookingAt)
+                .map(name -> name.group(1) == null
+                        ? new PyIceberg(0, 0)
+                        : new PyIceberg(Integer.parseInt(name.group(1)), Integer.parseInt(name.group(2))))
+                .findFirst();
+    }
+
+    /**
+     * For the catalog's configuration. In 0.11 and 0.12, a request for a plan does not say which table or columns were
+     * loaded, so PyIceberg must plan for itself. Each has its own name for that, and Java shares the later one.
+     */
+    public static Map<String, String> overrides(Optional<PyIceberg> sender) {
+        String formerName = "rest-scan-planning-enabled";
+        return sender.isPresent()
+                ? Map.of(formerName, "false", "scan-planning-mode", "client")
+                : Map.of(formerName, "false");
+    }
+
+    /** See {@link UnreadDrops}. */
+    public boolean dropsFilesForOneNull() {
+        return major == 0 && minor < 12;
+    }
+}
