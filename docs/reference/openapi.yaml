@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tallyhouse
-  version: 0.3.0
+  version: 0.4.0
   license: {name: Apache 2.0, identifier: Apache-2.0}
   description: >-
     Every route of every node. Those tagged "iceberg" follow Apache Iceberg's REST catalog specification, which defines

@@ -18,6 +18,21 @@ We weighed these fixes. A wrong guess deletes a live table, which is worse than 
 
 **Cost.** Each dropped table or view leaves a key of 13 bytes until its tenant is deleted. No commit or listing reads it. At 100,000 drops an hour that is about 11 GB of keys a year before compression.
 
-**Limits.** A drop from before this release has no row, and one that the home has lost too is undone. Until the review reaches the table, a client that has its UUID or a node that has cached its name can still reach it.
+**Limits.** A drop from before this release has no row, and one that the home has lost too is undone. Until the review reaches the table, a client that has its UUID or a node that has cached its name can still read it.
 
 **Tests.** `ReviewTest#aDropThatAnIntactHomeSawOutlivesTheRebuildOfTheTablesShard` and `#aTableWhoseRenameWasLostIsNeverTakenForDropped`. `NamesPropertyTest` now expects exactly one more row for each drop.
+
+## Commits before the review
+
+Until the review reached such a table, a commit that gave its UUID was acknowledged, and the review then dropped the table with that commit in it. We weighed these fixes, and built the last.
+
+| option | cost |
+|---|---|
+| A rebuilt shard answers 429 until the review ends | The review walks every name of every tenant, and waits for any shard that is down. All the rebuilt shard's writers would wait with it, after each restored backup too. |
+| The rebuilt shard's leader checks its own tables first | It needs a new chore, and one tenant's stopped home holds up the others. |
+| **Each table's first commit after a rebuild asks its home** | That commit takes one read and one log entry more. It gets 429 only while that home cannot answer. |
+
+The shard answers such a commit with its floor of ids. The sender asks the home, and either gives 404 or sends the commit again with that floor, which the table then keeps.
+A table's id does not name its home, so a node finds each tenant's once by asking all shards. Later commits compare two numbers that they had read anyway.
+
+`BeforeTheReviewTest#aPostByUuidIsRefusedByADroppedTableThatARebuildBroughtBack` was an expected failure and now passes. `#onlyTheFirstCommitAfterARebuildNeedsTheHomeShard` guards the cost.

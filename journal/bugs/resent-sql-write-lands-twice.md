@@ -31,3 +31,12 @@ The console reads the cluster's time from each new token's expiry instead. The o
 A kept key can now grow too old. Its 410 settles it: the page says that the change may have been made, and the next press uses a new key. Before, such a resend ran again with no warning.
 
 `test_console.py#test_keys_are_dated_by_the_clusters_clock` and `#test_a_resend_that_is_too_old_says_so_and_frees_its_statement` failed before the fix. No browser was run across a rebuild.
+
+## Keys that cannot show their age
+
+The first of the two ways above is now built, since a refusal that says why is better than rows added twice in silence. For as long as keys last after a rebuild, an hour by default, a write fails with 500 if its
+unknown key has no date, or one that is over 5 s ahead. The error says to use a UUIDv7 or no key. Reads are not affected, and our own clients send dated keys.
+
+One case is left. If a clock was ahead by more than the outage, and the resend comes after the real time has passed the key's, the key looks exactly like a new one.
+
+`QueryLedgerTest#norDoesOneWhoseKeyHasNoDate` was an expected failure and now passes, as does `#norOneFromAClockThatIsAhead`. `#anUndatedWriteThatRelease3TookAfterARebuildStillLands` guards the replay of older logs.

@@ -35,3 +35,16 @@ Banning the resend after every such reboot was rejected, since each power cut wo
 `WorkerTest#aWriteThatLostAConflictAndWasCancelledIsNotSentAgainAfterARebuild` failed before the fix. It was not run on real nodes.
 
 **A resent submission could write twice.** That has [a file of its own](resent-sql-write-lands-twice.md).
+
+## The guard against reboots was removed
+
+**Found by** an independent tester (a model), who cut the power of all nodes during a `MERGE`. It failed with "may or may not have landed", although nothing had been lost.
+
+**Cause.** That was the cost accepted above. A power cut cannot be told from volumes that were all rolled back block by block, so both failed the open writes.
+
+**Fix.** A power cut is a fault that we answer for, and a rollback that leaves no trace is a stated limit. The guard never closed that limit anyway: two of its tests were expected failures.
+A backup that is copied file by file is recognised by its log's inode, and counts as a rebuild. So the doubt, its file and its question to the ledger are gone, which also saves one read of the ledger
+for each query and three for each write. The command `note_doubt` stays, because a log of 0.3.0 may hold one, and the writes that it failed were reported as failed.
+
+**Tests.** `QueriesIT#aWriteThatIsOpenAtAPowerCutOfAllNodesLandsOnce` fails on 0.3.0 with that message. `QueryLedgerTest#aDoubtThatRelease3LoggedStillFailsTheWritesThatWereOpenThen` guards the replay.
+The tests of the doubt and of rolled-back volumes that are named above went with it.

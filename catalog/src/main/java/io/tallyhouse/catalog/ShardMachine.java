@@ -3,7 +3,6 @@ package io.tallyhouse.catalog;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.tallyhouse.catalog.home.proto.HomeReply;
-import io.tallyhouse.catalog.queries.LedgerDoubt;
 import io.tallyhouse.catalog.queries.QueryMachine;
 import io.tallyhouse.catalog.queries.proto.Problem;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
@@ -18,9 +17,8 @@ import java.time.Duration;
 
 /** A catalog shard: hands each request to the machine of its {@link ShardSection}. */
 public record ShardMachine(StateMachine tables, StateMachine home, StateMachine queries) implements StateMachine {
-    /** On a disk that is known to be no backup. */
     public ShardMachine(StateMachine tables, StateMachine home) {
-        this(tables, home, new QueryMachine(new LedgerDoubt(false)));
+        this(tables, home, new QueryMachine());
     }
 
     @Override

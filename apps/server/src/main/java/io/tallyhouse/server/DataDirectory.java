@@ -23,7 +23,7 @@ final class DataDirectory implements AutoCloseable {
     private final String node;
     private final FileChannel lock;
     private volatile Optional<String> cluster = Optional.empty();
-    private boolean wasOfAnEarlierRelease;
+    private boolean predatesLatestDirectory;
 
     private DataDirectory(Path path, String node, FileChannel lock) {
         this.path = path;
@@ -62,10 +62,6 @@ final class DataDirectory implements AutoCloseable {
         return path.resolve("cluster/map");
     }
 
-    Path doubtFile() {
-        return path.resolve("doubt");
-    }
-
     Optional<String> cluster() {
         return cluster;
     }
@@ -80,8 +76,8 @@ final class DataDirectory implements AutoCloseable {
     void becomeLatest(ClusterSecret secret) throws IOException {
         LatestDirectory latest = new LatestDirectory(secret, node);
         if (!latest.is(path)) {
-            // Earlier releases kept no such record, and their marks still count.
-            if (latest.isRecorded() || !wasOfAnEarlierRelease) {
+            // Releases before 0.3.0 kept no such record, and their marks still count.
+            if (latest.isRecorded() || !predatesLatestDirectory) {
                 Files.deleteIfExists(DiskMark.fileFor(replicas().resolve("log")));
                 Files.deleteIfExists(DiskMark.fileFor(store()));
             }
@@ -116,7 +112,7 @@ final class DataDirectory implements AutoCloseable {
             requireCluster(found.cluster().get(), directory);
             cluster = found.cluster();
         }
-        wasOfAnEarlierRelease |= found.isOfAnEarlierRelease();
+        predatesLatestDirectory |= found.predatesLatestDirectory();
     }
 
     private void requireCluster(String id, Path part) throws IOException {

@@ -12,10 +12,12 @@ import java.util.Optional;
 /** The file that says in which format a directory is, and whose it is. The cluster is left out until the node knows it. */
 record DirectoryIdentity(String format, String node, Optional<String> cluster) {
     private static final String NAME = "identity";
-    private static final String FORMAT = "tallyhouse data directory, format 3";
+    private static final String FORMAT = "tallyhouse data directory, format 4";
+
+    private static final String THIRD_FORMAT = "tallyhouse data directory, format 3";
     /** They read as the present one, and are raised so that their own releases stop at what this one then writes. */
     private static final List<String> EARLIER_FORMATS =
-            List.of("tallyhouse data directory, format 1", "tallyhouse data directory, format 2");
+            List.of("tallyhouse data directory, format 1", "tallyhouse data directory, format 2", THIRD_FORMAT);
 
     DirectoryIdentity(String node, Optional<String> cluster) {
         this(FORMAT, node, cluster);
@@ -36,8 +38,8 @@ record DirectoryIdentity(String format, String node, Optional<String> cluster) {
                 lines.getFirst(), lines.get(1), lines.stream().skip(2).findAny()));
     }
 
-    boolean isOfAnEarlierRelease() {
-        return !format.equals(FORMAT);
+    boolean predatesLatestDirectory() {
+        return !format.equals(FORMAT) && !format.equals(THIRD_FORMAT);
     }
 
     void write(Path directory) throws IOException {

@@ -10,9 +10,7 @@ import io.tallyhouse.admission.Limit;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
-import io.tallyhouse.catalog.queries.LedgerDoubt;
 import io.tallyhouse.catalog.queries.QueryLedger;
-import io.tallyhouse.catalog.queries.QueryMachine;
 import io.tallyhouse.catalog.retention.Housekeeper;
 import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.catalog.table.TableSettings;
@@ -125,16 +123,14 @@ public final class Node implements AutoCloseable {
         own(new ClockSync(clock, transport, transport::peers));
         ReplicationService replication =
                 own(ReplicationService.start(directory.replicas(), transport, settings, metrics));
-        LedgerDoubt doubt = own(LedgerDoubt.keptIn(directory.doubtFile(), !replication.diskWasProvenCurrent()));
         ClusterService cluster = own(ClusterService.start(
                 new NodeHome(directory, transport, vouched || replication.diskWasProvenCurrent()),
                 config.members(),
                 transport,
                 replication.groups(),
                 replication.replicas(),
-                _ -> new ShardMachine(new TableMachine(), new HomeMachine(), new QueryMachine(doubt)),
+                _ -> new ShardMachine(new TableMachine(), new HomeMachine()),
                 settings));
-        doubt.settleInBackground(new QueryLedger(replication.groups()));
         cluster.watch(map -> {
             if (cluster.wasRemoved(id)) {
                 removed.countDown();

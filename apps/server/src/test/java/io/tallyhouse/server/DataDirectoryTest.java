@@ -62,19 +62,19 @@ class DataDirectoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void anEarlierFormatIsRaised(int format) throws IOException {
         Path identity =
                 Files.writeString(path.resolve("identity"), "tallyhouse data directory, format " + format + "\na\n");
         DataDirectory.open(path, "a").close();
-        assertThat(identity).hasContent("tallyhouse data directory, format 3\na\n");
+        assertThat(identity).hasContent("tallyhouse data directory, format 4\na\n");
     }
 
     @Test
     void anUnknownFormatIsRefused() throws IOException {
         DataDirectory.open(path, "a").close();
         Path identity = path.resolve("identity");
-        Files.writeString(identity, Files.readString(identity).replace("format 3", "format 4"));
+        Files.writeString(identity, Files.readString(identity).replace("format 4", "format 5"));
         assertThatThrownBy(() -> DataDirectory.open(path, "a")).hasMessageContaining("not in the format");
     }
 }

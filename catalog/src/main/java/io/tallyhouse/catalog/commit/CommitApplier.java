@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.commit;
 
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.files.ColumnSums;
 import io.tallyhouse.catalog.files.Entries;
 import io.tallyhouse.catalog.files.EntryKeys;
@@ -14,7 +15,6 @@ import io.tallyhouse.catalog.table.DefinitionVersions;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.Schemas;
 import io.tallyhouse.catalog.table.TableEdit;
-import io.tallyhouse.catalog.table.Upgrades;
 import io.tallyhouse.catalog.table.proto.CommitHeader;
 import io.tallyhouse.catalog.table.proto.CommitSums;
 import io.tallyhouse.catalog.table.proto.FileChanges;
@@ -319,7 +319,7 @@ public final class CommitApplier {
 
     /** False if in doubt: of a staged commit, this has not seen every removal. */
     private boolean deletesWentWithTheirFiles(SnapshotDraft draft, Totals removes) {
-        if (!Upgrades.isNewCommand(table)
+        if (!table.follows(CommandRules.RELEASE_0_3)
                 || commit.getSnapshotsCount() != 1
                 || draft.getOperation() != Operation.DELETE
                 || draft.getAlias() != 0

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.commit;
 
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.files.Entries;
 import io.tallyhouse.catalog.files.EntryKeys;
 import io.tallyhouse.catalog.files.EntrySketch;
@@ -38,7 +39,7 @@ public final class Edits {
 
     static void requireNoneAfter(TableView table, long snapshotId) {
         requireSnapshot(table, snapshotId);
-        long last = Upgrades.isNewCommand(table) ? lastPossible(table) : table.row.getLastEdit();
+        long last = table.follows(CommandRules.RELEASE_0_3) ? lastPossible(table) : table.row.getLastEdit();
         if (last > snapshotId) {
             throw Failure.CONFLICT.because(
                     "the commit conflicts: snapshot %d edited the table after snapshot %d".formatted(last, snapshotId));

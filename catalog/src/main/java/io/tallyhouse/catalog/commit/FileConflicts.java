@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.commit;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.files.ChangeCursor;
 import io.tallyhouse.catalog.files.Entries;
 import io.tallyhouse.catalog.files.EntryKeys;
@@ -83,7 +84,7 @@ final class FileConflicts {
         }
         if (file.getKind() == FileKind.EQUALITY_DELETES
                 && !file.getPartition().isEmpty()
-                && Upgrades.isNewCommand(table)
+                && table.follows(CommandRules.RELEASE_0_3)
                 && rowsMayHaveMoved()) {
             throw conflict("rows that it deletes may have moved to another partition spec or partition");
         }
@@ -92,7 +93,7 @@ final class FileConflicts {
             blindlyDeleted.add(
                     ByteString.copyFrom(EntryKeys.partition(EntryKeys.DATA, file.getSpecId(), file.getPartition())
                             .bytes()));
-            if (Upgrades.isNewCommand(table)) {
+            if (table.follows(CommandRules.RELEASE_0_3)) {
                 whollyRewritten.add(partitionOf(file));
                 rewritten.computeIfAbsent(partitionOf(file), _ -> new HashSet<>());
             }
@@ -139,7 +140,7 @@ final class FileConflicts {
         }
         if (commit.getSnapshotsCount() == 1
                 && table.row.getLastUndelete() > readSnapshot
-                && (isReplace() || carriesRows() || (removesData && Upgrades.isNewCommand(table)))) {
+                && (isReplace() || carriesRows() || (removesData && table.follows(CommandRules.RELEASE_0_3)))) {
             throw conflict("deleted rows were brought back");
         }
         if (carriesRows()) {

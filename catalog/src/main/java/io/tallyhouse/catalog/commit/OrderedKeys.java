@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.commit;
 
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.table.SnapshotHistory;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.SnapshotRow;
@@ -26,7 +27,7 @@ final class OrderedKeys {
     }
 
     static boolean isInOrder(TableView table, long keyTimeMs) {
-        return table.policy.getRules() > 0
+        return table.follows(CommandRules.RELEASE_0_2)
                 && keyTimeMs > table.row.getNewestOrderedKeyMs()
                 && keyTimeMs <= table.now.wallTimeMs() + MOST_AHEAD_MS;
     }

@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.retention.HeldSnapshots;
 import io.tallyhouse.catalog.retention.TableTimers;
@@ -11,7 +12,6 @@ import io.tallyhouse.catalog.table.RefusalCodec;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
-import io.tallyhouse.catalog.table.Upgrades;
 import io.tallyhouse.catalog.table.proto.HeldRow;
 import io.tallyhouse.catalog.table.proto.Refusal;
 import io.tallyhouse.catalog.table.proto.RequestKeyRow;
@@ -117,7 +117,7 @@ public final class RequestKeys {
     /** For a snapshot whose row is about to go. If a pin or tag keeps the snapshot, it keeps the keys too. */
     public static void forgetWith(TableEdit table, SnapshotRow snapshot) {
         RequestKey ordered = snapshot.getOrderedKey();
-        HeldRow held = Upgrades.isNewCommand(table)
+        HeldRow held = table.follows(CommandRules.RELEASE_0_3)
                 ? HeldSnapshots.find(table, snapshot.getSnapshot().getId())
                 : null;
         if (held != null) {

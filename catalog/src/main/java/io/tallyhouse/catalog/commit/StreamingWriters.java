@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.commit;
 
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
@@ -25,7 +26,7 @@ public final class StreamingWriters {
 
     /** @param writerId empty unless a streaming writer made the snapshot */
     static void afterSnapshot(TableEdit table, String writerId, Snapshot snapshot) {
-        if (table.policy.getRules() >= 2) {
+        if (table.follows(CommandRules.RELEASE_0_3)) {
             Summaries.restoredId(snapshot).ifPresent(restoredId -> restore(table, restoredId, snapshot.getId()));
         }
         if (!writerId.isEmpty()) {

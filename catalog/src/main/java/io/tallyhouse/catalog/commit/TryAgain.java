@@ -23,6 +23,10 @@ public final class TryAgain extends RuntimeException {
         return new TryAgain(TableReply.newBuilder().setPaused(true));
     }
 
+    public static TryAgain afterConfirming(long floor) {
+        return new TryAgain(TableReply.newBuilder().setUnconfirmedFloor(floor));
+    }
+
     public TableReply reply() {
         return reply;
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.commit;
 
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.CommitHeader;
@@ -33,7 +34,7 @@ public final class WriterPauses {
 
     private static boolean passes(TableView table, CommitHeader header) {
         return header.getRestore()
-                || (table.policy.getRules() >= 2
+                || (table.follows(CommandRules.RELEASE_0_3)
                         && header.getCommit().getSnapshots(0).getView().getReplacesTable());
     }
 }

@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.files;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.commit.Edits;
 import io.tallyhouse.catalog.retention.StepBudget;
 import io.tallyhouse.catalog.table.Key;
@@ -58,7 +59,7 @@ public final class Tail {
     public static boolean admits(TableView table, CommitHeader header, FileChanges changes) {
         Commit commit = header.getCommit();
         TailFilesOrBuilder tail = table.row.getTailOrBuilder();
-        if (table.policy.getRules() == 0
+        if (!table.follows(CommandRules.RELEASE_0_2)
                 || table.row.getCompactionDisabled()
                 || header.getRestore()
                 || commit.getSnapshotsCount() != 1

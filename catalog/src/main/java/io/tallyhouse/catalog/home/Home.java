@@ -56,6 +56,7 @@ public final class Home implements AutoCloseable {
             LongSupplier nanoTime) {
         requestKeyLifetime = settings.get(TableSettings.REQUEST_KEY);
         HomeShards shards = new HomeShards(groups, requestKeyLifetime, random);
+        lifecycle.learnOfDropsFrom(new DropRecords(shards, shardCount)::wasDropped);
         Settler settler = new Settler(shards, lifecycle, pause);
         TenantChores chores = new TenantChores(shards, lifecycle);
         doubts = new Doubts(shards);

@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
@@ -80,6 +81,7 @@ public record HomeShards(Groups groups, Duration keyLifetime, RandomGenerator ra
         Actor actor = Actor.current();
         return command.setKeyLifetimeMs(keyLifetime.toMillis())
                 .setSerialSkip(random.nextLong(SERIAL_SKIP_BOUND))
+                .setRules(CommandRules.CURRENT)
                 .setActor(actor.name())
                 .setActorSerial(actor.secretSerial())
                 .build();

@@ -20,6 +20,7 @@ import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Creates, renames and drops tables in their shards. */
 public record ShardLifecycle(ShardClient shards) implements TableLifecycle {
@@ -33,6 +34,11 @@ public record ShardLifecycle(ShardClient shards) implements TableLifecycle {
     @Override
     public List<TableId> tables(int shard, Optional<TableId> after) {
         return new ShardInventory(shards).tables(shard, after, TABLES_PER_PAGE);
+    }
+
+    @Override
+    public void learnOfDropsFrom(Predicate<TableId> wasDropped) {
+        shards.learnOfDropsFrom(wasDropped);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The table shard's half of create, rename and drop: the moment at which each takes effect. A step is refused with
@@ -23,6 +24,9 @@ public interface TableLifecycle {
 
     /** A page of the shard's tables and views, dropped ones included. It is empty after the last. */
     List<TableId> tables(int shard, Optional<TableId> after);
+
+    /** It is asked before each table's first commit after a rebuild of its shard, which may have lost its drop. */
+    void learnOfDropsFrom(Predicate<TableId> wasDropped);
 
     /** A linearizable read. Its log time is an estimate, good for choosing a deadline but not for proving it passed. */
     Naming naming(TableId table);

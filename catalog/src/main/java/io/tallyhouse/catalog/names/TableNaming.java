@@ -1,12 +1,12 @@
 package io.tallyhouse.catalog.names;
 
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.retention.Chores;
 import io.tallyhouse.catalog.retention.Retentions;
 import io.tallyhouse.catalog.retention.TableTimers;
 import io.tallyhouse.catalog.table.DefinitionVersions;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
-import io.tallyhouse.catalog.table.Upgrades;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
@@ -23,7 +23,7 @@ public final class TableNaming {
             throw Failure.CONFLICT.because("a table with this id was already created");
         }
         table.requireNotDropped();
-        if (Upgrades.isNewCommand(table)) {
+        if (table.follows(CommandRules.RELEASE_0_3)) {
             Retentions.requireNoNewTagAge(
                     Definition.getDefaultInstance(), create.getDefinition().getNext());
         }

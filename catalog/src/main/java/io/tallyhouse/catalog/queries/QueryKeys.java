@@ -32,7 +32,7 @@ final class QueryKeys {
         SHARE(0xE7),
         /** Running queries, when last served, tenant: the tenants that wait, in the order of their turns. */
         TURN(0xE8),
-        /** The last {@link LedgerDoubt} that was noted. */
+        /** The last reboot of all nodes that 0.3.0 noted. */
         DOUBT(0xE9),
         /** The wall time at which the ledger last went on from an old copy. */
         REBUILT_AT(0xEA);

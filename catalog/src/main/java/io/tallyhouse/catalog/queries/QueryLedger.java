@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.queries;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
@@ -28,14 +29,12 @@ public record QueryLedger(Groups groups) {
 
     /** A resend with the same key gets the query that the first made. */
     public QueryRecord submit(QueryCommand.Submit.Builder submit) {
-        noteLeadersDoubt();
         submit.setMayBeResent(!submit.getKey().getKey().equals(submit.getId().getUuid()));
         return propose(QueryCommand.newBuilder().setSubmit(submit)).getRecords(0);
     }
 
     /** Leaves a query that has ended as it is. It is a {@code CONFLICT} once the query is committing. */
     public QueryRecord cancel(QueryId id) {
-        noteLeadersDoubt();
         return propose(QueryCommand.newBuilder().setCancel(id)).getRecords(0);
     }
 
@@ -59,17 +58,11 @@ public record QueryLedger(Groups groups) {
 
     /** This and {@link #end} may be repeated, and are a {@code CONFLICT} for a worker that has lost the query. */
     public void save(QueryCommand.Save.Builder save) {
-        if (save.getCommitting()) {
-            noteLeadersDoubt();
-        }
         propose(QueryCommand.newBuilder().setSave(save));
     }
 
     /** Returns whether other queries are waiting. */
     public boolean end(QueryCommand.End.Builder end) {
-        if (end.hasProblem() || end.getResult().hasRowsChanged()) {
-            noteLeadersDoubt();
-        }
         return propose(QueryCommand.newBuilder().setEnd(end)).getBeatDue();
     }
 
@@ -89,17 +82,11 @@ public record QueryLedger(Groups groups) {
         return !propose(QueryCommand.newBuilder().setEraseTenant(tenant)).getMore();
     }
 
-    /** It comes before whatever decides a write's outcome, and before a submission, which the doubt must not cover. */
-    void noteLeadersDoubt() {
-        long doubt = ask(QueryQuestion.newBuilder().setDoubt(true)).getDoubt();
-        if (doubt != 0) {
-            propose(QueryCommand.newBuilder().setNoteDoubt(doubt));
-        }
-    }
-
     private QueryReply propose(QueryCommand.Builder command) {
         return await(groups.propose(
-                SHARD, ShardSection.QUERIES.address(command.build().toByteString())));
+                SHARD,
+                ShardSection.QUERIES.address(
+                        command.setRules(CommandRules.CURRENT).build().toByteString())));
     }
 
     private QueryReply ask(QueryQuestion.Builder question) {

@@ -16,13 +16,6 @@ import java.util.function.Supplier;
 
 /** The queries' section of a shard. A command refuses by throwing, which it must do before its first write. */
 public final class QueryMachine implements StateMachine {
-    /** It differs between replicas, so no command may read it. */
-    private final LedgerDoubt doubt;
-
-    public QueryMachine(LedgerDoubt doubt) {
-        this.doubt = doubt;
-    }
-
     @Override
     public ByteString apply(ByteString encoded, LogPosition position, WritableRows rows) {
         QueryCommand command = QueryRows.parse(QueryCommand.parser(), encoded.toByteArray());
@@ -43,7 +36,7 @@ public final class QueryMachine implements StateMachine {
     private static QueryReply.Builder run(QueryCommand command, QueryEdits edits) {
         QueryReply.Builder reply = QueryReply.newBuilder();
         switch (command.getActionCase()) {
-            case SUBMIT -> reply.addRecords(edits.read().forUser(Submissions.submit(command.getSubmit(), edits)));
+            case SUBMIT -> reply.addRecords(edits.read().forUser(Submissions.submit(command, edits)));
             case CANCEL -> reply.addRecords(edits.read().forUser(Submissions.cancel(command.getCancel(), edits)));
             case BEAT ->
                 reply = withDue(
@@ -65,16 +58,12 @@ public final class QueryMachine implements StateMachine {
         return reply;
     }
 
-    private QueryReply.Builder answer(QueryQuestion question, QueryRows rows) {
+    private static QueryReply.Builder answer(QueryQuestion question, QueryRows rows) {
         QueryReply.Builder reply = QueryReply.newBuilder();
         return switch (question.getQuestionCase()) {
             case FIND -> reply.addRecords(rows.forUser(rows.require(question.getFind())));
             case LIST -> reply.addAllRecords(rows.list(question.getList()));
             case DUE -> withDue(reply, question.getDue(), rows);
-            case DOUBT -> {
-                long id = doubt.id();
-                yield reply.setDoubt(Rollbacks.isNoted(id, rows.rows()) ? 0 : id);
-            }
             case QUESTION_NOT_SET -> throw new IllegalStateException("unknown question about queries");
         };
     }

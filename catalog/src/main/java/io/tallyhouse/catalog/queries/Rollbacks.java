@@ -1,12 +1,13 @@
 package io.tallyhouse.catalog.queries;
 
 import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
 import io.tallyhouse.catalog.queries.proto.Problem;
 import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.replication.Rows;
 import java.util.Arrays;
 
 /**
@@ -15,8 +16,11 @@ import java.util.Arrays;
  */
 final class Rollbacks {
     private static final Problem UNKNOWN_OUTCOME = QueryStates.problem(Failure.UNKNOWN.because(
-            "a write may or may not have landed: the query or its key dates from before the cluster was rebuilt,"
-                    + " restored or rebooted; check its effect, and use a new key to run it again"));
+            "a write may or may not have landed: the query or its key may date from before the cluster was rebuilt or"
+                    + " restored; check its effect, and use a new UUIDv7 key, or none, to run it again"));
+
+    /** A key that is dated further ahead is from a clock that cannot say when it was first sent. */
+    private static final long MOST_AHEAD_MS = 5_000;
 
     private Rollbacks() {}
 
@@ -28,20 +32,26 @@ final class Rollbacks {
         }
     }
 
-    /** Whether an unknown key is dated before the last rebuild. A margin would fail the first writes after it. */
-    static boolean mayHaveLost(String key, Rows rows) {
-        long timeMs = KeyLifetimes.timeMs(key);
-        byte[] rebuiltAt = rows.get(Kind.REBUILT_AT.start());
-        return timeMs != 0 && rebuiltAt != null && timeMs < Longs.fromByteArray(rebuiltAt);
+    /** Whether a key that the ledger does not know may have been used before the last rebuild. */
+    static boolean mayHaveLost(QueryCommand command, QueryEdits edits) {
+        QueryCommand.Submit submit = command.getSubmit();
+        byte[] rebuiltAt = submit.getMayBeResent() ? edits.rows().get(Kind.REBUILT_AT.start()) : null;
+        if (rebuiltAt == null) {
+            return false;
+        }
+        long rebuiltAtMs = Longs.fromByteArray(rebuiltAt);
+        long keyTimeMs = KeyLifetimes.timeMs(submit.getKey().getKey());
+        long nowMs = edits.now().wallTimeMs();
+        if (keyTimeMs != 0 && keyTimeMs <= nowMs + MOST_AHEAD_MS) {
+            return keyTimeMs < rebuiltAtMs;
+        }
+        return command.getRules() >= CommandRules.RELEASE_0_4
+                && nowMs < rebuiltAtMs + submit.getLifetimes().getKeyMs();
     }
 
-    static boolean isNoted(long doubt, Rows rows) {
-        return Arrays.equals(rows.get(Kind.DOUBT.start()), Longs.toByteArray(doubt));
-    }
-
-    /** Only once, since later queries are sound. It is most likely a power cut, so saved changes are still resent. */
+    /** Replays a command of 0.3.0, whose writes have been reported as failed. */
     static void note(long doubt, QueryEdits edits) {
-        if (!isNoted(doubt, edits.rows())) {
+        if (!Arrays.equals(edits.rows().get(Kind.DOUBT.start()), Longs.toByteArray(doubt))) {
             edits.rows().put(Kind.DOUBT.start(), Longs.toByteArray(doubt));
             edits.read().open().forEach(query -> edits.put(query.toBuilder().setMayHaveEnded(true)));
         }

@@ -14,7 +14,8 @@ import java.util.Optional;
 final class Submissions {
     private Submissions() {}
 
-    static Query submit(QueryCommand.Submit submit, QueryEdits edits) {
+    static Query submit(QueryCommand command, QueryEdits edits) {
+        QueryCommand.Submit submit = command.getSubmit();
         int tenant = submit.getId().getTenant();
         RequestKey key = submit.getKey();
         LogPosition now = edits.now();
@@ -39,7 +40,7 @@ final class Submissions {
                 .setLifetimes(submit.getLifetimes())
                 .setRequestKey(key.getKey())
                 .setFingerprint(key.getFingerprint())
-                .setMayHaveEnded(submit.getMayBeResent() && Rollbacks.mayHaveLost(key.getKey(), edits.rows()))
+                .setMayHaveEnded(Rollbacks.mayHaveLost(command, edits))
                 .setOnlyReads(submit.getOnlyReads())
                 .setSubmittedAtMs(now.wallTimeMs())
                 .setDeadlineMs(deadlineMs)

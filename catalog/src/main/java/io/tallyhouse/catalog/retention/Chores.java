@@ -1,10 +1,10 @@
 package io.tallyhouse.catalog.retention;
 
 import com.google.common.hash.Hashing;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.files.KnownObjects;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
-import io.tallyhouse.catalog.table.Upgrades;
 import io.tallyhouse.catalog.table.proto.Queue;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.proto.TableQuery;
@@ -54,7 +54,7 @@ public final class Chores {
      * each minute, and the waits differ so that the tables that shared its turns get away from it.
      */
     private static long countTurn(TableEdit table, long leaseMs) {
-        if (!Upgrades.isNewCommand(table)) {
+        if (!table.follows(CommandRules.RELEASE_0_3)) {
             return 0;
         }
         int lost = table.row.getCompacting() ? table.row.getLostTurns() + 1 : 0;

@@ -1,12 +1,12 @@
 package io.tallyhouse.catalog.retention;
 
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.commit.RequestKeys;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.SnapshotHistory;
 import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
-import io.tallyhouse.catalog.table.Upgrades;
 import io.tallyhouse.catalog.table.proto.SnapshotRow;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.RetentionOrBuilder;
@@ -63,7 +63,7 @@ public final class Expiry {
             long replacedAtMs = SnapshotHistory.row(table, successor).getTimeMs();
             // Where the count of snapshots is what moves the floor, this one read shows that age will not.
             if (replacedAtMs + retention.getMaxAgeMs() > nowMs) {
-                if (Upgrades.isNewCommand(table)) {
+                if (table.follows(CommandRules.RELEASE_0_3)) {
                     table.tidyBy(Math.max(replacedAtMs + retention.getMaxAgeMs(), nowMs + EXPIRY_REST_MS));
                 } else {
                     tidyInBatch(table, replacedAtMs, retention.getMaxAgeMs());

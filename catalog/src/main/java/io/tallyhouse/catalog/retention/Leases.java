@@ -1,13 +1,13 @@
 package io.tallyhouse.catalog.retention;
 
 import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.ScannedRow;
 import io.tallyhouse.catalog.table.SnapshotHistory;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
-import io.tallyhouse.catalog.table.Upgrades;
 import io.tallyhouse.catalog.table.proto.HoldRequest;
 import io.tallyhouse.catalog.table.proto.PinRow;
 import io.tallyhouse.catalog.table.proto.TableCommand;
@@ -28,7 +28,7 @@ public final class Leases {
 
     public static Pin take(TableEdit table, TableCommand.TakePin request) {
         table.requireNotDropped();
-        if (request.getReserve() && Upgrades.isNewCommand(table)) {
+        if (request.getReserve() && table.follows(CommandRules.RELEASE_0_3)) {
             // A replace that is landing may have passed its check of reservations.
             table.requireNoLanding();
         }

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.retention.HeldSnapshots;
 import io.tallyhouse.catalog.retention.Retentions;
 import io.tallyhouse.catalog.retention.TableTimers;
@@ -33,7 +34,7 @@ public final class DefinitionVersions {
             }
         }
         Definition next = change.getNext();
-        if (Upgrades.isNewCommand(table)) {
+        if (table.follows(CommandRules.RELEASE_0_3)) {
             Retentions.requireNoNewTagAge(table.definition(), next);
         }
         requirePart(table, change, DefinitionPart.Kind.SCHEMA, next.getCurrentSchemaId());
@@ -79,8 +80,9 @@ public final class DefinitionVersions {
                 .setMetadataVersion(table.head().getMetadataVersion() + 1)
                 .setSchemaId(next.getCurrentSchemaId())
                 .setSpecId(next.getDefaultSpecId());
-        Retention retention =
-                Upgrades.isNewCommand(table) ? Retentions.of(next, options.getRetention()) : options.getRetention();
+        Retention retention = table.follows(CommandRules.RELEASE_0_3)
+                ? Retentions.of(next, options.getRetention())
+                : options.getRetention();
         if (version > 0 && !table.row.getRetention().equals(retention)) {
             table.tidySoon();
         }

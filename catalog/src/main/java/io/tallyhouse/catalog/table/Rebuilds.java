@@ -1,6 +1,8 @@
 package io.tallyhouse.catalog.table;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.CommandRules;
+import io.tallyhouse.catalog.commit.TryAgain;
 import io.tallyhouse.catalog.table.proto.Census;
 import io.tallyhouse.catalog.table.proto.TableRow;
 import io.tallyhouse.model.catalog.Head;
@@ -33,13 +35,24 @@ public final class Rebuilds {
         return IdFloor.of(census.getIdFloor().toByteArray());
     }
 
+    /** A table whose drop a rebuild lost will be dropped again, so it must acknowledge no commit meanwhile. */
+    static void requireConfirmed(TableEdit table, long confirmedFloor) {
+        long floor = table.lastRebuild.value();
+        if (table.row.getConfirmedFloor() != floor && table.follows(CommandRules.RELEASE_0_4)) {
+            if (confirmedFloor != floor) {
+                throw TryAgain.afterConfirming(floor);
+            }
+            table.row.setConfirmedFloor(floor);
+        }
+    }
+
     static void movePast(long floor, TableRow.Builder row) {
         if (row.getIdFloor() == floor) {
             return;
         }
         if (!row.hasHead()) {
             // The id of a new table has never been used.
-            row.setIdFloor(floor);
+            row.setIdFloor(floor).setConfirmedFloor(floor);
             return;
         }
         row.setLastPinNumber(Math.max(row.getLastPinNumber(), floor));

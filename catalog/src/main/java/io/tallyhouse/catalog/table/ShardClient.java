@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.catalog.table.proto.Policy;
 import io.tallyhouse.catalog.table.proto.TableCommand;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Sends commands and queries to table shards, and turns refusals into exceptions. */
@@ -37,6 +39,7 @@ public final class ShardClient {
     private final ShardCount shardCount;
     private final Policy policy;
     private volatile IntConsumer crowded = _ -> {};
+    private volatile Predicate<TableId> wasDropped = _ -> false;
 
     ShardClient(Groups groups, ShardCount shardCount, Settings settings) {
         this.groups = groups;
@@ -45,7 +48,7 @@ public final class ShardClient {
                 .setKeyLifetimeMs(settings.get(TableSettings.REQUEST_KEY).toMillis())
                 .setOrphanGraceMs(settings.get(TableSettings.ORPHAN_GRACE).toMillis())
                 .setHoldMs(settings.get(TableSettings.HOLD).toMillis())
-                .setRules(2)
+                .setRules(CommandRules.CURRENT)
                 .build();
     }
 
@@ -73,9 +76,11 @@ public final class ShardClient {
     }
 
     public static List<TableId> ids(List<Target> tables) {
-        return tables.stream()
-                .map(table -> new TableId(table.getTenant(), table.getShard(), table.getSerial()))
-                .toList();
+        return tables.stream().map(ShardClient::id).toList();
+    }
+
+    private static TableId id(Target table) {
+        return new TableId(table.getTenant(), table.getShard(), table.getSerial());
     }
 
     public static TableCommand.Builder command(Target target) {
@@ -90,6 +95,10 @@ public final class ShardClient {
         crowded = listener;
     }
 
+    public void learnOfDropsFrom(Predicate<TableId> home) {
+        wasDropped = home;
+    }
+
     public List<Integer> shards() {
         return shardCount.allShards();
     }
@@ -101,8 +110,9 @@ public final class ShardClient {
     /** As {@link #execute}, which blocks only if the shard's first reply is not its last. */
     public CompletableFuture<TableReply> submit(TableCommand.Builder command, Steps steps) {
         return Steps.now(() -> send(command))
-                .thenCompose(reply ->
-                        steps.run(reply.getPaused() || reply.getLandingStage() != 0, () -> seeThrough(command, reply)));
+                .thenCompose(reply -> steps.run(
+                        reply.getPaused() || reply.getLandingStage() != 0 || reply.getUnconfirmedFloor() != 0,
+                        () -> seeThrough(command, reply)));
     }
 
     public TableReply read(TableQuery.Builder query) {
@@ -114,14 +124,28 @@ public final class ShardClient {
 
     /** A staged commit that has begun is taken to its end. */
     private TableReply seeThrough(TableCommand.Builder command, TableReply first) {
-        TableReply reply =
-                untilServed(command.getTarget(), command.getLand().getStage(), first, () -> propose(command));
+        TableReply reply = untilServed(
+                command.getTarget(),
+                command.getLand().getStage(),
+                confirmIfAsked(command, first),
+                () -> confirmIfAsked(command, propose(command)));
         try {
             reply = finish(command.getTarget(), reply);
         } catch (RequestException lost) {
             throw Failure.UNKNOWN.because("the commit has begun to land, but its outcome is unknown", lost);
         }
         return RefusalCodec.unlessRefused(reply);
+    }
+
+    private TableReply confirmIfAsked(TableCommand.Builder command, TableReply first) {
+        TableReply reply = first;
+        while (reply.getUnconfirmedFloor() != 0) {
+            if (wasDropped.test(id(command.getTarget()))) {
+                throw Failure.NO_SUCH_TABLE.because("Table does not exist: it has been dropped");
+            }
+            reply = propose(command.setConfirmedFloor(reply.getUnconfirmedFloor()));
+        }
+        return reply;
     }
 
     /** A table that is landing another commit makes us help with it, since its sender may have died. */

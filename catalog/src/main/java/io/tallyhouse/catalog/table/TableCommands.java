@@ -109,6 +109,7 @@ final class TableCommands {
         }
         table.requireNoLanding();
         table.requireReachable(command.getTarget());
+        Rebuilds.requireConfirmed(table, command.getConfirmedFloor());
         WriterPauses.check(table, land.getHeader());
         if (land.getStage() != 0) {
             return StagedCommitRows.begin(table, land);

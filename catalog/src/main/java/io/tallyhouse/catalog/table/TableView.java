@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table;
 
 import com.google.protobuf.Parser;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.table.proto.Census;
 import io.tallyhouse.catalog.table.proto.PathRow;
 import io.tallyhouse.catalog.table.proto.Policy;
@@ -86,6 +87,11 @@ public class TableView {
         if (isDropped() || tenant.getDeleted()) {
             throw Failure.NO_SUCH_TABLE.because("Table does not exist: it has been dropped");
         }
+    }
+
+    /** Whether the command was proposed under these {@link CommandRules} or later ones. */
+    public boolean follows(int rules) {
+        return policy.getRules() >= rules;
     }
 
     public HeadOrBuilder head() {

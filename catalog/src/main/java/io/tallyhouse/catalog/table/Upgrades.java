@@ -1,23 +1,17 @@
 package io.tallyhouse.catalog.table;
 
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.files.Narrowing;
 import io.tallyhouse.catalog.retention.Chores;
 import io.tallyhouse.catalog.retention.Retentions;
 import io.tallyhouse.model.catalog.Definitions;
 
-/** Brings a table's row up to this release's rules, with the first command under them that reaches it. */
+/** Brings a table's row up to the rules of 0.3.0, with the first command under them that reaches it. */
 public final class Upgrades {
-    private static final int RULES = 2;
-
     private Upgrades() {}
 
-    /** False for a command that an earlier release logged, which must get the outcome that it got then. */
-    public static boolean isNewCommand(TableView table) {
-        return table.policy.getRules() >= RULES;
-    }
-
     static void apply(TableEdit table) {
-        if (isNewCommand(table) && !table.row.hasUpgradedAtSnapshot()) {
+        if (table.follows(CommandRules.RELEASE_0_3) && !table.row.hasUpgradedAtSnapshot()) {
             table.row.setUpgradedAtSnapshot(table.head().getSnapshotId());
             if (table.row.hasHead() && !table.isDropped()) {
                 table.row.setRetention(Retentions.of(table.definition(), table.row.getRetention()));

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.catalog.names.Names.Kind;
 import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.SnapshotDraft;
@@ -85,9 +84,24 @@ final class BeforeTheReviewTest {
         cluster.drop("t");
         afterAnOutage(rebuild);
 
-        KnownBug.stillFails(
-                "Expecting code to raise a throwable",
-                () -> assertFails(Failure.NO_SUCH_TABLE, () -> commit(new TableRef(table, name("t")))));
+        assertFails(Failure.NO_SUCH_TABLE, () -> commit(new TableRef(table, name("t"))));
+    }
+
+    @Test
+    void alsoIfItHadTakenACommitAfterAnEarlierRebuild() {
+        afterAnOutage(cluster.groups.saveForRebuild(table.shard()));
+        commit(TableRef.byId(table));
+
+        aPostByUuidIsRefusedByADroppedTableThatARebuildBroughtBack();
+    }
+
+    @Test
+    void onlyTheFirstCommitAfterARebuildNeedsTheHomeShard() {
+        afterAnOutage(cluster.groups.saveForRebuild(table.shard()));
+
+        cluster.network.answeringOnly(0, () -> assertFails(Failure.UNAVAILABLE, () -> commit(TableRef.byId(table))));
+        commit(TableRef.byId(table));
+        cluster.network.answeringOnly(0, () -> commit(TableRef.byId(table)));
     }
 
     private void assertPostsFollowTheNameAfter(Runnable freeingTheName) {
@@ -144,7 +158,7 @@ final class BeforeTheReviewTest {
         Commit commit = Commit.newBuilder()
                 .addSnapshots(SnapshotDraft.getDefaultInstance())
                 .build();
-        cluster.tables.catalog().commits().commit(target, commit);
+        cluster.nodesTables.catalog().commits().commit(target, commit);
         return target.id();
     }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.names.Names;
 import io.tallyhouse.catalog.names.Page;
-import io.tallyhouse.catalog.names.TableLifecycle;
 import io.tallyhouse.catalog.table.ShardCount;
 import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.catalog.table.TableShards;
@@ -50,14 +49,15 @@ final class MemoryHome {
     final Names names;
     final TenantAccount tenant;
 
-    private final TableLifecycle lifecycle;
+    /** As the home's own node reaches them, through the network. */
+    final TableShards nodesTables;
 
     MemoryHome(int shardCount) {
         shardIds = IntStream.rangeClosed(1, shardCount).boxed().toList();
         shardIds.forEach(shard -> groups.host(shard, new ShardMachine(new TableMachine(), new HomeMachine())));
         MemoryObjectStore store = new MemoryObjectStore(groups.clock());
         tables = new TableShards(groups, () -> shardCount, store, Settings.DEFAULTS);
-        lifecycle = new TableShards(network, () -> shardCount, store, Settings.DEFAULTS).lifecycle();
+        nodesTables = new TableShards(network, () -> shardCount, store, Settings.DEFAULTS);
         home = node(() -> shardCount);
         names = home.names();
         tenant = newTenant("acme");
@@ -66,7 +66,7 @@ final class MemoryHome {
     Home node(ShardCount shardCount) {
         return new Home(
                 network,
-                lifecycle,
+                nodesTables.lifecycle(),
                 shardCount,
                 _ -> Long.MAX_VALUE,
                 Settings.DEFAULTS,

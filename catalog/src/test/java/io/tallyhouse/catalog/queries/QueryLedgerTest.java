@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.ShardMachine;
+import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.catalog.home.HomeMachine;
 import io.tallyhouse.catalog.queries.proto.Job;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
@@ -20,21 +21,15 @@ import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.RequestKey;
-import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.replication.Rows;
-import io.tallyhouse.replication.StateMachine;
-import io.tallyhouse.replication.WritableRows;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class QueryLedgerTest {
     private static final Duration LEASE = Duration.ofSeconds(10);
@@ -42,10 +37,8 @@ class QueryLedgerTest {
     private static final Duration RESULT = Duration.ofMinutes(10);
     private static final Duration KEY = Duration.ofHours(1);
 
-    private final AtomicReference<QueryMachine> leader =
-            new AtomicReference<>(new QueryMachine(new LedgerDoubt(false)));
-    private final MemoryGroups groups = new MemoryGroups()
-            .host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine(), new UnderLeader()));
+    private final MemoryGroups groups =
+            new MemoryGroups().host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine()));
     private final QueryLedger ledger = new QueryLedger(groups);
 
     @Test
@@ -205,48 +198,16 @@ class QueryLedgerTest {
     }
 
     @Test
-    void norIsAWriteMadeAgainUnderALeaderThatMayBeFromABackup() {
+    void aDoubtThatRelease3LoggedStillFailsTheWritesThatWereOpenThen() {
         submit(1);
         Query open = take(Room.FOR_ANYONE).orElseThrow().getQuery();
 
-        leader.set(new QueryMachine(new LedgerDoubt(true)));
+        replay(QueryCommand.newBuilder().setNoteDoubt(7));
+        QueryId later = submit(1);
+        replay(QueryCommand.newBuilder().setNoteDoubt(7));
 
         assertMayNotCommit(open);
-        assertMayCommit(submit(1));
-    }
-
-    @Test
-    void aNodeThatRebootsAloneSparesOpenWritesWhenItComesToLead() throws InterruptedException {
-        QueryId open = submit(1);
-        LedgerDoubt doubt = new LedgerDoubt(true);
-
-        doubt.settleInBackground(ledger).join();
-        leader.set(new QueryMachine(doubt));
-
-        assertMayCommit(open);
-    }
-
-    @Test
-    void aNodeThatCrashesBeforeItsDoubtIsNotedStillHasIt(@TempDir Path directory) {
-        submit(1);
-        Query open = take(Room.FOR_ANYONE).orElseThrow().getQuery();
-        LedgerDoubt.keptIn(directory.resolve("doubt"), true).close();
-
-        leader.set(new QueryMachine(LedgerDoubt.keptIn(directory.resolve("doubt"), false)));
-
-        assertMayNotCommit(open);
-    }
-
-    @Test
-    void butNotOnceItHasBeenSettled(@TempDir Path directory) throws InterruptedException {
-        QueryId open = submit(1);
-        LedgerDoubt.keptIn(directory.resolve("doubt"), true)
-                .settleInBackground(ledger)
-                .join();
-
-        leader.set(new QueryMachine(LedgerDoubt.keptIn(directory.resolve("doubt"), false)));
-
-        assertMayCommit(open);
+        assertMayCommit(later);
     }
 
     @Test
@@ -267,52 +228,26 @@ class QueryLedgerTest {
 
     @Test
     void norDoesOneWhoseKeyHasNoDate() {
-        Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
-        assertMayCommit(submit(ledger, 1, "undated"));
-        groups.advance(Duration.ofMinutes(10));
-        rebuild.run();
+        assertIsNotMadeAgainAfterARebuild("undated");
 
-        submit(ledger, 1, "undated");
-
-        Query resent = take(Room.FOR_ANYONE).orElseThrow().getQuery();
-        KnownBug.stillFails("to raise a throwable", () -> assertMayNotCommit(resent));
+        groups.advance(KEY);
+        assertMayCommit(submit(ledger, 1, "another undated key"));
     }
 
     @Test
-    void norOneThatARollbackOfAllVolumesLost() {
-        Runnable rollback = groups.saveBackup(QueryLedger.SHARD);
-        String key = datedKey();
-        assertMayCommit(submit(ledger, 1, key));
-        groups.advance(Duration.ofMinutes(10));
-        rollback.run();
-        leader.set(new QueryMachine(new LedgerDoubt(true)));
-
-        submit(ledger, 1, key);
-
-        Query resent = take(Room.FOR_ANYONE).orElseThrow().getQuery();
-        KnownBug.stillFails("to raise a throwable", () -> assertMayNotCommit(resent));
+    void norOneFromAClockThatIsAhead() {
+        assertIsNotMadeAgainAfterARebuild(datedKey(Duration.ofHours(2)));
     }
 
     @Test
-    void aCancelledWriteIsNotResentAfterARollbackOfAllVolumes() {
-        QueryId id = submit(1);
-        Query held = take(Room.FOR_ANYONE).orElseThrow().getQuery();
-        ledger.save(save(held, 1, true));
-        Runnable rollback = groups.saveBackup(QueryLedger.SHARD);
-        ledger.save(save(held, 2, false));
-        assertThat(ledger.cancel(id).getQuery().getState()).isEqualTo(Query.State.CANCELLED);
-        groups.advance(LEASE);
-        rollback.run();
-        leader.set(new QueryMachine(new LedgerDoubt(true)));
-        ledger.noteLeadersDoubt();
+    void anUndatedWriteThatRelease3TookAfterARebuildStillLands() {
+        groups.saveForRebuild(QueryLedger.SHARD).run();
+        QueryCommand.Submit.Builder logged =
+                submission(1, "undated", datedKey()).setMayBeResent(true);
 
-        Query rerun = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        replay(QueryCommand.newBuilder().setSubmit(logged));
 
-        KnownBug.stillFails(
-                "the ban on resending",
-                () -> assertThat(rerun.getMayNotResend())
-                        .as("the ban on resending")
-                        .isTrue());
+        assertMayCommit(logged.getId());
     }
 
     @Test
@@ -330,18 +265,31 @@ class QueryLedgerTest {
         assertMayCommit(submit(ledger, 1, nodes, nodes));
     }
 
-    @Test
-    void aWriteThatWasSentThroughAPowerCutStillLands() {
-        String key = datedKey();
-        groups.advance(Duration.ofMinutes(1));
-
-        leader.set(new QueryMachine(new LedgerDoubt(true)));
-
+    private void assertIsNotMadeAgainAfterARebuild(String key) {
+        Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
         assertMayCommit(submit(ledger, 1, key));
+        groups.advance(Duration.ofMinutes(10));
+        rebuild.run();
+        groups.advance(Duration.ofMinutes(40));
+
+        submit(ledger, 1, key);
+
+        assertMayNotCommit(take(Room.FOR_ANYONE).orElseThrow().getQuery());
+    }
+
+    private void replay(QueryCommand.Builder logged) {
+        groups.propose(
+                        QueryLedger.SHARD,
+                        ShardSection.QUERIES.address(logged.build().toByteString()))
+                .join();
     }
 
     private String datedKey() {
-        return new UUID(groups.clock().millis() << 16 | 0x7000, Long.MIN_VALUE).toString();
+        return datedKey(Duration.ZERO);
+    }
+
+    private String datedKey(Duration ahead) {
+        return new UUID((groups.clock().millis() + ahead.toMillis()) << 16 | 0x7000, Long.MIN_VALUE).toString();
     }
 
     private void assertMayCommit(QueryId id) {
@@ -364,24 +312,6 @@ class QueryLedgerTest {
 
     private static QueryCommand.End.Builder end(Query held) {
         return QueryCommand.End.newBuilder().setId(held.getId()).setAttempt(held.getAttempt());
-    }
-
-    /** The same rows, under whichever node leads. */
-    private final class UnderLeader implements StateMachine {
-        @Override
-        public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
-            return leader.get().apply(command, position, rows);
-        }
-
-        @Override
-        public ByteString query(ByteString query, LogPosition position, Rows rows) {
-            return leader.get().query(query, position, rows);
-        }
-
-        @Override
-        public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
-            leader.get().rebuilt(gap, position, rows);
-        }
     }
 
     private List<String> storedValues() {
@@ -408,7 +338,8 @@ class QueryLedgerTest {
     }
 
     private static QueryId submit(QueryLedger ledger, int tenant) {
-        return submit(ledger, tenant, UUID.randomUUID().toString());
+        String id = UUID.randomUUID().toString();
+        return submit(ledger, tenant, id, id);
     }
 
     private static QueryId submit(QueryLedger ledger, int tenant, String key) {
@@ -416,17 +347,19 @@ class QueryLedgerTest {
     }
 
     private static QueryId submit(QueryLedger ledger, int tenant, String key, String uuid) {
-        return ledger.submit(QueryCommand.Submit.newBuilder()
-                        .setId(QueryId.newBuilder().setTenant(tenant).setUuid(uuid))
-                        .setJob(Job.newBuilder().setSql("SELECT secret"))
-                        .setKey(RequestKey.newBuilder().setKey(key))
-                        .setLifetimes(Lifetimes.newBuilder()
-                                .setRunMs(RUN.toMillis())
-                                .setResultMs(RESULT.toMillis())
-                                .setKeyMs(KEY.toMillis()))
-                        .setMaxOpen(100))
-                .getQuery()
-                .getId();
+        return ledger.submit(submission(tenant, key, uuid)).getQuery().getId();
+    }
+
+    private static QueryCommand.Submit.Builder submission(int tenant, String key, String uuid) {
+        return QueryCommand.Submit.newBuilder()
+                .setId(QueryId.newBuilder().setTenant(tenant).setUuid(uuid))
+                .setJob(Job.newBuilder().setSql("SELECT secret"))
+                .setKey(RequestKey.newBuilder().setKey(key))
+                .setLifetimes(Lifetimes.newBuilder()
+                        .setRunMs(RUN.toMillis())
+                        .setResultMs(RESULT.toMillis())
+                        .setKeyMs(KEY.toMillis()))
+                .setMaxOpen(100);
     }
 
     private Optional<QueryRecord> take(Room room) {

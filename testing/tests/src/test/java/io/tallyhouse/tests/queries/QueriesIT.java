@@ -108,6 +108,24 @@ class QueriesIT {
     }
 
     @Test
+    void aWriteThatIsOpenAtAPowerCutOfAllNodesLandsOnce() throws IOException, InterruptedException {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id, 0 AS merges");
+        Query merge = sql.queries()
+                .submit("MERGE INTO t USING (SELECT max(n) AS n FROM " + TenantSql.slow(9)
+                        + ") s ON id = n WHEN MATCHED THEN UPDATE SET merges = merges + 1");
+        TenantSql.awaitState(merge, "running");
+
+        for (TestNode node : CLUSTER.nodes()) {
+            node.powerOff();
+        }
+        CLUSTER.restartAndSettle();
+
+        merge.await();
+        assertThat(merge.status().attempts()).isGreaterThan(1);
+        assertThat(TenantSql.rows(sql.queries().run("SELECT merges FROM t"))).containsExactly("[1]");
+    }
+
+    @Test
     void aWorkerWhoseDiskFailsTakesNoQueries() throws IOException {
         TestNode bad = CLUSTER.node(sql.queries().run("SELECT 1").status().worker());
         Path probe = bad.disk().resolve("sql").resolve(DiskProbe.FILE);
