@@ -10,8 +10,8 @@
 
 That left the ends that the ledger makes itself: a cancel, the deadline, and four lost workers. So a submission now says whether its statement only reads, and the ledger keeps any outcome of one that does.
 
-**What remains.** A statement of over 16,384 characters is not read at its submission, since its tokens take many times its size and no slot bounds the submissions. Such a read still gets the 500 at those three ends.
-`WorkerTest#aLongReadThatIsCancelledAfterARebuildSaysSoToo` is expected to fail.
+**Long statements.** At first, one of over 16,384 characters was not read at its submission, since its tokens take many times its size and no slot bounds the submissions. Such a read still got the 500 at those three ends.
+A node now reads long statements one at a time, which bounds that memory too. `WorkerTest#aLongReadThatIsCancelledAfterARebuildSaysSoToo` failed before.
 
 **Tests.** `WorkerTest#aReadWhosePinsALostRunReleasedStartsOverAfterARebuild` and `#afterARebuildOnlyAWritesFailureIsUnknown` failed before the fix. `#butWithoutARebuildItKeepsToItsSnapshots` guards the other side.
 In the tester's case on five real nodes, the `SELECT` now finishes.

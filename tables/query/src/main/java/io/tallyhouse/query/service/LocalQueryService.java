@@ -24,8 +24,9 @@ import org.apache.arrow.memory.RootAllocator;
 /** One node's part in queries. Every node reads results, and one with a worker also runs and tidies queries. */
 public final class LocalQueryService implements QueryService, AutoCloseable {
     /** Tokens take far more memory than their text, and no slot bounds how many submissions are read at once. */
-    private static final int MAX_CHARS_READ_AT_SUBMISSION = 16 << 10;
+    private static final int MAX_CHARS_READ_SIDE_BY_SIDE = 16 << 10;
 
+    private final Object readingALongStatement = new Object();
     private final QueryLedger ledger;
     private final Results results;
     private final InstantSource clock;
@@ -79,7 +80,12 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
 
     @Override
     public boolean surelyOnlyReads(String sql) {
-        return sql.length() <= MAX_CHARS_READ_AT_SUBMISSION && Statements.onlyReads(sql);
+        if (sql.length() <= MAX_CHARS_READ_SIDE_BY_SIDE) {
+            return Statements.onlyReads(sql);
+        }
+        synchronized (readingALongStatement) {
+            return Statements.onlyReads(sql);
+        }
     }
 
     @Override

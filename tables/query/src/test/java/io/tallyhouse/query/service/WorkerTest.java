@@ -19,7 +19,6 @@ import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.store.MemoryObjectStore;
@@ -254,7 +253,7 @@ class WorkerTest {
 
         Query.State state = ledger.cancel(id).getQuery().getState();
 
-        KnownBug.stillFails("FAILED", () -> assertThat(state).isEqualTo(Query.State.CANCELLED));
+        assertThat(state).isEqualTo(Query.State.CANCELLED);
     }
 
     private QueryId pinnedByADeadWorker(String sql) {
