@@ -27,3 +27,7 @@ Refusing whatever a node has not read since its start would end the pins of ever
 It costs one small file for each such tenant, which is written in the background and never removed. A node still forgets a change if it stops before it has read the keyring again and saved it.
 `KeyringLeaseTest#aRestartInAnOutageStopsThePinsOfARevokedSecretAndNoOthers` and `KeyringFilesTest` cover it.
 In the tester's script on five nodes, the restarted node now refuses the revoked secret and serves the other. That script is what failed before; the two unit tests were written with the fix.
+
+**A refused sign-in.** A sign-in read the keyring by itself, so a node could refuse a revoked secret's sign-in and still serve its pins in an outage. Now the node renews its lease, and saves that keyring,
+before it refuses a sign-in or the exchange of a token. That costs a wrong secret a second read, which concurrent ones share. A client id of no tenant saves nothing, so a stranger can cause one file for each real tenant at most.
+`TenantRoutesTest#aNodeThatRefusedASecretsSignInServesNoneOfItsPinsInAnOutage` was an expected failure and now passes.

@@ -78,7 +78,7 @@ public final class Gateway implements AutoCloseable {
                 new TagRoutes(backend),
                 new NameRoutes(backend.home().names(), paging),
                 new NamespaceRoutes(backend.home().namespaces(), paging),
-                new OauthRoutes(tenants, guard.tokens(), backend.admission()),
+                new OauthRoutes(security.permits(), guard.tokens(), backend.admission()),
                 new LimitRoutes(backend, paging, backend.clock().millis()),
                 new ConfigRoutes(backend.home().requestKeyLifetime()),
                 new TenantRoutes(tenants, secrets, security.permits(), paging),

@@ -183,9 +183,38 @@ class TenantRoutesTest extends GatewayTestBase {
         assertThat(acme.signIn().status()).isEqualTo(401);
         loseTheHomeShard();
 
-        int status = acme.caller.get(pin + "/files").status();
+        acme.caller.get(pin + "/files").refused(429, "cannot check the credential");
+    }
 
-        KnownBug.stillFails("200", () -> assertThat(status).isIn(401, 429));
+    @Test
+    void norDoesOneThatRefusedToExchangeItsToken() {
+        String pin = pinAFile();
+        gateway.backend().home().credentials().revoke(acme.tenant, "default", Optional.empty());
+        assertThat(gateway.anonymous().post(TOKENS, EXCHANGE + acme.token).status())
+                .isEqualTo(401);
+        loseTheHomeShard();
+
+        acme.caller.get(pin + "/files").refused(429, "cannot check the credential");
+    }
+
+    @Test
+    void norOneThatRefusedASuspendedTenantsSignIn() {
+        String pin = pinAFile();
+        gateway.backend().home().tenants().setSuspended("acme", true, Optional.empty());
+        assertThat(acme.signIn().status()).isEqualTo(403);
+        loseTheHomeShard();
+
+        acme.caller.get(pin + "/files").refused(429, "cannot check the credential");
+    }
+
+    @Test
+    void aStrangersWrongSecretStopsNoPin() {
+        String pin = pinAFile();
+        String form = "grant_type=client_credentials&client_secret=wrong&client_id=" + acme.clientId;
+        assertThat(gateway.anonymous().post(TOKENS, form).status()).isEqualTo(401);
+        loseTheHomeShard();
+
+        acme.caller.get(pin + "/files").ok();
     }
 
     /** A pin that outlives its token's hour needs another for its renewals. */

@@ -152,6 +152,11 @@ public final class KeyringLease {
         }
     }
 
+    /** Learns and keeps whatever a sign-in was just refused for. */
+    void catchUp() {
+        keep(readAfresh());
+    }
+
     public void confirmForPin(long serial) {
         Reading known = last;
         boolean isOutdated = known.number() <= distrustedThrough

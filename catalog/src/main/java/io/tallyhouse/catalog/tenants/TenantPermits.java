@@ -12,6 +12,7 @@ import io.tallyhouse.model.access.SecretId;
 import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -67,6 +68,20 @@ public final class TenantPermits implements Permits {
     @Override
     public Permit of(SecretId secret) {
         return new LeasedPermit(lease(secret.tenant(), secret.homeShard()), secret.serial());
+    }
+
+    /** A node that refuses a sign-in first learns why, so that it serves none of that secret's pins in an outage. */
+    public Optional<Client> signIn(String clientId, String secret) {
+        return tenants.authenticate(clientId, secret, this::catchUp);
+    }
+
+    /** The same for the exchange of a token. */
+    public boolean maySignInAgain(Client client) {
+        return tenants.isCurrent(client, this::catchUp);
+    }
+
+    private void catchUp(TenantAccount tenant) {
+        lease(tenant.id(), tenant.homeShard()).catchUp();
     }
 
     /** Call it regularly. A suspension stops pinned reads in an outage, so its end must be heard of before one. */

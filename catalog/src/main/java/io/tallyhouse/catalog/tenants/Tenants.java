@@ -28,6 +28,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -85,6 +86,11 @@ public final class Tenants {
 
     /** The same answer for an unknown client as for a wrong secret. */
     public Optional<Client> authenticate(String clientId, String secret) {
+        return authenticate(clientId, secret, _ -> {});
+    }
+
+    /** @param beforeRefusal is not called for a tenant that never was, since anyone can make up a client id */
+    Optional<Client> authenticate(String clientId, String secret, Consumer<TenantAccount> beforeRefusal) {
         return Client.address(clientId)
                 .filter(address -> isShard(address.homeShard()))
                 .flatMap(address -> {
@@ -93,21 +99,28 @@ public final class Tenants {
                             address.tenant(), found.getAccount().getName(), address.homeShard());
                     Optional<Client> client =
                             holder(tenant, found.getKeyring(), address.credential(), Credentials.hash(secret));
-                    if (client.isPresent() && found.getKeyring().getSuspension().getSuspended()) {
-                        throw TenantPermits.suspended();
-                    }
-                    return client;
+                    return found.hasAccount()
+                            ? admit(client, found.getKeyring(), () -> beforeRefusal.accept(tenant))
+                            : Optional.empty();
                 });
     }
 
     /** False once the secret has ended or the tenant has been deleted. It asks the home shard, unlike a permit. */
-    public boolean isCurrent(Client client) {
+    public boolean isCurrent(Client client, Consumer<TenantAccount> beforeRefusal) {
         Keyring keyring = keyring(client.tenant().homeShard(), client.tenant().id());
         boolean current = KeyringRows.serials(keyring).anyMatch(serial -> serial == client.secretSerial());
-        if (current && keyring.getSuspension().getSuspended()) {
+        return admit(Optional.of(client).filter(_ -> current), keyring, () -> beforeRefusal.accept(client.tenant()))
+                .isPresent();
+    }
+
+    private static Optional<Client> admit(Optional<Client> holder, Keyring keyring, Runnable beforeRefusal) {
+        if (holder.isEmpty()) {
+            beforeRefusal.run();
+        } else if (keyring.getSuspension().getSuspended()) {
+            beforeRefusal.run();
             throw TenantPermits.suspended();
         }
-        return current;
+        return holder;
     }
 
     /** A suspended tenant keeps all that it has, and none of its credentials works. */

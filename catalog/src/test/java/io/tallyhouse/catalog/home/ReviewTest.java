@@ -161,7 +161,7 @@ final class ReviewTest {
 
         assertThat(lone.create("next")).isNotEqualTo(lostTable);
         lone.home.tenants().create("next", "another secret");
-        assertThat(lone.home.tenants().isCurrent(lostClient)).isFalse();
+        assertThat(lone.home.tenants().isCurrent(lostClient, _ -> {})).isFalse();
     }
 
     /** The nodes were copied one at a time, and came back after a reboot, so nothing was rebuilt. */

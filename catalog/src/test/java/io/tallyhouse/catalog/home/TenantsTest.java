@@ -129,8 +129,8 @@ class TenantsTest {
 
         Client current = tenants.replaceSecret("globex", "two");
 
-        assertThat(tenants.isCurrent(old)).isFalse();
-        assertThat(tenants.isCurrent(current)).isTrue();
+        assertThat(tenants.isCurrent(old, _ -> {})).isFalse();
+        assertThat(tenants.isCurrent(current, _ -> {})).isTrue();
         assertThat(tenants.authenticate(old.id(), "one")).isEmpty();
         assertFails(Failure.CONFLICT, () -> tenants.create("globex", "one"));
     }
@@ -162,7 +162,7 @@ class TenantsTest {
         assertFails(Failure.EXPIRED, () -> tenants.replaceSecret("acme", "retired", key));
         assertFails(Failure.EXPIRED, () -> tenants.create("gone", "secret", key));
 
-        assertThat(tenants.isCurrent(current)).isTrue();
+        assertThat(tenants.isCurrent(current, _ -> {})).isTrue();
         assertFails(Failure.NOT_FOUND, () -> tenants.status("gone"));
     }
 

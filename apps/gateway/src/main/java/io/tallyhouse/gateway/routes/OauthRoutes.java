@@ -7,7 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.catalog.tenants.Client;
-import io.tallyhouse.catalog.tenants.Tenants;
+import io.tallyhouse.catalog.tenants.TenantPermits;
 import io.tallyhouse.gateway.auth.SignedIn;
 import io.tallyhouse.gateway.auth.Tokens;
 import io.tallyhouse.gateway.http.Json;
@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** OAuth2's token endpoint: client credentials, and the token exchange by which Iceberg's Java client refreshes. */
-public record OauthRoutes(Tenants tenants, Tokens tokens, Admission admission) implements RouteSet {
+public record OauthRoutes(TenantPermits permits, Tokens tokens, Admission admission) implements RouteSet {
     private static final String BASIC = "Basic ";
     private static final String EXCHANGE = "urn:ietf:params:oauth:grant-type:token-exchange";
 
@@ -60,19 +60,19 @@ public record OauthRoutes(Tenants tenants, Tokens tokens, Admission admission) i
     /** A client whose token has already expired sends its secret with the exchange, in a Basic header. */
     private Optional<Client> authenticate(Request request, Map<String, String> form, boolean exchange) {
         if (form.containsKey("client_secret")) {
-            return tenants.authenticate(form.getOrDefault("client_id", ""), form.get("client_secret"));
+            return permits.signIn(form.getOrDefault("client_id", ""), form.get("client_secret"));
         }
         String authorization = request.header("Authorization").orElse("");
         if (authorization.regionMatches(true, 0, BASIC, 0, BASIC.length())) {
             byte[] decoded = Request.validated(
                     "Basic header", () -> Base64.getDecoder().decode(authorization.substring(BASIC.length())));
             List<String> parts = Splitter.on(':').limit(2).splitToList(new String(decoded, UTF_8));
-            return tenants.authenticate(parts.getFirst(), parts.getLast());
+            return permits.signIn(parts.getFirst(), parts.getLast());
         }
         return exchange
                 ? tokens.verify(form.getOrDefault("subject_token", ""))
                         .map(SignedIn::client)
-                        .filter(tenants::isCurrent)
+                        .filter(permits::maySignInAgain)
                 : Optional.empty();
     }
 
