@@ -8,10 +8,12 @@ import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
-import io.tallyhouse.harness.Archives;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
+import io.tallyhouse.tests.releases.Archives;
+import io.tallyhouse.tests.releases.RecordedAnswers;
+import io.tallyhouse.tests.releases.SampleWarehouse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +41,6 @@ class ReleasedClusterIT {
     private static final Path RELEASES = Path.of("src/test/released-clusters");
     private static final TableIdentifier EVENTS = TableIdentifier.of(Clicks.NAMESPACE, "events");
     private static final String TENANT_FILE = "tenant.txt";
-    private static final int TENANT = 1;
     private static final int MOST_RESTARTS = 5;
 
     @RegisterExtension
@@ -81,6 +82,7 @@ class ReleasedClusterIT {
         assertThat(table.schema().findField("country")).isNotNull();
         assertThat(table.events().post("{\"id\": 4}").snapshotId()).isEqualTo(5);
         assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(2L, 3L, 4L);
+        RecordedAnswers.assertKept(release, first.disk(), cluster);
         assertThat(cluster.admin().check(_ -> {}).problemCount()).isZero();
     }
 
@@ -116,6 +118,8 @@ class ReleasedClusterIT {
         List<DataFile> first = table.write(Clicks.rows(1));
         table.commit(Commit.append(first));
         table.append(Clicks.rows(2));
+        SampleWarehouse sample = SampleWarehouse.createIn(cluster);
+        table.append(Clicks.rows(2));
         cluster.node("node2").stop();
         cluster.restartAndSettle();
         table.commit(
@@ -123,9 +127,11 @@ class ReleasedClusterIT {
         table.append(Clicks.rows(3));
         table.updateSchema(schema -> schema.addColumn("country", Types.StringType.get()));
         tenant.dropTable(Clicks.create(tenant, "dropped").name());
+        sample.grow();
+        tenant.dropTable(Clicks.create(tenant, "dropped").name());
         cluster.restartAndSettle();
+        cluster.otherThan(cluster.node("node1")).forEach(TestNode::kill);
         cluster.node("node1").stop();
-        cluster.nodes().forEach(TestNode::kill);
 
         Files.write(
                 cluster.node("node1").disk().resolve(TENANT_FILE),
@@ -159,12 +165,14 @@ class ReleasedClusterIT {
         try (RocksDB rows = RocksDB.openReadOnly(
                         node.disk().resolve("replicas/groups/1/rows").toString());
                 RocksIterator row = rows.newIterator()) {
-            for (row.seek(Ints.toByteArray(TENANT));
-                    row.isValid() && row.key().length > Integer.BYTES && Ints.fromByteArray(row.key()) == TENANT;
-                    row.next()) {
+            for (row.seek(Ints.toByteArray(1)); row.isValid() && isATenants(row.key()); row.next()) {
                 found.put(hex.formatHex(row.key()), hex.formatHex(row.value()));
             }
         }
         return found;
+    }
+
+    private static boolean isATenants(byte[] key) {
+        return key.length > Integer.BYTES && Ints.fromByteArray(key) > 0;
     }
 }

@@ -8,10 +8,12 @@ import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
-import io.tallyhouse.harness.Archives;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
+import io.tallyhouse.tests.releases.Archives;
+import io.tallyhouse.tests.releases.RecordedAnswers;
+import io.tallyhouse.tests.releases.SampleWarehouse;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -67,6 +69,7 @@ class ReleasedDataIT {
         assertThat(names(table.pin())).containsOnly(Map.entry(3L, LONG_NAME), Map.entry(4L, "event 4"));
         assertThat(names(table.pin(table.tags().list().get("first")))).containsOnlyKeys(1L, 2L);
         assertThat(table.events().post("{\"id\": 5}").snapshotId()).isEqualTo(5);
+        RecordedAnswers.assertKept(archive, node.disk(), cluster);
         assertThat(cluster.admin().check(_ -> {}).problemCount()).isZero();
     }
 
@@ -88,6 +91,8 @@ class ReleasedDataIT {
         Table dropped = Clicks.create(tenant, "dropped");
         dropped.append(Clicks.rows(9));
         tenant.dropTable(dropped.name());
+        SampleWarehouse sample = SampleWarehouse.createIn(cluster);
+        sample.grow();
         // What came before is flushed to the rows, and what follows is only in the logs.
         node.stop();
         cluster.restartAndSettle();
@@ -95,6 +100,8 @@ class ReleasedDataIT {
                 Commit.delete(List.of(), List.of(first.getFirst().location())).onBase(2));
         table.append(Clicks.rows(4));
         table.updateSchema(schema -> schema.addColumn("country", Types.StringType.get()));
+        sample.grow();
+        sample.finish().writeTo(node.disk());
         node.kill();
 
         Files.write(

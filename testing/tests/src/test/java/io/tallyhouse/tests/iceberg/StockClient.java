@@ -31,7 +31,7 @@ import org.apache.iceberg.rest.RESTCatalog;
 import org.slf4j.LoggerFactory;
 
 /** Iceberg's own Java client, given only a URL, a tenant and its secret. */
-final class StockClient {
+public final class StockClient {
     static {
         // It logs a stack trace for every commit that it retries.
         ((Logger) LoggerFactory.getLogger("org.apache.iceberg")).setLevel(Level.ERROR);
@@ -39,7 +39,7 @@ final class StockClient {
 
     private StockClient() {}
 
-    static RESTCatalog connect(URI url, TenantCredentials tenant, Map<String, String> extra) {
+    public static RESTCatalog connect(URI url, TenantCredentials tenant, Map<String, String> extra) {
         Map<String, String> properties = new HashMap<>(extra);
         properties.put("uri", url.toString());
         properties.put("warehouse", tenant.name());
@@ -54,11 +54,11 @@ final class StockClient {
         return connect(url, tenant.access().create("reader", TenantRole.READ), Map.of("scan-planning-mode", "server"));
     }
 
-    static TableIdentifier name(String table) {
+    public static TableIdentifier name(String table) {
         return TableIdentifier.of(Clicks.NAMESPACE, table);
     }
 
-    static DataFile write(Table table, long... ids) {
+    public static DataFile write(Table table, long... ids) {
         var writer = writers(table).newDataWriter(newFile(table), table.spec(), null);
         return written(writer, Clicks.rows(ids)).dataFiles().getFirst();
     }
@@ -70,7 +70,7 @@ final class StockClient {
         rewrite.addFile(write(table, ids)).commit();
     }
 
-    static DeleteFile deleteIds(Table table, long... ids) {
+    public static DeleteFile deleteIds(Table table, long... ids) {
         var writer = writers(table).newEqualityDeleteWriter(newFile(table), table.spec(), null);
         return written(writer, Clicks.rows(ids)).deleteFiles().getFirst();
     }
@@ -84,18 +84,18 @@ final class StockClient {
         return written(writer, List.of(key)).deleteFiles().getFirst();
     }
 
-    static DeleteFile deletePosition(Table table, String dataFile, long position) {
+    public static DeleteFile deletePosition(Table table, String dataFile, long position) {
         var writer = writers(table).newPositionDeleteWriter(newFile(table), table.spec(), null);
         return written(writer, List.of(PositionDelete.<Record>create().set(dataFile, position)))
                 .deleteFiles()
                 .getFirst();
     }
 
-    static List<Long> readIds(Table table) {
+    public static List<Long> readIds(Table table) {
         return readIds(IcebergGenerics.read(table));
     }
 
-    static List<Long> readIds(IcebergGenerics.ScanBuilder scan) {
+    public static List<Long> readIds(IcebergGenerics.ScanBuilder scan) {
         try (CloseableIterable<Record> rows = scan.build()) {
             return Streams.stream(rows)
                     .map(row -> (Long) row.getField("id"))

@@ -1,10 +1,18 @@
-package io.tallyhouse.harness;
+package io.tallyhouse.tests.releases;
 
+import com.google.common.reflect.Reflection;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.harness.TestNode;
+import io.tallyhouse.replication.log.SharedLog;
+import io.tallyhouse.replication.platform.Platform;
+import io.tallyhouse.replication.platform.SystemPlatform;
+import io.tallyhouse.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -20,6 +28,7 @@ public final class Archives {
     }
 
     public static void pack(Path disk, Path archive) throws IOException {
+        forgetFileIdentity(disk.resolve("replicas/log"));
         Files.createDirectories(archive.getParent());
         Files.deleteIfExists(archive);
         try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
@@ -36,14 +45,26 @@ public final class Archives {
         }
     }
 
-    /** RocksDB's notes about the machine that it ran on are left out. */
+    /** An archive stands for a directory that is upgraded in place, so its log must not find that it is a copy. */
+    private static void forgetFileIdentity(Path log) throws IOException {
+        try (SystemPlatform system = new SystemPlatform(Settings.DEFAULTS, InstantSource.system())) {
+            Platform withoutIdentities = Reflection.newProxy(
+                    Platform.class,
+                    (_, method, arguments) ->
+                            method.getName().equals("identityOf") ? 0L : method.invoke(system, arguments));
+            SharedLog.open(log, Settings.DEFAULTS, withoutIdentities, new SimpleMeterRegistry())
+                    .close();
+        }
+    }
+
+    /** Scratch files, and RocksDB's notes about the machine that it ran on, are left out. */
     private static void copy(Path from, Path to) throws IOException {
         try (Stream<Path> tree = Files.walk(from)) {
             for (Path path : tree.toList()) {
                 Path target = to.resolve(from.relativize(path).toString());
                 if (Files.isDirectory(path)) {
                     Files.createDirectories(target);
-                } else if (!path.getFileName().toString().matches("(LOG|OPTIONS).*")) {
+                } else if (!from.relativize(path).toString().matches("ballast|sql/.*|.*/(LOG|OPTIONS)[^/]*")) {
                     Files.copy(path, target);
                 }
             }
