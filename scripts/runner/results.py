@@ -13,6 +13,8 @@ class Verdict:
     passed: int
     skipped: int
     failures: list[str]
+    # The test of a known bug counts as skipped, though it has run and has failed as it should.
+    known_bugs: int = 0
 
     @property
     def tests(self) -> int:
@@ -31,7 +33,7 @@ def judge(output: Path, exit_code: int, *, timed_out: bool, has_tests: bool) -> 
         verdict.failures.append("timed out; its log ends with the stacks of its threads")
     elif exit_code != 0 and not verdict.failures:
         verdict.failures.append("\n".join([f"exited with {exit_code}", *log_lines(output)[-LOG_LINES:]]))
-    elif has_tests and not verdict.passed and not verdict.failures:
+    elif has_tests and not (verdict.passed or verdict.known_bugs or verdict.failures):
         verdict.failures.append("ran no test")
     return verdict
 
@@ -45,11 +47,12 @@ def _count(case: ElementTree.Element, verdict: Verdict) -> None:
     skip = case.find("skipped")
     if problem is not None:
         verdict.failures.append("\n".join([case.get("name", ""), *_gist(problem.text or problem.get("message") or "")]))
-    # The test of a known issue has run, and has failed as it should.
-    elif skip is None or skip.get("type") == "pytest.xfail":
+    elif skip is None:
         verdict.passed += 1
     else:
         verdict.skipped += 1
+        if skip.get("type") == "pytest.xfail" or "known bug: " in (skip.text or ""):
+            verdict.known_bugs += 1
 
 
 def _gist(trace: str) -> list[str]:
