@@ -39,11 +39,23 @@ An independent tester (a model), on that fix, then posted the keys `0.0` and `-0
 
 **Test.** `test_files.py#test_so_it_is_in_a_file_whose_footer_is_trusted` failed in both cases before the fix.
 
-**What is still open.** These remedies were judged by reading, and not built.
+## In a file that a writer commits
 
-| case | why it is not checked |
+At first we left this open. A commit names files that may be gigabytes, and decoding them all would put that work between an engine's load and its compare-and-swap.
+
+| option | verdict |
 |---|---|
-| A trusted file from a Java writer | The Java client's `append` posts these, and a decoded file's limit of 4 MB a row would refuse appends that land today. Its rows hold Java maps, which repeat a key only where `equals` differs from SQL, as for `0.0` and `-0.0`. |
-| A file that a writer commits | A commit names its files, which may be gigabytes, and the catalog reads none of them. Decoding them would put that work between the engine's load and its compare-and-swap, which a busy table would then always refuse. A later check could only report the file. |
+| Decode every file that has a map | A large Spark job's commit would take minutes, and Java's small commits would lose their upload receipts. |
+| Check after the commit | That could only report the file. |
+| Read just the keys, inside the node | It needs a second, bounded decoder for every encoding. |
+| **Decode the map columns in a child process, if the footer leaves a doubt** | Chosen. The others were judged by reading, and not built. |
 
-`test_files.py#test_so_it_is_in_a_file_that_an_engine_commits` shows the second with PyIceberg, and is expected to fail.
+**Fix.** `MapWriters` is now the one rule for posts, receipts and commits. It believes DuckDB, whose equality is SQL's. It believes Iceberg's Java library and Trino if the keys are text, integers or times.
+Every other file with a map is decoded, which now includes a trusted post from Parquet's plain Java writer, and one whose keys could be both zeros. Its receipt carries no numbering, so its commit looks at it.
+`RepeatedKeys` remembers the sound files, so that a writer which lost its race during the check does not lose each retry for the same reason.
+
+**Cost.** A file without a map costs one pass over its list of columns, which is already in memory. A believed file with a map costs a skip through its footer, and one more read if that is over 64 KiB. Neither was timed.
+
+**Tests.** `test_files.py#test_so_it_is_in_a_file_that_an_engine_commits` and `#test_so_it_is_in_a_native_commit_with_a_receipt` failed before the fix. `MapWritersTest` shows which of Java's files are spared.
+
+**What is left.** Spark can copy a repeated key out of a foreign file without looking at it, and its file is believed. So are Avro and ORC files, and files that our decoder cannot read. We found these by reading, and ran none.

@@ -127,7 +127,8 @@ def test_a_bound_of_zero_has_its_true_sign_or_is_left_out(
     table = pa.Table.from_pylist([{"id": 1, "ratio": zero}], schema_to_pyarrow(wide.schema()))
     path = f"namespaces/{NAMESPACE}/tables/wide/files?trust-footer={str(is_trusted).lower()}"
 
-    # Only Java's writers are trusted with the bounds of a float.
+    # Only Java's writers are trusted with the bounds of a float, and only Iceberg's with a map.
+    table = table.replace_schema_metadata({"iceberg.schema": wide.schema().model_dump_json()})
     file = parquet(table, write_page_checksum=True).replace(b"parquet-cpp-arrow", b"parquet-mr (mock)")
 
     tenant.call("POST", path, data=file)
@@ -219,13 +220,47 @@ def test_so_it_is_in_a_file_whose_footer_is_trusted(tenant: Tenant, is_nested: b
     assert stored(native.load()) == [sound]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a commit's files are not read")
-def test_so_it_is_in_a_file_that_an_engine_commits(tenant: Tenant) -> None:
-    schema = pa.schema([("c", pa.map_(pa.string(), pa.int64()))])
-    table = tenant.pyiceberg().create_table(f"{NAMESPACE}.wide", schema)
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_so_it_is_in_a_file_that_an_engine_commits(tenant: Tenant, is_nested: bool) -> None:
+    kind = pa.map_(pa.string(), pa.int64())
+    schema = pa.schema([("id", pa.int64()), ("c", pa.list_(pa.struct({"m": kind})) if is_nested else kind)])
 
-    with pytest.raises(BadRequestError, match="has a key twice"):
-        table.append(pa.table([[[("a", 1), ("a", 2)]]], schema))
+    def rows_with(*keys: str) -> Any:
+        entries = [(key, 1) for key in keys]
+        return pa.table([[1, 2], [None, [{"m": entries}] if is_nested else entries]], schema)
+
+    creation = tenant.pyiceberg().create_table_transaction(f"{NAMESPACE}.wide", schema)
+    creation.append(rows_with("a", "a"))
+    with pytest.raises(BadRequestError, match="row 2: column 'c' has a key twice"):
+        creation.commit_transaction()
+    table = tenant.pyiceberg().create_table(f"{NAMESPACE}.wide", schema)
+    with pytest.raises(BadRequestError, match="row 2: column 'c' has a key twice"):
+        table.append(rows_with("a", "b", "a"))
+    table.append(rows_with("a", "b"))
+    assert table.scan().count() == 2
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_so_it_is_in_a_native_commit_with_a_receipt(tenant: Tenant, has_ids: bool) -> None:
+    plain = pa.schema([("c", pa.map_(pa.string(), pa.int64()))])
+    created = tenant.pyiceberg().create_table(f"{NAMESPACE}.wide", plain)
+    content = parquet(pa.table([[[("a", 1), ("a", 2)]]], schema_to_pyarrow(created.schema()) if has_ids else plain))
+    table = NativeTable(tenant, "wide")
+    bucket, key = table.storage.path("data/maps.parquet").split("/", 1)
+    reply = table.storage.boto3().put_object(Bucket=bucket, Key=key, Body=content)
+    file = {
+        "content": "data",
+        "file-path": f"s3://{bucket}/{key}",
+        "file-format": "parquet",
+        "spec-id": 0,
+        "partition": [],
+        "record-count": 1,
+        "file-size-in-bytes": len(content),
+        "upload-receipt": reply["ResponseMetadata"]["HTTPHeaders"]["tallyhouse-upload-receipt"],
+    }
+
+    with pytest.raises(AssertionError, match=r"400.*has a key twice"):
+        table.commit("append", {"add-files": [file]})
 
 
 @pytest.mark.parametrize("kind", [pa.float32(), pa.float64()], ids=str)

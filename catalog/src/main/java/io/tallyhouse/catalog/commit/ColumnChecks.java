@@ -5,6 +5,7 @@ import io.tallyhouse.data.columns.Footers;
 import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.data.columns.NewFileIds;
 import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.data.maps.RepeatedKeys;
 import io.tallyhouse.data.parquet.NewFileTypes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -42,11 +43,21 @@ final class ColumnChecks {
     private static final int FILES_AT_ONCE = 32;
     private static final int USUAL_SCHEMAS_ON_NODE = 128;
     private static final int LARGE_SCHEMAS_ON_NODE = 4;
+    private static final int SEARCHES_ON_NODE = 2;
+
+    private enum Finding {
+        NOTHING,
+        /** Readers refuse the file, and no filter may skip it. */
+        MISNUMBERED,
+        MAY_REPEAT_KEYS
+    }
 
     private final Tables tables;
     private final ObjectStore store;
     private final LargeWork usualSchemas = new LargeWork(USUAL_SCHEMAS_ON_NODE);
     private final LargeWork largeSchemas = new LargeWork(LARGE_SCHEMAS_ON_NODE);
+    private final LargeWork searches = new LargeWork(SEARCHES_ON_NODE);
+    private final RepeatedKeys repeatedKeys = new RepeatedKeys();
 
     ColumnChecks(Tables tables, ObjectStore store) {
         this.tables = tables;
@@ -87,7 +98,7 @@ final class ColumnChecks {
         }
         // This may wait for the table's shard, so it must not hold a place.
         Rules rules = rules(table, commit, layout.get());
-        List<Boolean> keepStatistics = IntStream.range(0, entries.size())
+        List<Finding> findings = IntStream.range(0, entries.size())
                 .boxed()
                 .gather(Gatherers.mapConcurrent(
                         FILES_AT_ONCE,
@@ -95,12 +106,22 @@ final class ColumnChecks {
                                 reading(objects.get(index), object -> check(table, rules, entries.get(index), object))))
                 .toList();
         IntStream.range(0, files.size())
-                .filter(index -> !keepStatistics.get(index))
+                .filter(index -> findings.get(index) == Finding.MISNUMBERED)
                 .forEach(index -> files.get(index).getFileBuilder().clearColumns());
+        List<FileEntry> withMaps = IntStream.range(0, files.size())
+                .filter(index -> findings.get(index) == Finding.MAY_REPEAT_KEYS)
+                .mapToObj(entries::get)
+                .toList();
+        if (!withMaps.isEmpty()) {
+            try (LargeWork.Place place = searches.placeFor(table.tenant())) {
+                place.take();
+                repeatedKeys.refuseIn(withMaps, store, table, rules.definition(), rules.schema());
+            }
+        }
     }
 
-    /** Returns whether the file may keep its statistics. Its schema is in memory only while it has a place. */
-    private boolean check(TableId table, Rules rules, FileEntry file, StoredObject object) {
+    /** The file's schema is in memory only while it has a place. */
+    private Finding check(TableId table, Rules rules, FileEntry file, StoredObject object) {
         String location = TablePaths.uri(table, file.getPath());
         try (LargeWork.Place usual = usualSchemas.placeFor(table.tenant());
                 LargeWork.Place large = largeSchemas.placeFor(table.tenant())) {
@@ -111,14 +132,21 @@ final class ColumnChecks {
                             usual.release();
                             large.take();
                         })
-                        .map(footer -> rules.check(footer, source, file, location))
-                        .orElse(true);
+                        .map(footer ->
+                                rules.check(footer, source, file, location) ? maps(footer, file) : Finding.MISNUMBERED)
+                        .orElse(Finding.NOTHING);
             }
             if (isAvroOrOrc(file) && mayHaveHadOtherTypes(rules.definition())) {
                 rules.checkTypes(source, file, location);
             }
-            return true;
+            return Finding.NOTHING;
         }
+    }
+
+    /** Compaction copies rows exactly, also those that an earlier release let in. */
+    private static Finding maps(Footers.Stored footer, FileEntry file) {
+        boolean hasNewRows = file.getKind() == FileKind.DATA && !file.getPath().startsWith(TablePaths.COMPACTED);
+        return footer.mayRepeatKeys() && hasNewRows ? Finding.MAY_REPEAT_KEYS : Finding.NOTHING;
     }
 
     private static boolean isAvroOrOrc(FileEntry file) {

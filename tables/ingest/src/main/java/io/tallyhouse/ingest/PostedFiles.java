@@ -96,8 +96,8 @@ final class PostedFiles implements AutoCloseable {
         }
         return shape.describe(footer, location)
                 .filter(_ -> ArrowHints.arePlain(footer))
-                .map(file -> new Described(
-                        file, footer.hasChecksums() && !footer.mayHideNans() && !shape.mayRepeatKeys(footer)));
+                .map(file ->
+                        new Described(file, footer.hasChecksums() && !footer.mayHideNans() && !footer.mayRepeatKeys()));
     }
 
     /** No request holds a decoded footer while it waits, so their memory is bounded by the threads that run. */

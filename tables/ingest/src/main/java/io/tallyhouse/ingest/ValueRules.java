@@ -1,8 +1,8 @@
 package io.tallyhouse.ingest;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.data.maps.MapKeys;
 import io.tallyhouse.data.parquet.FileShape;
-import io.tallyhouse.ingest.rows.MapKeys;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.nio.ByteBuffer;
@@ -42,7 +42,7 @@ record ValueRules(Schema schema) {
                 Map<?, ?> entries = (Map<?, ?>) value;
                 checkAll(entries.keySet(), map.fields().getFirst());
                 checkAll(entries.values(), map.fields().getLast());
-                if (entries.size() > 1 && !entries.keySet().stream().allMatch(new MapKeys()::add)) {
+                if (MapKeys.repeatIn(entries)) {
                     throw refusal(field, "has a key twice");
                 }
             }

@@ -1,5 +1,6 @@
 package io.tallyhouse.data.columns;
 
+import io.tallyhouse.data.maps.MapWriters;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import shaded.parquet.org.apache.thrift.TException;
@@ -44,8 +46,12 @@ public final class Footers {
     private static final int MAX_SKIPPED_DEPTH = 16;
     private static final byte END_OF_STRUCT = 0;
 
-    /** A file's schema as a tree, and as its footer lists it. */
-    public record Stored(StoredColumn root, List<SchemaElement> elements) {}
+    /**
+     * A file's schema as a tree, and as its footer lists it.
+     *
+     * @param mayRepeatKeys see {@link MapWriters}
+     */
+    public record Stored(StoredColumn root, List<SchemaElement> elements, boolean mayRepeatKeys) {}
 
     /** @param footerBytes zero if the object does not end as a Parquet file does */
     private record Glance(Optional<Stored> schema, int footerBytes) {}
@@ -71,7 +77,9 @@ public final class Footers {
      */
     public static Optional<Stored> schema(ObjectStore store, StoredObject object, Runnable beforeLargeRead) {
         Glance first = glance(store, object);
-        if (first.schema().isPresent() || first.footerBytes() == 0) {
+        // A footer names its writer near its end, and reading that far is cheaper than decoding the file's maps.
+        boolean isCut = first.footerBytes() > USUAL_SCHEMA_BYTES;
+        if (first.schema().filter(found -> !(isCut && found.mayRepeatKeys())).isPresent() || first.footerBytes() == 0) {
             return first.schema();
         }
         beforeLargeRead.run();
@@ -119,17 +127,46 @@ public final class Footers {
 
     private static Optional<Stored> decode(byte[] footer, int maxColumns) {
         try {
-            List<SchemaElement> elements = elements(footer, maxColumns);
+            TProtocol thrift = BoundedThrift.of(ByteBuffer.wrap(footer));
+            List<SchemaElement> elements = elements(thrift, maxColumns);
             return Optional.of(new Stored(
-                    StoredColumn.of(elements.stream().map(Footers::node).toList()), elements));
+                    StoredColumn.of(elements.stream().map(Footers::node).toList()),
+                    elements,
+                    MapWriters.hasMap(elements) && mayRepeatKeys(elements, thrift)));
         } catch (TException | RuntimeException | StackOverflowError damaged) {
             // Generated code skips unknown fields to any depth.
             return Optional.empty();
         }
     }
 
-    private static List<SchemaElement> elements(byte[] footer, int maxColumns) throws TException {
-        TProtocol thrift = BoundedThrift.of(ByteBuffer.wrap(footer));
+    /** @param rest the footer after its schema, which may be cut short */
+    private static boolean mayRepeatKeys(List<SchemaElement> elements, TProtocol rest) {
+        FileMetaData footer = new FileMetaData().setSchema(elements);
+        try {
+            for (TField field = rest.readFieldBegin(); field.type != END_OF_STRUCT; field = rest.readFieldBegin()) {
+                if (field.id == FileMetaData._Fields.CREATED_BY.getThriftFieldId()) {
+                    footer.setCreated_by(rest.readString());
+                } else if (field.id == FileMetaData._Fields.KEY_VALUE_METADATA.getThriftFieldId()) {
+                    readNotes(rest, footer);
+                } else {
+                    TProtocolUtil.skip(rest, field.type, MAX_SKIPPED_DEPTH);
+                }
+            }
+            return MapWriters.mayRepeatKeys(footer);
+        } catch (TException | RuntimeException | StackOverflowError cutShort) {
+            return true;
+        }
+    }
+
+    private static void readNotes(TProtocol thrift, FileMetaData footer) throws TException {
+        for (int left = thrift.readListBegin().size; left > 0; left--) {
+            KeyValue note = new KeyValue();
+            note.read(thrift);
+            footer.addToKey_value_metadata(note);
+        }
+    }
+
+    private static List<SchemaElement> elements(TProtocol thrift, int maxColumns) throws TException {
         thrift.readStructBegin();
         TField field = thrift.readFieldBegin();
         while (field.id != FileMetaData._Fields.SCHEMA.getThriftFieldId()) {

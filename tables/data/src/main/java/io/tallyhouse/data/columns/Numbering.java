@@ -18,12 +18,13 @@ public final class Numbering {
 
     private Numbering() {}
 
-    /** Empty if these last bytes of a file are too few to tell. */
+    /** Empty if these last bytes of a file are too few to tell, or if its commit must look at the file anyway. */
     public static OptionalLong ofTail(byte[] tail) {
         if (tail.length >= Long.BYTES && Footers.footerLength(tail) <= 0) {
             return OptionalLong.of(NONE);
         }
         return Footers.schemaIn(tail).stream()
+                .filter(stored -> !stored.mayRepeatKeys())
                 .mapToLong(stored -> ofChildren(stored.root(), NameIndex.ROOT))
                 .findAny();
     }

@@ -57,7 +57,6 @@ final class ColumnFit {
     private int position;
     private boolean isStandard = true;
     private boolean hasNarrowColumn;
-    private boolean hasMap;
 
     private ColumnFit(TableLayout layout) {
         this.layout = layout;
@@ -135,10 +134,6 @@ final class ColumnFit {
 
     boolean hasNarrowColumn() {
         return hasNarrowColumn;
-    }
-
-    boolean hasMap() {
-        return hasMap;
     }
 
     private void struct(GroupType stored, GroupType identified, Types.StructType struct, Way way) {
@@ -228,7 +223,6 @@ final class ColumnFit {
                     && logical != null
                     && stored.getType(0) instanceof GroupType entry
                     && entry.getFieldCount() == 2 -> {
-                hasMap = true;
                 GroupType numbered = identified.getType(0).asGroupType();
                 column(entry.getType(0), numbered.getType(0), map.fields().getFirst(), inside);
                 column(entry.getType(1), numbered.getType(1), map.fields().getLast(), inside);

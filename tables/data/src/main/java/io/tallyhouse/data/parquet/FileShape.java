@@ -47,7 +47,6 @@ public final class FileShape {
 
     private final boolean isStandard;
     private final boolean hasNarrowColumn;
-    private final boolean hasMap;
     private final List<Leaf> leaves;
     private final Schema schema;
     private final int specId;
@@ -59,7 +58,6 @@ public final class FileShape {
         ColumnFit fit = ColumnFit.of(footer.schema(), layout);
         this.isStandard = fit.isStandard();
         this.hasNarrowColumn = fit.hasNarrowColumn();
-        this.hasMap = fit.hasMap();
         this.leaves = List.copyOf(fit.leaves());
         this.schema = layout.schema();
         this.specId = layout.defaultSpec().specId();
@@ -83,11 +81,6 @@ public final class FileShape {
     /** Whether a column is stored in a narrower type than the table's, to which PyIceberg then narrows a filter too. */
     public boolean hasNarrowColumn() {
         return hasNarrowColumn;
-    }
-
-    /** Whether only decoding can show that no map has a key twice. Java's writers are given maps, and others lists of pairs. */
-    public boolean mayRepeatKeys(PostedFooter footer) {
-        return hasMap && !footer.isByJava();
     }
 
     /**

@@ -2,6 +2,7 @@ package io.tallyhouse.data.parquet;
 
 import com.google.common.base.Ascii;
 import io.tallyhouse.data.columns.BoundedThrift;
+import io.tallyhouse.data.maps.MapWriters;
 import io.tallyhouse.data.parquet.FooterHints.Levels;
 import io.tallyhouse.data.parquet.FooterHints.PageKind;
 import io.tallyhouse.model.Failure;
@@ -110,6 +111,10 @@ public final class PostedFooter {
     /** Whether only decoding can show that no bound leaves a NaN out. Java's writers make a NaN the upper bound. */
     public boolean mayHideNans() {
         return hasBoundedFloats && !isByJava();
+    }
+
+    public boolean mayRepeatKeys() {
+        return MapWriters.mayRepeatKeys(metadata);
     }
 
     public boolean isByJava() {

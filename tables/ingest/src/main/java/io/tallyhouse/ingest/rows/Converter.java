@@ -3,6 +3,7 @@ package io.tallyhouse.ingest.rows;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tallyhouse.data.columns.DeclaredTypes;
+import io.tallyhouse.data.maps.MapKeys;
 import io.tallyhouse.data.parquet.MapEntries;
 import io.tallyhouse.ingest.text.Event;
 import io.tallyhouse.ingest.text.JsonSyntax;

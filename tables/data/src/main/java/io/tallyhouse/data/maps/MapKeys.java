@@ -1,4 +1,4 @@
-package io.tallyhouse.ingest.rows;
+package io.tallyhouse.data.maps;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class MapKeys {
     /** As text, since other keys whose hashes collide would be compared one by one, and strings are kept in order. */
     private final Set<String> seen = new HashSet<>();
+
+    public static boolean repeatIn(Map<?, ?> entries) {
+        return entries.size() > 1 && !entries.keySet().stream().allMatch(new MapKeys()::add);
+    }
 
     /** False if the key is there already. */
     public boolean add(@Nullable Object key) {
