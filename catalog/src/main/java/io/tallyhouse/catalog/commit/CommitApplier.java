@@ -252,6 +252,9 @@ public final class CommitApplier {
         if (commit.hasDefinitionChange()) {
             DefinitionVersions.write(table, commit.getDefinitionChange(), header.getOptions());
             columns.keepOnly(header.getOptions().getMeasuredColumnsList());
+            if (commit.getDefinitionChange().getWidensColumn()) {
+                Chores.noteWidening(table);
+            }
         }
         DefinitionVersions.listSpecs(table, header.getAddedSpecsList());
         columns.store(table);

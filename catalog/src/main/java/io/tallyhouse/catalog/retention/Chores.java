@@ -12,6 +12,7 @@ import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.TableRow;
 import io.tallyhouse.catalog.table.proto.Target;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.NarrowFiles;
 import io.tallyhouse.model.catalog.TableState;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
@@ -101,6 +102,9 @@ public final class Chores {
         }
         long through = Math.min(finish.getThroughSnapshot(), table.head().getSnapshotId());
         table.editHead().setCompactedThrough(Math.max(table.head().getCompactedThrough(), through));
+        if (finish.hasNarrowFiles()) {
+            noteLeft(table, finish.getNarrowFiles());
+        }
         table.row
                 .setCompacting(false)
                 .clearLostTurns()
@@ -111,13 +115,42 @@ public final class Chores {
         planCompaction(table);
     }
 
+    /** A turn's progress counts only if no other column has been widened since it began. */
+    private static void noteLeft(TableEdit table, NarrowFiles left) {
+        if (left.getDefinitionVersion() != table.head().getNarrowFiles().getDefinitionVersion()) {
+            return;
+        }
+        if (left.getAfterSnapshot() < left.getThroughSnapshot()) {
+            table.editHead().setNarrowFiles(left);
+        } else {
+            table.editHead().clearNarrowFiles();
+        }
+    }
+
+    public static void noteWidening(TableEdit table) {
+        if (table.head().getTotals().getDataFiles() > 0) {
+            table.editHead()
+                    .setNarrowFiles(NarrowFiles.newBuilder()
+                            .setThroughSnapshot(table.head().getSnapshotId())
+                            .setDefinitionVersion(table.head().getDefinitionVersion()));
+        }
+    }
+
     public static void planCompaction(TableEdit table) {
         TableRow.Builder row = table.row;
         long nowMs = table.now.logTimeMs();
         long files = row.getUncompactedFiles();
         if (row.getCompactionDisabled() || table.isDropped()) {
             row.clearCompactDueMs().clearCompacting().clearCrowded();
-        } else if (files > 0) {
+            return;
+        }
+        // Not at once, or the rewrite would overtake the next write of the program that widened the column.
+        if (table.head().hasNarrowFiles()
+                && !row.getCompacting()
+                && table.head().getState() == TableState.LIVE) {
+            row.setCompactDueMs(DueQueues.sooner(row.getCompactDueMs(), nowMs + PAUSE_MS));
+        }
+        if (files > 0) {
             row.setUncompactedSinceMs(DueQueues.sooner(row.getUncompactedSinceMs(), nowMs));
             if (!row.getCompacting() && table.head().getState() == TableState.LIVE) {
                 boolean fast = nowMs - row.getUncompactedSinceMs() <= FAST_MS;

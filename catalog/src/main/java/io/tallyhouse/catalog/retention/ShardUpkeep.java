@@ -206,6 +206,7 @@ public final class ShardUpkeep implements Upkeep {
                 TableCommand.FinishCompaction.newBuilder().setThroughSnapshot(end.throughSnapshot());
         end.again().ifPresent(wait -> finish.setAgainMs(wait.toMillis()));
         end.pin().ifPresent(finish::setPin);
+        end.narrowFilesLeft().ifPresent(finish::setNarrowFiles);
         return command(target(end.table())).setFinishCompaction(finish);
     }
 

@@ -5,6 +5,7 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 
 import com.google.common.collect.Lists;
 import io.tallyhouse.data.columns.NameHistories;
+import io.tallyhouse.data.columns.TypeChanges;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
@@ -30,6 +31,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.types.Types;
@@ -152,9 +154,15 @@ public final class StockTable {
                 .setDefinitionVersion(present.getVersion())
                 .setDefinitionChange(DefinitionChange.newBuilder()
                         .setNext(change.apply(present.toBuilder()))
+                        .setWidensColumn(Arrays.stream(parts).anyMatch(this::widens))
                         .addAllAddedParts(List.of(parts)))
                 .build();
         catalog.commits().commit(ref, commit);
+    }
+
+    private boolean widens(DefinitionPart part) {
+        return part.getKind() == DefinitionPart.Kind.SCHEMA
+                && TypeChanges.changesAType(layout().schema(), SchemaParser.fromJson(part.getJson()));
     }
 
     public void evolve(Types.NestedField... columns) {

@@ -47,7 +47,16 @@ public interface Upkeep {
      * @param again the chore is next due after this, or when enough files arrive
      * @param pin is released
      */
-    record CompactionEnd(TableId table, long throughSnapshot, Optional<Duration> again, OptionalLong pin) {}
+    record CompactionEnd(
+            TableId table,
+            long throughSnapshot,
+            Optional<Duration> again,
+            OptionalLong pin,
+            Optional<NarrowFiles> narrowFilesLeft) {
+        public CompactionEnd(TableId table, long throughSnapshot, Optional<Duration> again, OptionalLong pin) {
+            this(table, throughSnapshot, again, pin, Optional.empty());
+        }
+    }
 
     interface DueListener {
         /**

@@ -21,9 +21,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
-import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.EnumLogicalTypeAnnotation;
@@ -47,12 +45,7 @@ public record NewFileTypes(Schema schema, TableColumns columns) {
     public void requireFit(
             List<SchemaElement> footer, Source source, FileEntry entry, PartitionSpec spec, String file) {
         try {
-            MessageType stored = columns.identify(
-                    new ParquetMetadataConverter()
-                            .fromParquetMetadata(new FileMetaData(1, footer, 0, List.of()))
-                            .getFileMetaData()
-                            .getSchema(),
-                    file);
+            MessageType stored = columns.identify(RowReader.columns(footer), file);
             var _ = new Decoder(stored, schema, spec);
             requireSameMeaning(stored);
             if (entry.getKind() == FileKind.DATA) {

@@ -64,9 +64,7 @@ public final class RowReader implements AutoCloseable {
 
     /** The file's columns, with the table's field ids. */
     MessageType identify(FileMetaData footer, FileEntry entry) {
-        MessageType stored = converted(new FileMetaData(footer.version, footer.schema, 0, List.of()))
-                .getFileMetaData()
-                .getSchema();
+        MessageType stored = columns(footer.schema);
         return (entry.getKind() == FileKind.POSITION_DELETES ? POSITIONS : columns).identify(stored, entry.getPath());
     }
 
@@ -90,5 +88,11 @@ public final class RowReader implements AutoCloseable {
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
+    }
+
+    static MessageType columns(List<SchemaElement> stored) {
+        return converted(new FileMetaData(1, stored, 0, List.of()))
+                .getFileMetaData()
+                .getSchema();
     }
 }

@@ -90,6 +90,7 @@ final class DefinitionEdit {
         }
         if (TypeChanges.changesAType(base.schema(), next.schema())) {
             definition.getViewBuilder().setEdition(Definitions.edition(listing.definition()) + 1);
+            change.setWidensColumn(!startsAfresh);
         }
         addParts(change, listing.schemas(), next.schemas().stream().map(Definitions::part));
         addParts(change, listing.specs(), next.specs().stream().map(Definitions::part));

@@ -11,6 +11,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.NarrowFiles;
 import io.tallyhouse.model.catalog.PartitionId;
 import io.tallyhouse.model.catalog.Pin;
 import io.tallyhouse.model.catalog.TableLayout;
@@ -129,14 +130,23 @@ public final class Compactor {
         Outcome erased = hasDeletes && erasure.isLookDue(table)
                 ? Job.atHead(context, table, this::erase).orElse(Outcome.OVERTAKEN)
                 : Outcome.SETTLED;
-        Outcome overall = Collections.max(List.of(progress.outcome(), erased, refileIfDue(table, head)));
+        NarrowFiles.Builder narrow = head.getNarrowFiles().toBuilder();
+        Outcome retyped = head.getState() == TableState.LIVE && head.hasNarrowFiles()
+                ? Job.atHead(context, table, job -> retype(job, narrow)).orElse(Outcome.OVERTAKEN)
+                : Outcome.SETTLED;
+        Outcome overall = Collections.max(List.of(progress.outcome(), erased, retyped, refileIfDue(table, head)));
         Optional<Duration> again = switch (overall) {
             case SETTLED -> Optional.of(erasure.betweenLooks()).filter(_ -> hasDeletes);
             case UNSETTLED -> Optional.of(quietAfter);
             case OVERTAKEN -> Optional.of(AFTER_CONFLICT);
             case UNFINISHED -> AT_ONCE;
         };
-        return new CompactionEnd(table, progress.throughSnapshot(), again, progress.pin());
+        return new CompactionEnd(
+                table,
+                progress.throughSnapshot(),
+                again,
+                progress.pin(),
+                Optional.of(narrow.build()).filter(_ -> head.hasNarrowFiles()));
     }
 
     private Progress compactChanges(TableId table, Head head, PinnedHead pin) {
@@ -179,6 +189,13 @@ public final class Compactor {
             erasure.looked(job.table());
         }
         return overall;
+    }
+
+    private Outcome retype(Job job, NarrowFiles.Builder left) {
+        return isDisabled(job.layout())
+                ? Outcome.SETTLED
+                : new Retyping(job, lister, tiers, context.clock().instant().plus(TURN))
+                        .run(left, work -> runOrGiveUp(job.table(), work));
     }
 
     private Outcome refileIfDue(TableId table, Head head) {

@@ -23,18 +23,23 @@ import org.roaringbitmap.RoaringBitmap;
 record FileMerge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows deleted, Optional<FileEntry> output) {
     /** Leaves out the files that prove unreadable. Empty if what remains is not worth a commit. */
     static Optional<FileMerge> write(Job job, List<FileEntry> files, List<FileEntry> partitionDeletes) {
+        return write(job, files, partitionDeletes, 2);
+    }
+
+    /** @param fewest how many files with no deletes are worth a commit */
+    static Optional<FileMerge> write(Job job, List<FileEntry> files, List<FileEntry> partitionDeletes, int fewest) {
         List<FileEntry> deletes = applying(partitionDeletes, files);
         DeletedRows deleted = deletedRows(job, files, deletes);
 
         List<FileEntry> inputs = new ArrayList<>(job.rewritable(files, deletes));
-        while (inputs.size() > 1 || !applying(deletes, inputs).isEmpty()) {
+        while (inputs.size() >= fewest || !applying(deletes, inputs).isEmpty()) {
             NewFile output = NewFile.of(
                     job,
                     DeleteScope.partitionOf(inputs.getFirst()),
                     job.layout().schema(),
                     inputs);
             if (copy(job, inputs, deleted, output)
-                    && (inputs.size() > 1 || !applying(deletes, inputs).isEmpty())) {
+                    && (inputs.size() >= fewest || !applying(deletes, inputs).isEmpty())) {
                 long expectedRows = inputs.stream()
                         .mapToLong(input -> rowsKept(input, deleted))
                         .sum();

@@ -25,4 +25,9 @@ record PartitionFiles(PartitionId id, List<FileEntry> data, List<FileEntry> dele
                         file.getKind() == kind && DeleteScope.partitionOf(file).equals(id))
                 .toList();
     }
+
+    /** Deletes are listed first. */
+    boolean hasAllDeletes() {
+        return whole || !data.isEmpty();
+    }
 }

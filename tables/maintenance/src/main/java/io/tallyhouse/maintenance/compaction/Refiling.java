@@ -84,8 +84,7 @@ final class Refiling {
 
     private Outcome refile(Job job, Misfiling misfiling, FileEntry file) {
         PartitionFiles files = lister.list(job, DeleteScope.partitionOf(file));
-        boolean hasAllDeletes = files.whole() || !files.data().isEmpty();
-        if (job.isReserved(file) || !hasAllDeletes) {
+        if (job.isReserved(file) || !files.hasAllDeletes()) {
             return Outcome.UNSETTLED;
         }
         boolean isDone = new Split(job, file)
