@@ -12,3 +12,6 @@
 The records keep their bytes, and so do the manifests of all other tables. Defining the same name twice would have been simpler, but Avro's specification forbids it.
 
 **Test.** `test_pyiceberg_partitions.py#test_reads_a_table_partitioned_by_several_fields_of_one_type` failed in all four cases before the fix. It also passed once with PyIceberg 0.12.0.
+
+**What is left.** A manifest that an earlier release stored keeps its header until its files are rewritten. Noting lists under a new name would cure that, but would render every table again at the upgrade,
+for the sake of a rare partitioning that fails aloud. We reasoned this, and did not run it.
