@@ -23,7 +23,7 @@ class PlantedBugsTest {
                 "task.run();",
                 "replicas of group . disagree|an acknowledged command was lost|a read was stale"),
         READS_WITHOUT_A_MAJORITY(
-                "replication/raft/Queries",
+                "replication/raft/LinearizableReads",
                 "QueryPolicy.LINEARIZABLE",
                 "QueryPolicy.EVENTUAL_CONSISTENCY",
                 "a read was stale"),
