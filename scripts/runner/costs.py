@@ -19,7 +19,7 @@ class Cost(NamedTuple):
 # On the heavy side, so that a new suite starts early and has room.
 DEFAULTS = {
     Kind.UNIT: Cost(20, 30, 1000, 0),
-    Kind.CLUSTER: Cost(90, 360, 5000, 0),
+    Kind.CLUSTER: Cost(90, 270, 5000, 0),
     Kind.PYTHON: Cost(90, 270, 12000, 0),
     Kind.LINT: Cost(90, 360, 4000, 0),
 }
