@@ -434,10 +434,18 @@ paths:
         - {name: delimiter, in: query, description: Of CSV, schema: {type: string, enum: [comma, semicolon, tab, pipe]}}
         - {name: decimal-mark, in: query, description: Of numbers in CSV, schema: {type: string, enum: [point, comma]}}
         - {name: timezone, in: query, description: Of times that name none, schema: {type: string}}
-        - {name: epoch-unit, in: query, description: Of times that are numbers, schema: {type: string, enum: [s, ms, us]}}
+        - {name: epoch-unit, in: query, description: Of times that are numbers, schema: {type: string, enum: [s, ms, us, ns]}}
         - {name: ignore, in: query, description: "Fields to leave out, with commas between", schema: {type: string}}
+        - {name: types, in: query, description: "Of new columns, as in zip:string,seats:long", schema: {type: string}}
+        - {name: date-order, in: query, description: Of dates that end with their year, schema: {type: string, enum: [dmy, mdy]}}
+        - {name: "null", in: query, description: "Words that mean no value, with commas between", schema: {type: string}}
+        - {name: quote, in: query, description: Whether quotes enclose the cells of CSV, schema: {type: string, enum: [double, none]}}
+        - {name: skip-lines, in: query, description: Lines before the header, schema: {type: integer, minimum: 0, maximum: 1000}}
+        - {name: total-row, in: query, description: For a last line of CSV that looks like totals, schema: {type: string, enum: [skip, keep]}}
+        - {name: exact, in: query, description: "Refuse a value that would be cut, replaced or read as another type of JSON", schema: {type: boolean}}
       requestBody:
         content:
+          text/tab-separated-values: {schema: {type: string}}
           application/x-ndjson: {schema: {type: string}}
           application/json: {schema: {description: An event or an array of them}}
           text/csv: {schema: {type: string}}
@@ -1819,6 +1827,8 @@ components:
       properties:
         snapshot-id: {type: integer, format: int64}
         rows: {type: integer, format: int64}
+        truncated-times: {type: integer, format: int64, description: "Events' times that were cut to the microsecond, if any"}
+        replaced-texts: {type: integer, format: int64, description: "Events' texts in which half a character became U+FFFD, if any"}
     Head:
       type: object
       required: [table-uuid, location, shard, snapshot-id, total-records, total-files-size, total-data-files, total-delete-files, oldest-snapshot-id, schema, partition-spec]

@@ -81,6 +81,46 @@ but each refused or racing first post would leave a hidden table until its time 
 is read once more with the table's real partitioning, and its key's age is checked, before anything is made. The command does the same for Parquet. A 429
 after the create still leaves the table, for the resend to fill.
 
+## Ordinary events were turned away, and odd files were not
+
+The rules above were strict in the wrong place. A time from Go or Java, a title that a browser had cut inside an emoji, or `18` after
+`"anon-7"` refused a whole batch, and the sender had no way to get it in. Meanwhile anything at all could make a `string` column in
+silence, for good. [The bug's file](../bugs/events-misread-in-silence.md) has those cases.
+
+**What now lands.** We had kept numbers out of `string` columns so that they would catch mistakes. What they caught was drift, at the
+price of 999 good events for one. A value now lands if its column holds it without loss. Only two changes lose anything, and the reply
+counts them. A time is cut toward the past, since rounding could move 23:59:59.9999999 into the next day's partition. `ingest` sends
+Parquet as JSON, so it would have started to cut too; it sets `exact=true`, which keeps the old rules.
+
+**What is now refused.** These options for a new CSV column of numbers beside other text were reasoned through, not measured:
+
+| rule | against |
+|---|---|
+| always text, as before | `max(seats)` is `5` of 5 and 40, with no warning |
+| always refuse, or refuse when most are numbers | ids `17` and `anon-7`, postcodes, and versions `1.2` and `1.2.1` are ordinary |
+| read `NA` as null and `$9.99` as 9.99 | Namibia and the currency are lost |
+| **refuse only if every other cell is a known word for no value, or a number with a format** | one typing mistake among numbers still makes text |
+
+`\N` is null with no option, since nobody means it as text. JSON strings get less suspicion than cells, because their sender chose the
+type: `"1.10"` alone stays text, and `"n/a"` beside numbers still makes a column of any value, so that a stream is not blocked. Quoted
+numbers and blanks beside real numbers make a number column, as they would have in a later post.
+
+**Quotes.** Reading all TSV without quoting would be right for database dumps and silently wrong for pandas and Excel. So the default
+stays, and a record that both kinds of writer could have produced is refused. For commas, the first idea was to refuse any quoted cell
+whose lines each have the header's width. An address of two lines in a file of three columns does that, so it takes four delimiters.
+
+**Figures.** We wrote three samples again in 208 ways, and made a table from each. Before, 30 gave another result with no warning. Now 4
+do, and are right: three have an extra column, and one has all of its JSON numbers in quotes. An independent tester (a model) had
+counted 26 of 188 with other samples.
+
+Reading an event of five or six fields into a row costs about 0.4 µs more. In three alternating runs on a busy machine, by the thread's CPU time, JSON
+took 2.45, 3.27 and 2.37 µs before and 2.95, 2.89 and 2.86 after, and CSV 2.22, 2.29 and 2.14 before and 2.60, 2.65 and 2.53 after. We did not find out which check costs it.
+
+**Surprises.** Jackson takes the escape of a lone surrogate in a value and refuses it in a key, so a reader in front of it writes those
+escapes out. Its CSV parser knows whether a cell was quoted, and tells only a subclass. CSV cannot spell a surrogate at all; there half an
+emoji is bytes that are not UTF-8. Replacing every bad byte would have turned a file in windows-1252 into question marks, so only the
+start of an emoji and an encoded surrogate are let through.
+
 ## Batching
 
 A post waits as its own bytes, which the gateway already counts, and is parsed when its batch is made. A batch that loses to

@@ -51,6 +51,9 @@ public final class Events {
         }
         JsonNode reply = rest.send("POST", full, events, Resend.WITH_KEY, key);
         return new Receipt(
-                reply.required("snapshot-id").asLong(), reply.required("rows").asLong());
+                reply.required("snapshot-id").asLong(),
+                reply.required("rows").asLong(),
+                reply.path("truncated-times").asLong(),
+                reply.path("replaced-texts").asLong());
     }
 }

@@ -12,6 +12,7 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.events.Receipt;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.TableFileIO;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
@@ -31,10 +33,11 @@ import org.apache.iceberg.io.FileAppender;
 /**
  * Posts that have been written as Parquet together, and the commit that would make them visible.
  *
- * @param rows of each post that is in the files
+ * @param receipts of each post that is in the files, given its snapshot
  * @param refusals of each post that cannot be
  */
-record EventBatch(Commit commit, Map<WaitingPost, Long> rows, Map<WaitingPost, RequestException> refusals) {
+record EventBatch(
+        Commit commit, Map<WaitingPost, LongFunction<Receipt>> receipts, Map<WaitingPost, RequestException> refusals) {
     private static final int FULL_PARTITIONS = 100;
 
     /** Takes posts in order until it is full. Of two with one key, the second waits for the next batch. */
@@ -45,7 +48,7 @@ record EventBatch(Commit commit, Map<WaitingPost, Long> rows, Map<WaitingPost, R
             Columns present,
             List<WaitingPost> posts,
             Encoders.Allowance memory) {
-        Map<WaitingPost, Long> counts = new LinkedHashMap<>();
+        Map<WaitingPost, LongFunction<Receipt>> receipts = new LinkedHashMap<>();
         Map<WaitingPost, RequestException> refusals = new LinkedHashMap<>();
         Map<Partition, List<StructLike>> partitions = new LinkedHashMap<>();
         Set<String> keys = new HashSet<>();
@@ -62,7 +65,7 @@ record EventBatch(Commit commit, Map<WaitingPost, Long> rows, Map<WaitingPost, R
                 memory.beginPost();
                 EventRows rows = EventRows.read(post.post, columns, layout.defaultSpec(), memory::useInTurns);
                 columns = rows.columns();
-                counts.put(post, rows.count());
+                receipts.put(post, rows.receipt());
                 if (rows.isOneLot()) {
                     rows.forEachLot(lot -> lot.forEach((partition, more) -> partitions
                             .computeIfAbsent(partition, _ -> new ArrayList<>())
@@ -87,12 +90,12 @@ record EventBatch(Commit commit, Map<WaitingPost, Long> rows, Map<WaitingPost, R
         Commit.Builder commit = Commit.newBuilder()
                 .addSnapshots(append)
                 .setSchemaId(layout.definition().getCurrentSchemaId());
-        counts.keySet().forEach(post -> commit.addKeys(post.key));
+        receipts.keySet().forEach(post -> commit.addKeys(post.key));
         if (schema.columns().size() > layout.schema().columns().size()) {
             commit.setDefinitionVersion(layout.definition().getVersion())
                     .setDefinitionChange(EventDefinitions.widened(layout, schema));
         }
-        return new EventBatch(commit.build(), counts, refusals);
+        return new EventBatch(commit.build(), receipts, refusals);
     }
 
     private static FileEntry writeFile(

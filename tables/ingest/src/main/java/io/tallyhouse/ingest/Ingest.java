@@ -77,12 +77,7 @@ public final class Ingest implements EventSink, AutoCloseable {
 
     @Override
     public DefinitionChange firstDefinition(int tenant, EventPost post, Optional<String> partitionBy) {
-        Schema guessed = guess(tenant, post, partitionBy.filter(name -> !name.equals(EventDefinitions.UNPARTITIONED)));
-        Optional<String> epoch =
-                partitionBy.isEmpty() && post.options().epochUnit().isPresent()
-                        ? EventDefinitions.numericEventTime(guessed)
-                        : Optional.empty();
-        Schema schema = epoch.isPresent() ? guess(tenant, post, epoch) : guessed;
+        Schema schema = encoders.run(tenant, memory -> EventRows.guess(post, partitionBy, memory::use));
         DefinitionChange definition = EventDefinitions.first(schema, partitionBy);
         PartitionSpec spec = EventDefinitions.byDay(schema, partitionBy);
         encoders.run(tenant, memory -> EventRows.rehearse(post, spec, memory::use));
@@ -92,10 +87,6 @@ public final class Ingest implements EventSink, AutoCloseable {
     @Override
     public void close() {
         encoders.close();
-    }
-
-    private Schema guess(int tenant, EventPost post, Optional<String> eventTime) {
-        return encoders.run(tenant, memory -> EventRows.guess(post, eventTime, memory::use));
     }
 
     /** Answers at least one post. A refusal that its key would keep is given only to a post that has met it alone. */
@@ -121,7 +112,7 @@ public final class Ingest implements EventSink, AutoCloseable {
                 throw Failure.UNAVAILABLE.because("the table's definition keeps changing");
             }
             EventBatch batch = write(table, posts);
-            if (batch.rows().isEmpty() || commit(table, batch)) {
+            if (batch.receipts().isEmpty() || commit(table, batch)) {
                 // Only now, since a post may have been refused for a column that another in the batch would add.
                 batch.refusals().forEach((post, refusal) -> post.answer.completeExceptionally(refusal));
             }
@@ -168,12 +159,13 @@ public final class Ingest implements EventSink, AutoCloseable {
                     : refusal;
         }
         boolean landed = result.getKnownKeysCount() == 0;
-        batch.rows().forEach((post, rows) -> {
+        batch.receipts().forEach((post, receiptFor) -> {
             if (landed) {
-                committedEvents.increment((double) rows);
-                post.answer.complete(new Receipt(result.getSnapshotId(), rows));
+                Receipt receipt = receiptFor.apply(result.getSnapshotId());
+                committedEvents.increment((double) receipt.rows());
+                post.answer.complete(receipt);
             } else if (result.containsKnownKeys(post.key.getKey())) {
-                post.answer.complete(new Receipt(result.getKnownKeysOrThrow(post.key.getKey()), rows));
+                post.answer.complete(receiptFor.apply(result.getKnownKeysOrThrow(post.key.getKey())));
             }
         });
         committedBatches.increment(landed ? 1 : 0);
@@ -183,7 +175,7 @@ public final class Ingest implements EventSink, AutoCloseable {
     /** A key that is too old, was refused or was used for other events must fail only its own post. Returns whether one did. */
     private boolean refuseBadKeys(TableId table, EventBatch batch) {
         boolean any = false;
-        for (WaitingPost post : batch.rows().keySet()) {
+        for (WaitingPost post : batch.receipts().keySet()) {
             try {
                 catalog.commits().firstAnswer(table, List.of(post.key));
             } catch (RequestException refusal) {

@@ -48,7 +48,7 @@ class NewColumnsTest {
         sender.send(table, """
                 id,zip,big,exact,huge,at,day,mixed,nanos
                 1,10115,1,1,1,2027-01-05T12:00:00Z,2027-01-05,1,2027-01-05T12:00:00.123456789Z
-                2,02134,9007199254740993,0.123456789012345678,123456789012345678901234567890,,,n/a,
+                2,02134,9007199254740993,0.123456789012345678,123456789012345678901234567890,,,A1,
                 """);
         assertThat(Sender.columns(table))
                 .endsWith(
@@ -59,7 +59,7 @@ class NewColumnsTest {
                         "at timestamptz",
                         "day date",
                         "mixed string",
-                        "nanos string");
+                        "nanos timestamptz");
         assertThat(Sender.rows(table).getLast())
                 .startsWith("2|null|02134|9007199254740993|0.123456789012345678|123456789012345678901234567890|");
     }
@@ -195,6 +195,33 @@ class NewColumnsTest {
         assertThat(firstSpec("{'n':1}", Optional.of("none"))).contains("\"fields\":[]");
         assertThatThrownBy(() -> firstSpec("{'a':'2027-01-05','b':'2027-01-06'}", Optional.empty()))
                 .hasMessageContainingAll("partition-by", "[a, b]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            timestamp  | '2027-01-05 12:00:00 PST' | field 'timestamp'
+            eventTime  | 'yesterday'               | field 'eventTime'
+            @timestamp | {'seconds': 1799150400}   | field '@timestamp'
+            ts         | '05/01/2027 12:00'        | date-order
+            time       | 1799150400                | epoch-unit
+            created_at | 1799150400000             | [created_at, born]
+            """)
+    void noOtherDateTakesThePlaceOfAnEventTimeThatCannotBeRead(String name, String json, String cause) {
+        EventPost post = Sender.post(Sender.bytes("{'%s': %s, 'born': '1990-01-01'}".formatted(name, json)), "", "");
+
+        assertThatThrownBy(() -> sender.ingest.firstDefinition(Warehouse.TENANT, post, Optional.empty()))
+                .hasMessageContainingAll(cause, "partition-by");
+    }
+
+    @Test
+    void theEventsTimeIsFoundBesideOtherDatesAndDurations() {
+        assertThat(firstSpec(
+                        "{'born':'1990-01-01','timestamp':'2027-01-05T23:30:00.123456789-08:00'}", Optional.empty()))
+                .contains("timestamp_day");
+        assertThat(firstSpec("{'born':'1990-01-01','time':1799150400}", Optional.empty()))
+                .contains("time_day");
+        assertThat(firstSpec("{'seen':'2027-01-05','time':1999.5,'load_time':2027}", Optional.empty()))
+                .contains("seen_day");
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.events.Receipt;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.Map;
@@ -47,6 +48,22 @@ class ValuesTest {
             timestamptz | '2027-01-05 13:00:00+01' | 2027-01-05T12:00Z
             timestamptz | '2027-01-05 07:00:00 -0500' | 2027-01-05T12:00Z
             timestamptz | '1969-12-31 23:59:59,5 UTC' | 1969-12-31T23:59:59.500Z
+            timestamptz | '2027-01-05 13:00:00.5 +0100 CET' | 2027-01-05T12:00:00.500Z
+            timestamptz | '2027-01-05T13:00+01:00[Europe/Berlin]' | 2027-01-05T12:00Z
+            timestamptz | 'Tue, 05 Jan 2027 12:00:00 GMT' | 2027-01-05T12:00Z
+            timestamptz | 'Tue Jan 05 2027 13:00:00 GMT+0100 (Central European Time)' | 2027-01-05T12:00Z
+            timestamp | 'January 5, 2027 12:30 AM' | 2027-01-05T00:30
+            timestamp | '2027-01-05 1:30:00 pm' | 2027-01-05T13:30
+            date | '4 Mar 2026' | 2026-03-04
+            date | '04-SEP-2026' | 2026-09-04
+            string | 18 | 18
+            string | 1.50 | 1.50
+            string | true | true
+            double | '9.99' | 9.99
+            long | '9007199254740993' | 9007199254740993
+            long | '' | null
+            boolean | 'true' | true
+            boolean | 0 | false
             uuid | '0198c0de-7c1a-7b6e-9d4f-3a5b8c2e1f00' | 0198c0de-7c1a-7b6e-9d4f-3a5b8c2e1f00
             """)
     void aValueThatFitsIsReadBackByStockIceberg(String type, String json, String stored) {
@@ -61,7 +78,11 @@ class ValuesTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             int | 2147483648 | out of range
             long | 9.99 | fraction
-            long | '10' | JSON string
+            long | '010' | leading zero
+            long | true | not a number
+            double | 'n/a' | set null=n/a
+            double | '9007199254740993' | rounded
+            double | '1,234' | decimal-mark
             long | 1e999999999 | not a number
             double | 9007199254740993 | rounded
             double | 0.1234567890123456789012 | rounded
@@ -70,21 +91,68 @@ class ValuesTest {
             float | 16777217 | rounded
             decimal(9,2) | 9.999 | rounded
             decimal(4,2) | 100 | out of range
-            boolean | 1 | JSON number
-            string | 5 | JSON number
-            string | '\\ud800' | surrogate
-            date | '01/02/2027' | ambiguous
+            boolean | 2 | neither true nor false
+            date | '01/02/2027' | date-order
             date | '2027-02-30' | FEBRUARY
             date | '2027-01-05 12:00' | time would be lost
             timestamp | '2027-01-05T12:00:00+01:00' | zone would be lost
             timestamptz | '2027-01-05 12:00:00' | timezone=UTC
             timestamptz | 1799150400 | epoch-unit
-            timestamptz | '2027-01-05T12:00:00.123456789Z' | microsecond
+            timestamp | '2027-01-05 12:00:00 PST' | write it as
+            timestamp | '2027-01-05T12:00:00[Asia/Tokyo]' | write it as
+            timestamp | '5 Jan 2027 13:00 PM' | 13
             uuid | '1-1-1-1-1' | not a UUID
             """)
     void aValueThatWouldChangeRefusesTheWholePost(String type, String json, String reason) {
         StockTable table = sender.table(optional(1, "v", Types.fromPrimitiveString(type)));
         sender.refuses(table, "{'v': null, 'new': 1}\n\n{'v': " + json + "}", "line 3, field 'v'", reason);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            timestamptz | '2027-01-05T23:59:59.999999999Z' | s | 2027-01-05T23:59:59.999999Z
+            timestamp | '1969-12-31 23:59:59.999999999999' | s | 1969-12-31T23:59:59.999999
+            time | '23:59:59.9999999' | s | 23:59:59.999999
+            timestamptz | 1799150400.1234567 | s | 2027-01-05T12:00:00.123456Z
+            timestamptz | 1799150400123456789 | ns | 2027-01-05T12:00:00.123456Z
+            timestamptz | -1 | ns | 1969-12-31T23:59:59.999999Z
+            """)
+    void aTimeFinerThanAMicrosecondIsCutTowardThePastAndCounted(String type, String json, String unit, String stored) {
+        StockTable table = sender.table(optional(1, "v", Types.fromPrimitiveString(type)));
+        byte[] events = Sender.bytes("{'v': %s, 'note': 'a new column makes a second pass'}".formatted(json));
+
+        sender.refuses(table, events, "exact=true&epoch-unit=" + unit, "finer than a microsecond");
+
+        assertThat(sender.send(table, events, "epoch-unit=" + unit)).isEqualTo(new Receipt(1, 1, 1, 0));
+        assertThat(Sender.rows(table)).singleElement().asString().startsWith(stored + "|");
+    }
+
+    @Test
+    void halfAnEmojiIsReplacedAndCountedWhereverItIs() {
+        StockTable table = sender.table(
+                optional(1, "text", Types.StringType.get()),
+                optional(2, "json", Types.StringType.get(), "JSON"),
+                optional(3, "map", Types.MapType.ofOptional(4, 5, Types.StringType.get(), Types.StringType.get())));
+        String events =
+                "{'text': '😀\\udd25 \\ud83d', 'json': ['\\ud83d'], 'map': {'\\ud83d': '\\ud83d😀'}, 'a\\ud83d': '😀'}";
+
+        sender.refuses(table, Sender.bytes(events), "exact=true", "field 'text'", "surrogate");
+
+        assertThat(sender.sendWithKey(table, "k", events))
+                .isEqualTo(sender.sendWithKey(table, "k", events))
+                .isEqualTo(new Receipt(1, 1, 0, 5));
+        assertThat(Sender.rows(table)).containsExactly("😀? ?|[\"?\"]|{?=?😀}|😀".replace('?', '\uFFFD'));
+        assertThat(Sender.columns(table)).endsWith("a\uFFFD string");
+    }
+
+    @Test
+    void escapesKeepTheirMeaningWhereverABufferEnds() {
+        var table = sender.table(optional(1, "v", Types.StringType.get()));
+        // Its odd length brings each of its positions to the end of a buffer.
+        String event = "{'v':{'\\ud83d':'\\\\ud83d\\u00e9\\ud83d\\ude00'}}  \n";
+
+        assertThat(sender.send(table, event.repeat(10_000)).replacedTexts()).isEqualTo(10_000);
+        assertThat(Sender.rows(table)).containsOnly("{\"\uFFFD\":\"\\\\ud83dé😀\"}");
     }
 
     @Test

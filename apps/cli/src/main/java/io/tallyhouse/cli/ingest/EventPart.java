@@ -1,16 +1,14 @@
 package io.tallyhouse.cli.ingest;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.client.Events;
 import io.tallyhouse.ingest.rows.EventRows;
 import io.tallyhouse.ingest.text.Event;
-import io.tallyhouse.model.Failure;
+import io.tallyhouse.ingest.text.HalfCharacters;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.events.EventOptions;
 import io.tallyhouse.model.events.EventPost;
@@ -61,9 +59,11 @@ final class EventPart {
 
     /** Tells the server how parts are written, whatever the file was. */
     static Events describe(Events events, Optional<Character> delimiter) {
-        Events utf8 = events.with("charset", UTF_8.name());
+        Events utf8 = events.with("charset", UTF_8.name()).with("skip-lines", "0");
         return delimiter
                 .map(mark -> utf8.with("format", "csv")
+                        .with("quote", "double")
+                        .with("total-row", "keep")
                         .with(
                                 "delimiter",
                                 requireNonNull(EventOptions.DELIMITERS.inverse().get(mark))))
@@ -75,13 +75,13 @@ final class EventPart {
     }
 
     Receipt post(Events events, UUID key) {
-        return withFileLines(() -> events.post(text.toString().getBytes(UTF_8), key));
+        return withFileLines(() -> events.post(HalfCharacters.encoded(text.toString()), key));
     }
 
     /** Refuses JSON as a new table with this spec would. */
     void rehearse(PartitionSpec spec, Map<String, String> given) {
         Map<String, String> all = new HashMap<>(given);
-        all.putAll(Map.of("charset", UTF_8.name(), "format", "json"));
+        all.putAll(Map.of("charset", UTF_8.name(), "format", "json", "skip-lines", "0"));
         EventOptions options = EventOptions.parse(name -> Optional.ofNullable(all.get(name)));
         EventPost post = new EventPost(ByteString.copyFromUtf8(text.toString()), options, Optional.empty());
         withFileLines(() -> EventRows.rehearse(post, spec, _ -> {}));
@@ -98,20 +98,17 @@ final class EventPart {
     }
 
     private void add(long fileLine, String record) {
-        try {
-            checkArgument(Utf8.encodedLength(record) >= 0);
-        } catch (IllegalArgumentException unpaired) {
-            throw Failure.INVALID.because("line %d has half of a surrogate pair".formatted(fileLine), unpaired);
-        }
         fileLines.put(nextLine, fileLine);
         nextLine += 1 + CharMatcher.is('\n').countIn(record);
         text.append(record).append('\n');
     }
 
     private static String csv(Event event, char delimiter, Function<Event.Field, @Nullable String> cells) {
+        // A line of only empty cells would be skipped.
+        String none = event.fields().stream().allMatch(cell -> cell.value() == null) ? EventOptions.NULL_MARKER : "";
         return event.fields().stream()
                 .map(cells)
-                .map(cell -> cell == null ? "" : '"' + cell.replace("\"", "\"\"") + '"')
+                .map(cell -> cell == null ? none : '"' + cell.replace("\"", "\"\"") + '"')
                 .collect(Collectors.joining(String.valueOf(delimiter)));
     }
 }

@@ -1,6 +1,7 @@
 package io.tallyhouse.cli.ingest;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.DottedNames;
 import io.tallyhouse.cli.TenantOptions;
@@ -50,8 +51,7 @@ import picocli.CommandLine.Parameters;
             "  tallyhouse ingest shop.orders export.csv -o timezone=Europe/Berlin -o decimal-mark=comma"
         })
 public final class IngestCommand extends ClientCommand {
-    private static final Set<String> OPTIONS = Set.of(
-            "format", "charset", "delimiter", "decimal-mark", "timezone", "epoch-unit", "ignore", "partition-by");
+    private static final Set<String> OPTIONS = Sets.union(EventOptions.NAMES, Set.of("partition-by"));
 
     @Parameters(index = "0", paramLabel = TABLE)
     String table;
@@ -73,7 +73,7 @@ public final class IngestCommand extends ClientCommand {
             names = {"-o", "--option"},
             paramLabel = "NAME=VALUE",
             description =
-                    "How to read the file: format, charset, delimiter, decimal-mark, timezone, epoch-unit, ignore or partition-by.")
+                    "How to read the file: format, charset, delimiter, quote, skip-lines, total-row, null, decimal-mark, date-order, timezone, epoch-unit, types, ignore, exact or partition-by.")
     Map<String, String> given = new HashMap<>();
 
     @Option(
@@ -142,6 +142,8 @@ public final class IngestCommand extends ClientCommand {
 
     private void sendParquet(Tenant tenant, TableIdentifier name, EventOptions reading, IngestProgress progress)
             throws IOException {
+        // Parquet travels as JSON, but its values have types, and none may be cut.
+        given.put("exact", "true");
         try (ParquetEvents rows = new ParquetEvents(file, reading.ignored())) {
             Table target = create ? find(tenant, name).orElse(null) : tenant.table(name);
             if (target == null) {
@@ -184,14 +186,15 @@ public final class IngestCommand extends ClientCommand {
             IngestProgress progress) {
         long startNanos = System.nanoTime();
         skip(source);
-        Receipt last = null;
+        Receipt total = null;
         while (true) {
             EventPart part = EventPart.read(source, delimiter, partChars);
             if (part.isEmpty()) {
                 break;
             }
-            Events events = EventPart.describe(withOptions(last == null ? first : later.get()), delimiter);
-            last = progress.send(partKey -> part.post(events, partKey));
+            Events events = EventPart.describe(withOptions(total == null ? first : later.get()), delimiter);
+            Receipt receipt = progress.send(partKey -> part.post(events, partKey));
+            total = total == null ? receipt : total.plus(receipt);
             spec.commandLine()
                     .getErr()
                     .printf(
@@ -200,10 +203,10 @@ public final class IngestCommand extends ClientCommand {
                             progress.events(),
                             (progress.events() - skipped) * 1e9 / (System.nanoTime() - startNanos));
         }
-        if (last == null) {
+        if (total == null) {
             throw Failure.INVALID.because("there are no events");
         }
-        print(new TreeMap<>(Map.of("snapshot-id", last.snapshotId(), "rows", progress.events() - skipped)));
+        print(new TreeMap<>(total.fields()));
     }
 
     private Events withOptions(Events route) {

@@ -2,6 +2,7 @@ package io.tallyhouse.gateway.writes;
 
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.MediaType;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.gateway.Backend;
@@ -48,8 +49,9 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
         } else {
             receipt = appendByName(request, post);
         }
-        return Response.json(
-                Json.object().put("snapshot-id", receipt.snapshotId()).put("rows", receipt.rows()));
+        ObjectNode reply = Json.object();
+        receipt.fields().forEach(reply::put);
+        return Response.json(reply);
     }
 
     private Receipt append(Request request, EventPost post) {
@@ -78,6 +80,8 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
             options.put("format", "json");
         } else if (type.subtype().equals("csv")) {
             options.put("format", "csv");
+        } else if (type.subtype().equals("tab-separated-values")) {
+            options.putAll(Map.of("format", "csv", "delimiter", "tab"));
         }
         return options;
     }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
+import com.google.common.base.Utf8;
 import io.tallyhouse.ingest.text.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -88,9 +89,11 @@ public final class Columns {
                 schema.columns().size() + others < MAX_COLUMNS,
                 "events add columns only up to %s; nest it in an object",
                 MAX_COLUMNS);
-        checkArgument(!name.isEmpty(), "it has no name; in CSV, the first line must name every column");
         checkArgument(
-                Scalars.utf8(name).remaining() <= MAX_NAME_CHARS
+                !name.isEmpty(),
+                "it has no name; in CSV, the first line must name every column; if other lines come before that one, set skip-lines to their number");
+        checkArgument(
+                Utf8.encodedLength(name) <= MAX_NAME_CHARS
                         && CharMatcher.javaIsoControl().matchesNoneOf(name),
                 "a column's name has 1 to %s bytes, and no control characters",
                 MAX_NAME_CHARS);

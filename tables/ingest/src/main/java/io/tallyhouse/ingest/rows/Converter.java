@@ -43,7 +43,7 @@ record Converter(Scalars scalars, LongConsumer memory) {
     @Nullable
     Object read(@Nullable Value value, NestedField column) {
         Type type = column.type();
-        if (value == null || isEmptyCell(value, type)) {
+        if (value == null || isMissing(value, column)) {
             checkArgument(column.isOptional(), "it is required");
             return null;
         }
@@ -59,8 +59,8 @@ record Converter(Scalars scalars, LongConsumer memory) {
                             nested(value, Kind.OBJECT),
                             DeclaredTypes.part(column, map.fields().getFirst()),
                             DeclaredTypes.part(column, map.fields().getLast()));
-                case Types.StringType _ when ExactValues.holdsJson(column) -> Scalars.utf8(json(value));
-                case Types.StringType _ when MIXED_COLUMN.equals(column.doc()) -> Scalars.utf8(value.text());
+                case Types.StringType _ when ExactValues.holdsJson(column) -> scalars.utf8(json(value));
+                case Types.StringType _ when MIXED_COLUMN.equals(column.doc()) -> scalars.utf8(value.text());
                 default -> scalars.read(value, type);
             };
             memory.accept(result instanceof ByteBuffer bytes ? BUFFER_BYTES + bytes.remaining() : OBJECT_BYTES);
@@ -68,7 +68,8 @@ record Converter(Scalars scalars, LongConsumer memory) {
         } catch (IllegalArgumentException | DateTimeException | ArithmeticException unfit) {
             String typeName = type.isNestedType() ? type.typeId().name().toLowerCase(Locale.ROOT) : type.toString();
             throw new IllegalArgumentException(
-                    "%s does not fit %s: %s".formatted(value, typeName, unfit.getMessage()), unfit);
+                    "%s does not fit %s: %s%s".formatted(value, typeName, unfit.getMessage(), nullAdvice(value)),
+                    unfit);
         }
     }
 
@@ -136,11 +137,18 @@ record Converter(Scalars scalars, LongConsumer memory) {
         return parsed == null ? "null" : parsed.toJson();
     }
 
-    /** A quoted empty cell is a value only in the types that have an empty one. */
-    private static boolean isEmptyCell(Value value, Type type) {
-        return value.kind() == Kind.CELL
-                && value.text().isBlank()
-                && type.typeId() != Type.TypeID.STRING
-                && !(type.typeId() == Type.TypeID.BINARY && value.text().isEmpty());
+    /** A blank is a value only in the types that have an empty one. */
+    private boolean isMissing(Value value, NestedField column) {
+        Type.TypeID type = column.type().typeId();
+        return (type != Type.TypeID.STRING || (value.kind() == Kind.CELL && ExactValues.holdsJson(column)))
+                && !(type == Type.TypeID.BINARY && value.text().isEmpty())
+                && scalars.isMissing(value);
+    }
+
+    private String nullAdvice(Value value) {
+        String text = value.text().strip();
+        return CellForms.isPlaceholder(text) && !scalars.options().exact()
+                ? "; if it means no value, set null=" + text
+                : "";
     }
 }

@@ -5,6 +5,7 @@ import io.tallyhouse.ingest.text.Event;
 import io.tallyhouse.ingest.text.EventReader;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.events.EventPost;
+import io.tallyhouse.model.events.Receipt;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
@@ -28,6 +30,7 @@ public final class EventRows {
     private final PartitionSpec spec;
     private final LongConsumer memory;
     private final PartitionedRows lot;
+    private final ValueChanges changes;
     private boolean wantsRows = true;
     private long lotBytes;
     private long heldBytes;
@@ -41,6 +44,7 @@ public final class EventRows {
         this.spec = spec;
         this.memory = memory;
         this.lot = new PartitionedRows(spec);
+        this.changes = new ValueChanges(post.options().exact());
     }
 
     /**
@@ -63,11 +67,14 @@ public final class EventRows {
     /**
      * The columns that the post would give a new table. Its values may still not fit them.
      *
-     * @param eventTime a field that must be read as a time
+     * @param partitionBy the field that must be read as a time, or {@code none}; if absent, the event's time
      */
-    public static Schema guess(EventPost post, Optional<String> eventTime, LongConsumer memory) {
+    public static Schema guess(EventPost post, Optional<String> partitionBy, LongConsumer memory) {
         Columns none = new Columns(new Schema(), 0, List.of(), Map::of);
         Collection<Guess> guesses = new EventRows(post, none, PartitionSpec.unpartitioned(), memory).check();
+        Optional<String> eventTime = partitionBy.isEmpty()
+                ? EventTime.among(guesses)
+                : partitionBy.filter(name -> !name.equals(EventTime.NONE));
         return none.with(guesses, eventTime).schema();
     }
 
@@ -112,8 +119,9 @@ public final class EventRows {
         }
     }
 
-    public long count() {
-        return count;
+    /** The post's answer, given its snapshot. It keeps no row in memory. */
+    public LongFunction<Receipt> receipt() {
+        return changes.receipt(count);
     }
 
     /** Keeps no rows, and so needs little memory however large the post is. */
@@ -125,7 +133,7 @@ public final class EventRows {
     /** Hands on every lot but the last, and returns the fields that have no column. */
     private Collection<Guess> convert(Consumer<Map<Partition, List<StructLike>>> full) {
         try (EventReader events = open(post)) {
-            Scalars scalars = new Scalars(post.options(), events.delimiter().equals(Optional.of(';')));
+            Scalars scalars = new Scalars(post.options(), events.delimiter().equals(Optional.of(';')), changes);
             Reading reading = new Reading(columns, new Converter(scalars, this::hold), memory);
             for (Event event = events.next(); event != null; event = events.next()) {
                 if (count++ == 0 && events.delimiter().isPresent()) {

@@ -8,10 +8,11 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
-/** The rules by which events fill columns, for other ways in. */
+/** The rules by which events fill columns with {@code exact=true}, for other ways in. */
 public final class ExactValues {
-    private static final Converter CONVERTER =
-            new Converter(new Scalars(EventOptions.parse(_ -> Optional.empty()), false), _ -> {});
+    private static final Converter CONVERTER = new Converter(
+            new Scalars(EventOptions.parse(name -> Optional.of("true").filter(_ -> name.equals("exact"))), false),
+            _ -> {});
 
     private ExactValues() {}
 

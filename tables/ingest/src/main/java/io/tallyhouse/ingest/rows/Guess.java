@@ -1,10 +1,14 @@
 package io.tallyhouse.ingest.rows;
 
+import com.google.common.base.Ascii;
+import io.tallyhouse.ingest.text.Event;
 import io.tallyhouse.ingest.text.Value;
-import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
@@ -12,46 +16,56 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses a new column's type from all the values that one post has for it. */
+/**
+ * Chooses a new column's type from all the values that one post has for it. Text takes anything and a type is for good,
+ * so numbers or times of which some cannot be read refuse the post, and do not become text.
+ */
 final class Guess {
-    private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
-    private static final Pattern DIALLING_CODE = Pattern.compile("\\+\\d+");
-    private static final Pattern GROUPED_THOUSANDS =
-            Pattern.compile("[-+]?[1-9]\\d{0,2}((?:,\\d{3})++(\\.\\d+)?|(?:\\.\\d{3})++,\\d+)");
-
     private static final Pattern ID_NAME = Pattern.compile("(?i:(.*[^a-z])?id)|.*[a-z](Id|ID)");
+    private static final Pattern DATE_NAME =
+            Pattern.compile("(?i:(.*[^a-z])?(date|datetime|timestamp|at))|.*[a-z](Date|DateTime|Timestamp|At)");
+    /** The years 1954 to 2064, as a spreadsheet counts their days. */
+    private static final Pattern DAY_COUNT = Pattern.compile("[2-5]\\d{4}([.,]\\d++)?");
+
+    /** Longer than any number or time that can be read. */
+    private static final int SAMPLE_CHARS = 1000;
+
     private static final Type WIDE_DECIMAL = Types.DecimalType.of(38, 18);
 
-    private enum Shape {
-        BOOLEAN,
-        NUMBER,
-        /** Such as {@code +49} or {@code nan}: a number only beside others. */
-        NUMBER_OR_TEXT,
-        DATE,
-        LOCAL_TIME,
-        INSTANT,
-        TEXT,
-        NESTED
-    }
+    private static final Set<ValueShape> TIMES =
+            EnumSet.of(ValueShape.DATE, ValueShape.LOCAL_TIME, ValueShape.INSTANT, ValueShape.UNREADABLE_TIME);
+    private static final Set<ValueShape> NUMBERS =
+            EnumSet.of(ValueShape.NUMBER, ValueShape.NUMBER_OR_TEXT, ValueShape.UNREADABLE_NUMBER);
 
-    private static final Set<Shape> TIMES = EnumSet.of(Shape.DATE, Shape.LOCAL_TIME, Shape.INSTANT);
-
-    private static final Set<Shape> NUMBERS = EnumSet.of(Shape.NUMBER, Shape.NUMBER_OR_TEXT);
+    private record Sample(Value value, long line) {}
 
     final String name;
     final long firstLine;
+    private final Converter converter;
     private final Scalars scalars;
-    private final Set<Shape> shapes = EnumSet.noneOf(Shape.class);
+    private final Optional<Type> declared;
+    /** The first value of each shape, in the post's order. */
+    private final Map<ValueShape, Sample> samples = new LinkedHashMap<>();
+    /** All of their shapes but {@code PLACEHOLDER}. */
+    private final Set<ValueShape> shapes = EnumSet.noneOf(ValueShape.class);
+
     private final Set<Value.Kind> kinds = EnumSet.noneOf(Value.Kind.class);
     /** Those that hold every number so far, the best first. */
     private final List<Type> numberTypes;
 
-    private boolean ambiguousNumber;
+    private long timesLessOthers;
+    private boolean countsDays;
 
     Guess(String name, long firstLine, Scalars scalars) {
         this.name = name;
         this.firstLine = firstLine;
+        this.converter = new Converter(scalars, _ -> {});
         this.scalars = scalars;
+        declared = scalars.options().types().entrySet().stream()
+                .filter(typed -> Columns.fold(typed.getKey()).equals(Columns.fold(name)))
+                .min(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue);
+        countsDays = DATE_NAME.matcher(name).matches();
         // A column cannot go from long to double, so a price of 10 must leave room for 9.99.
         numberTypes = new ArrayList<>(
                 ID_NAME.matcher(name).matches()
@@ -59,14 +73,28 @@ final class Guess {
                         : List.of(Types.DoubleType.get(), Types.LongType.get(), WIDE_DECIMAL));
     }
 
-    void see(Value value) {
+    void see(Value value, long line) {
         kinds.add(value.kind());
-        if (value.kind() == Value.Kind.CELL && value.text().isBlank()) {
+        if (scalars.isMissing(value)) {
             return;
         }
-        Shape shape = shapeOf(value);
+        ValueShape shape = ValueShape.of(value, scalars);
+        if (!samples.containsKey(shape)) {
+            samples.put(
+                    shape,
+                    new Sample(
+                            new Value(value.kind(), Ascii.truncate(value.text().strip(), SAMPLE_CHARS, "")), line));
+        }
+        if (shape == ValueShape.PLACEHOLDER) {
+            return;
+        }
         shapes.add(shape);
-        if (NUMBERS.contains(shape) && !Numbers.isPlainAndWhole(value.text())) {
+        timesLessOthers += TIMES.contains(shape) ? 1 : -1;
+        countsDays = countsDays
+                && value.kind() == Value.Kind.CELL
+                && DAY_COUNT.matcher(value.text()).matches();
+        if ((shape == ValueShape.NUMBER || shape == ValueShape.NUMBER_OR_TEXT)
+                && !Numbers.isPlainAndWhole(value.text())) {
             numberTypes.removeIf(type -> !fits(value, type));
             // A double may hold this one by luck, but not its neighbours.
             if (Numbers.isLongBeyondDoubles(value.text().strip())) {
@@ -75,28 +103,65 @@ final class Guess {
         }
     }
 
-    /** @param isEventTime the sender has said that this field is a time */
+    /** An export that quotes every cell writes a null as a quoted blank, which must not fix the column's type. */
+    boolean hasValue() {
+        return !samples.isEmpty() || !isCsv() || declared.isPresent();
+    }
+
+    boolean isTime() {
+        return declared.map(EventTime::isTime)
+                .orElseGet(() -> timesLessOthers > 0 && (isCsv() || TIMES.containsAll(shapes)));
+    }
+
+    /** Whether it is surely meant as a time, though it does not read as one. */
+    boolean isUnreadTime() {
+        return declared.isEmpty()
+                && !isTime()
+                && samples.values().stream().anyMatch(sample -> EventTime.isMeant(name, sample.value()));
+    }
+
+    /** @param isEventTime this field is to partition the table */
     NestedField column(int id, boolean isEventTime) {
-        if (isEventTime && (shapes.isEmpty() || !TIMES.containsAll(shapes))) {
-            return NestedField.optional(id, name, Types.TimestampType.withZone());
+        if (declared.isPresent()) {
+            return NestedField.optional(id, name, declared.get());
         }
-        if (shapes.isEmpty()) {
-            return NestedField.optional(id, name, Types.StringType.get());
+        Sample days = countsDays && !isEventTime ? samples.get(ValueShape.NUMBER) : null;
+        if (days != null) {
+            throw Event.refusal(
+                    days.line(),
+                    name,
+                    "%s looks like a spreadsheet's count of days; save the column as dates such as 2027-01-05, or to keep the numbers, set types=%s:double"
+                            .formatted(days.value(), name));
         }
-        if (TIMES.containsAll(shapes)) {
-            return NestedField.optional(id, name, timeType());
+        Type type = isEventTime || isTime() ? timeType() : otherType();
+        NestedField column =
+                NestedField.optional(id, name, type, type instanceof Types.StringType ? textComment() : null);
+        String advice = "; to keep the field as text, set types=%s:string%s"
+                .formatted(name, isEventTime ? ", and partition-by to another field or none" : "");
+        for (Sample sample : samples.values()) {
+            try {
+                converter.read(sample.value(), column);
+            } catch (IllegalArgumentException unfit) {
+                throw Event.refusal(sample.line(), name, unfit.getMessage() + advice);
+            }
         }
-        if (shapes.equals(Set.of(Shape.BOOLEAN))) {
-            return NestedField.optional(id, name, Types.BooleanType.get());
+        return column;
+    }
+
+    private boolean isCsv() {
+        return kinds.contains(Value.Kind.CELL);
+    }
+
+    private Type otherType() {
+        if (shapes.equals(Set.of(ValueShape.BOOLEAN))) {
+            return Types.BooleanType.get();
         }
-        // Reading an ambiguous number as a double fails with the advice that its sender needs.
-        if (shapes.contains(Shape.NUMBER)
-                && NUMBERS.containsAll(shapes)
-                && (ambiguousNumber || !numberTypes.isEmpty())) {
-            return NestedField.optional(
-                    id, name, numberTypes.isEmpty() ? Types.DoubleType.get() : numberTypes.getFirst());
+        if (NUMBERS.containsAll(shapes) && shapes.contains(ValueShape.UNREADABLE_NUMBER)) {
+            return Types.DoubleType.get();
         }
-        return NestedField.optional(id, name, Types.StringType.get(), textComment());
+        return NUMBERS.containsAll(shapes) && shapes.contains(ValueShape.NUMBER) && !numberTypes.isEmpty()
+                ? numberTypes.getFirst()
+                : Types.StringType.get();
     }
 
     /** Never {@code JSON}, even for objects: a later string would get quotes, which no comparison with it expects. */
@@ -106,54 +171,15 @@ final class Guess {
     }
 
     private Type timeType() {
-        if (shapes.equals(Set.of(Shape.DATE))) {
+        if (shapes.equals(Set.of(ValueShape.DATE)) || shapes.equals(Set.of(ValueShape.UNREADABLE_TIME))) {
             return Types.DateType.get();
         }
-        return shapes.contains(Shape.INSTANT) || scalars.options().timezone().isPresent()
+        return !isTime()
+                        || shapes.contains(ValueShape.INSTANT)
+                        || shapes.contains(ValueShape.NUMBER)
+                        || scalars.options().timezone().isPresent()
                 ? Types.TimestampType.withZone()
                 : Types.TimestampType.withoutZone();
-    }
-
-    private Shape shapeOf(Value value) {
-        return switch (value.kind()) {
-            case BOOLEAN -> Shape.BOOLEAN;
-            case NUMBER -> Shape.NUMBER;
-            case OBJECT, ARRAY -> Shape.NESTED;
-            case STRING -> Scalars.notFinite(value).isPresent() ? Shape.NUMBER_OR_TEXT : timeOrText(value.text());
-            case CELL -> {
-                String cell = value.text().strip();
-                if (Numbers.isPlain(cell) && !scalars.isAmbiguous(cell)) {
-                    yield Shape.NUMBER;
-                }
-                if (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false")) {
-                    yield Shape.BOOLEAN;
-                }
-                // As a date it is refused with advice, where as text it would pass unnoticed.
-                if (Moment.isYearLast(cell)) {
-                    yield Shape.DATE;
-                }
-                if (Scalars.hasComma(cell)
-                        || Scalars.NOT_FINITE.contains(cell)
-                        || (NUMBER.matcher(cell).matches() && !Scalars.isCode(cell))) {
-                    ambiguousNumber |= scalars.isAmbiguous(cell)
-                            || GROUPED_THOUSANDS.matcher(cell).matches();
-                    yield DIALLING_CODE.matcher(cell).matches() ? Shape.NUMBER_OR_TEXT : Shape.NUMBER;
-                }
-                yield Scalars.notFinite(value).isPresent() ? Shape.NUMBER_OR_TEXT : timeOrText(cell);
-            }
-        };
-    }
-
-    private static Shape timeOrText(String text) {
-        try {
-            return Moment.find(text)
-                    .map(moment -> moment.time() == null
-                            ? Shape.DATE
-                            : moment.offset() == null ? Shape.LOCAL_TIME : Shape.INSTANT)
-                    .orElse(Shape.TEXT);
-        } catch (IllegalArgumentException | DateTimeException noSuchTime) {
-            return Shape.TEXT;
-        }
     }
 
     private boolean fits(Value value, Type type) {

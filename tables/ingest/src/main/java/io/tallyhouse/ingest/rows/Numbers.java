@@ -2,6 +2,7 @@ package io.tallyhouse.ingest.rows;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -97,8 +98,31 @@ final class Numbers {
         return new BigDecimal(text);
     }
 
+    static boolean isNumber(String text) {
+        return isPlain(text) || NUMBER.matcher(text).matches();
+    }
+
+    /** With ASCII for the typographic minus, and for the full-width digits and signs of East Asian keyboards. */
+    static String inAscii(String text) {
+        if (CharMatcher.ascii().matchesAllOf(text)) {
+            return text;
+        }
+        char[] chars = text.replace('−', '-').toCharArray();
+        for (int index = 0; index < chars.length; index++) {
+            if (chars[index] >= '＋' && chars[index] <= '９') {
+                chars[index] = (char) (chars[index] - '０' + '0');
+            }
+        }
+        return new String(chars);
+    }
+
     private static void requireNumber(String text) {
-        checkArgument(isPlain(text) || NUMBER.matcher(text).matches(), "it is not a number");
+        if (!isNumber(text)) {
+            throw new IllegalArgumentException(
+                    CellForms.isFormattedNumber(text)
+                            ? "write the number with no unit, brackets or grouping, and with its sign first"
+                            : "it is not a number");
+        }
     }
 
     /** A whole number must be held exactly, and any other must print as it was written, to as many digits. */

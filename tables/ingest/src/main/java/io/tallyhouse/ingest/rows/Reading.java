@@ -3,6 +3,7 @@ package io.tallyhouse.ingest.rows;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tallyhouse.ingest.text.Event;
+import io.tallyhouse.ingest.text.HalfCharacters;
 import io.tallyhouse.model.Failure;
 import java.util.BitSet;
 import java.util.Collection;
@@ -46,13 +47,14 @@ final class Reading {
     }
 
     Collection<Guess> guesses() {
-        return guesses.values();
+        return guesses.values().stream().filter(Guess::hasValue).toList();
     }
 
     /** A file with no header, or one meant for another table, would otherwise add a column for each of its cells. */
     void checkHeader(Event first) {
         if (!fields.isEmpty() && first.fields().stream().allMatch(field -> position(first, field.name()) < 0)) {
-            throw Failure.INVALID.because("the first line must be a header, and it names none of the table's columns");
+            throw Failure.INVALID.because(
+                    "the first line must be a header, and it names none of the table's columns; if other lines come before the header, set skip-lines to their number");
         }
     }
 
@@ -67,7 +69,7 @@ final class Reading {
                     filled.set(position);
                     row.set(position, converter.read(field.value(), fields.get(position)));
                 } else if (position == Columns.ABSENT && field.value() != null) {
-                    guess(field.name().strip(), event.line()).see(field.value());
+                    guess(field.name().strip(), event.line()).see(field.value(), event.line());
                 }
             } catch (IllegalArgumentException unfit) {
                 throw event.refusal(field.name(), String.valueOf(unfit.getMessage()));
@@ -86,7 +88,9 @@ final class Reading {
         if (position == null) {
             memory.accept(NAME_BYTES + 2L * name.length());
             try {
-                position = ignored.contains(Columns.fold(name)) ? IGNORED : columns.position(name);
+                position = ignored.contains(Columns.fold(name))
+                        ? IGNORED
+                        : columns.position(converter.scalars().changes().withWholeCharacters(name));
             } catch (IllegalArgumentException ambiguous) {
                 throw event.refusal(name, String.valueOf(ambiguous.getMessage()));
             }
@@ -95,7 +99,8 @@ final class Reading {
         return position;
     }
 
-    private Guess guess(String name, long line) {
+    private Guess guess(String sent, long line) {
+        String name = HalfCharacters.isIn(sent) ? HalfCharacters.replaced(sent) : sent;
         return guesses.computeIfAbsent(Columns.fold(name), _ -> {
             columns.checkNew(name, guesses.size());
             return new Guess(name, line, converter.scalars());

@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Utf8;
 import com.google.common.collect.Range;
 import io.tallyhouse.ingest.text.Value;
 import io.tallyhouse.ingest.text.Value.Kind;
 import io.tallyhouse.model.events.EventOptions;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.time.LocalTime;
 import java.util.HexFormat;
@@ -21,32 +21,35 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
-import org.apache.iceberg.util.DateTimeUtil;
 
 /**
- * Reads one post's values as primitive types, in the form that the Parquet writer takes. A value that would change is
+ * Reads one post's values as primitive types, in the form that the Parquet writer takes. A value that does not fit is
  * an {@link IllegalArgumentException} or a {@link DateTimeException} that says how.
  *
  * @param semicolons the post is CSV of the kind that is saved where a point groups thousands
  */
-record Scalars(EventOptions options, boolean semicolons) {
+record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
     static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
     private static final Pattern WITH_COMMA = Pattern.compile("[-+]?(\\d[\\d.]*,[\\d,.]*\\d|,\\d+)([eE][-+]?\\d+)?");
     private static final Pattern MAYBE_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
     private static final Pattern CODE = Pattern.compile("[-+]?0\\d[\\d.,]*([eE][-+]?\\d+)?|\\+\\d{7,}");
-    private static final Pattern EPOCH = Pattern.compile("-?\\d+(\\.\\d+)?");
+    private static final Pattern EPOCH = Pattern.compile("-?\\d++(\\.\\d++)?([eE]\\+?\\d\\d?)?");
     private static final Pattern UUID_FORM = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     /** The years 1 to 9999. A time outside them was surely counted in another unit. */
     private static final Range<BigDecimal> EPOCH_MICROS =
             Range.closedOpen(new BigDecimal("-62135596800e6"), new BigDecimal("253402300800e6"));
+
+    Scalars(EventOptions options, boolean semicolons) {
+        this(options, semicolons, new ValueChanges(options.exact()));
+    }
 
     Object read(Value value, Type type) {
         checkArgument(
                 !wouldLoseItsPrefix(value, type),
                 "its leading zero or plus sign would be lost; a code or phone number needs a string column");
         return switch (type) {
-            case Types.StringType _ -> utf8(value.isNested() ? value.text() : text(value, Kind.STRING));
-            case Types.BooleanType _ -> bool(text(value, Kind.BOOLEAN).strip());
+            case Types.StringType _ -> utf8(value.isNested() ? value.text() : spelling(value, Kind.STRING));
+            case Types.BooleanType _ -> bool(spelling(value, Kind.BOOLEAN).strip());
             case Types.IntegerType _ -> Numbers.toInt(numeral(value));
             case Types.LongType _ -> Numbers.toLong(numeral(value));
             case Types.FloatType _ ->
@@ -54,9 +57,16 @@ record Scalars(EventOptions options, boolean semicolons) {
             case Types.DoubleType _ -> notFinite(value).orElseGet(() -> Numbers.toDouble(numeral(value)));
             // Iceberg's own JSON writes a decimal as a string.
             case Types.DecimalType decimal ->
-                Numbers.toDecimal(value.kind() == Kind.STRING ? value.text() : numeral(value), decimal);
-            case Types.DateType _ -> Moment.parse(word(value)).days();
-            case Types.TimeType _ -> DateTimeUtil.microsFromTime(Moment.exact(LocalTime.parse(word(value))));
+                Numbers.toDecimal(
+                        value.kind() == Kind.STRING && Numbers.isNumber(value.text()) ? value.text() : numeral(value),
+                        decimal);
+            case Types.DateType _ ->
+                Moment.parse(word(value), options.dayFirst()).days();
+            case Types.TimeType _ -> {
+                long nanos = LocalTime.parse(word(value)).toNanoOfDay();
+                changes.truncateTimeIf(nanos % 1000 != 0);
+                yield nanos / 1000;
+            }
             case Types.TimestampType timestamp -> micros(value, timestamp);
             case Types.UUIDType _ -> uuid(word(value));
             case Types.BinaryType _ -> hex(word(value));
@@ -69,10 +79,14 @@ record Scalars(EventOptions options, boolean semicolons) {
         };
     }
 
-    static ByteBuffer utf8(String text) {
-        // Throws on half of a surrogate pair, which encoding would replace.
-        checkArgument(Utf8.encodedLength(text) >= 0);
-        return ByteBuffer.wrap(text.getBytes(UTF_8));
+    ByteBuffer utf8(String text) {
+        return ByteBuffer.wrap(changes.withWholeCharacters(text).getBytes(UTF_8));
+    }
+
+    /** Whether it is a blank or a null marker, and so no value in a column that does not hold text. */
+    boolean isMissing(Value value) {
+        return (value.kind() == Kind.CELL || (value.kind() == Kind.STRING && !options.exact()))
+                && (value.text().isBlank() || options.isNullMarker(value.text().strip()));
     }
 
     /** Python, R and DuckDB each spell these in their own way in CSV. */
@@ -109,14 +123,21 @@ record Scalars(EventOptions options, boolean semicolons) {
                 && (type instanceof Types.LongType
                         || type instanceof Types.DoubleType
                         || type instanceof Types.DecimalType)
-                && isCode(value.text().strip());
+                && isCode(Numbers.inAscii(value.text().strip()));
+    }
+
+    /** Whether a number with these points and commas can be read. */
+    boolean knowsMarks(String text) {
+        return options.decimalMark()
+                .map(mark -> text.indexOf(mark == ',' ? '.' : ',') < 0)
+                .orElseGet(() -> !isAmbiguous(text));
     }
 
     private String numeral(Value value) {
-        String text = text(value, Kind.NUMBER).strip();
         if (value.kind() == Kind.NUMBER) {
-            return text;
+            return value.text();
         }
+        String text = Numbers.inAscii(spelling(value, Kind.NUMBER).strip());
         if (options.decimalMark().isEmpty()) {
             checkArgument(
                     !isAmbiguous(text),
@@ -124,26 +145,24 @@ record Scalars(EventOptions options, boolean semicolons) {
             return text;
         }
         char mark = options.decimalMark().get();
-        checkArgument(
-                text.indexOf(mark == ',' ? '.' : ',') < 0,
-                "the decimal mark is '%s', and thousands cannot be grouped",
-                mark);
+        checkArgument(knowsMarks(text), "the decimal mark is '%s', and thousands cannot be grouped", mark);
         return text.replace(mark, '.');
     }
 
     private long micros(Value value, Types.TimestampType type) {
         String text = value.text().strip();
         if (!EPOCH.matcher(text).matches()) {
-            Moment moment = Moment.parse(word(value));
+            Moment moment = Moment.parse(word(value), options.dayFirst());
+            changes.truncateTimeIf(moment.isTruncated());
             return type.shouldAdjustToUTC() ? moment.instantMicros(options.timezone()) : moment.localMicros();
         }
         TimeUnit unit = options.epochUnit()
                 .orElseThrow(
-                        () -> new IllegalArgumentException("its unit is ambiguous; set epoch-unit to s, ms or us"));
-        BigDecimal micros = Numbers.exact(text).multiply(BigDecimal.valueOf(unit.toMicros(1)));
+                        () -> new IllegalArgumentException("its unit is ambiguous; set epoch-unit to s, ms, us or ns"));
+        BigDecimal micros = Numbers.exact(text).multiply(BigDecimal.valueOf(unit.toNanos(1), 3));
         checkArgument(EPOCH_MICROS.contains(micros), "in this epoch-unit it is not within the years 1 to 9999");
-        checkArgument(micros.stripTrailingZeros().scale() <= 0, "it is finer than a microsecond");
-        return micros.longValueExact();
+        changes.truncateTimeIf(micros.stripTrailingZeros().scale() > 0);
+        return micros.setScale(0, RoundingMode.FLOOR).longValueExact();
     }
 
     private static boolean bool(String text) {
@@ -161,6 +180,11 @@ record Scalars(EventOptions options, boolean semicolons) {
 
     private static ByteBuffer hex(String text) {
         return ByteBuffer.wrap(HexFormat.of().parseHex(text));
+    }
+
+    /** Senders waver between 18 and "18", or true and "true", and the text is the same. */
+    private String spelling(Value value, Kind usual) {
+        return options.exact() || value.isNested() ? text(value, usual) : value.text();
     }
 
     private static String word(Value value) {

@@ -1,38 +1,40 @@
 package io.tallyhouse.ingest.text;
 
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.dataformat.csv.CsvFactory;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
-import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import com.google.common.base.CharMatcher;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.events.EventOptions;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A header and its records. An empty cell is null, unless it is quoted. Records with nothing in them are skipped. */
+/** A header and its records. Lines that a spreadsheet or an export puts around them are refused, unless an option names them. */
 final class CsvSyntax implements EventReader.Syntax {
-    private static final CsvFactory CSV = CsvFactory.builder()
-            .enable(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL)
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxStringLength(Event.MAX_CHARS)
-                    .build())
-            .build();
     private static final Pattern LOOKS_LIKE_DATA =
             Pattern.compile("-?\\d+([.,]\\d+)?|\\d{4}-\\d\\d-\\d\\d([T ]\\d\\d:.*)?");
 
-    private final CsvParser parser;
-    private final char delimiter;
-    private List<String> header = List.of();
-    private long nextLine = 1;
+    private static final Pattern COMMENT = Pattern.compile("#\\s|//|--|```");
+    private static final Pattern TOTAL = Pattern.compile("(?i)((grand |sub)?totals?|sum|summe|gesamt):?");
+    private static final CharMatcher OTHER_DELIMITERS = CharMatcher.anyOf("\t;|");
+    private static final String TITLE_ADVICE = "if other lines come before the header, set skip-lines to their number";
 
-    CsvSyntax(Reader text, char delimiter) throws IOException {
-        this.delimiter = delimiter;
-        parser = CSV.createParser(text);
-        parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter));
+    private final CsvRecords records;
+    private final char delimiter;
+    private final boolean delimiterIsKnown;
+    private final Optional<Boolean> keepsTotalRow;
+    private List<String> header = List.of();
+    private long events;
+    private @Nullable Event readAhead;
+
+    /** @param delimiter empty if the sender named none and the first line has none */
+    CsvSyntax(Reader text, Optional<Character> delimiter, EventOptions options) throws IOException {
+        this.delimiter = delimiter.orElse(',');
+        delimiterIsKnown = delimiter.isPresent();
+        keepsTotalRow = options.keepsTotalRow();
+        records = new CsvRecords(text, this.delimiter, options);
     }
 
     char delimiter() {
@@ -41,35 +43,28 @@ final class CsvSyntax implements EventReader.Syntax {
 
     @Override
     public @Nullable Event next() throws IOException {
-        for (Event record = record(); record != null; record = record()) {
-            if (isBlank(record)) {
-                continue;
-            }
-            if (header.isEmpty()) {
-                readHeader(record);
-                continue;
-            }
-            if (record.fields().size() != header.size()) {
+        Event record = readAhead == null ? record() : readAhead;
+        readAhead = null;
+        if (record != null && events++ > 0 && !keepsTotalRow.orElse(false) && looksLikeTotals(record)) {
+            readAhead = record();
+            if (readAhead == null && keepsTotalRow.isEmpty()) {
                 throw Failure.INVALID.because(
-                        "line %d has %d cells, but the header, which must be the first line, has %d"
-                                .formatted(record.line(), record.fields().size(), header.size()));
+                        "line %d looks like a row of totals; set total-row=skip to leave it out, or total-row=keep if it is an event"
+                                .formatted(record.line()));
             }
-            if (header.size() > 1 && record.fields().stream().allMatch(CsvSyntax::repeatsItsName)) {
-                throw Failure.INVALID.because("line %d repeats the header".formatted(record.line()));
-            }
-            return record;
+            return readAhead == null ? null : record;
         }
-        return null;
+        return record;
     }
 
     @Override
     public long line() {
-        return nextLine;
+        return records.line();
     }
 
     @Override
     public void close() throws IOException {
-        parser.close();
+        records.close();
     }
 
     /** Excel's line {@code sep=;} is not the header. Spaces after every delimiter of the header are padding throughout. */
@@ -78,10 +73,12 @@ final class CsvSyntax implements EventReader.Syntax {
         if (record.line() == 1 && names.equals(List.of("sep=", ""))) {
             return;
         }
+        if (!delimiterIsKnown && COMMENT.matcher(names.getFirst()).lookingAt()) {
+            throw notAHeader(record, "looks like a comment");
+        }
         boolean isPadded = names.size() > 1 && record.fields().stream().skip(1).allMatch(CsvSyntax::startsWithSpace);
         if (isPadded) {
-            int trim = CsvParser.Feature.TRIM_SPACES.getMask();
-            parser.overrideFormatFeatures(trim, trim);
+            records.trimSpaces();
         }
         header = record.fields().stream()
                 .map(cell -> name(record, cell, isPadded))
@@ -106,27 +103,68 @@ final class CsvSyntax implements EventReader.Syntax {
     }
 
     private @Nullable Event record() throws IOException {
-        if (parser.nextToken() == null) {
-            return null;
+        for (Event record = records.next(header); record != null; record = records.next(header)) {
+            if (isBlank(record)) {
+                continue;
+            }
+            if (!header.isEmpty()) {
+                checkAgainstHeader(record);
+                return record;
+            }
+            readHeader(record);
         }
-        Event record = new Event(nextLine);
-        int lines = 1;
-        for (JsonToken token = parser.nextToken(); token != JsonToken.END_ARRAY; token = parser.nextToken()) {
-            int position = record.fields().size();
-            Value cell = token == JsonToken.VALUE_NULL ? null : new Value(Value.Kind.CELL, parser.getText());
-            record.add(position < header.size() ? header.get(position) : "", cell);
-            lines += cell == null ? 0 : CharMatcher.is('\n').countIn(cell.text());
+        return null;
+    }
+
+    private void checkAgainstHeader(Event record) {
+        if (record.fields().size() != header.size()) {
+            throw Failure.INVALID.because("line %d has %d cells, but the header has %d%s"
+                    .formatted(
+                            record.line(),
+                            record.fields().size(),
+                            header.size(),
+                            events == 0 || header.size() == 1 ? "; " + TITLE_ADVICE : ""));
         }
-        nextLine += lines;
-        return record;
+        if (header.size() > 1 && record.fields().stream().allMatch(CsvSyntax::repeatsItsName)) {
+            throw Failure.INVALID.because("line %d repeats the header".formatted(record.line()));
+        }
+        if (!delimiterIsKnown
+                && OTHER_DELIMITERS.matchesAnyOf(text(record.fields().getFirst()))) {
+            throw notAHeader(record, "has a possible delimiter, and the first line has none");
+        }
+    }
+
+    private static RequestException notAHeader(Event record, String evidence) {
+        return Failure.INVALID.because("line %d %s; %s, and if the file has one column, set delimiter=comma"
+                .formatted(record.line(), evidence, TITLE_ADVICE));
+    }
+
+    /** A word such as Total, and after it only numbers and empty cells. */
+    private static boolean looksLikeTotals(Event record) {
+        boolean isLabelled = false;
+        boolean hasNumber = false;
+        for (Event.Field cell : record.fields()) {
+            String text = text(cell);
+            if (text.isEmpty()) {
+                continue;
+            }
+            if (isLabelled
+                    ? Character.isLetter(text.charAt(0))
+                    : !(Character.isUpperCase(text.charAt(0))
+                            && TOTAL.matcher(text).matches())) {
+                return false;
+            }
+            hasNumber = isLabelled;
+            isLabelled = true;
+        }
+        return hasNumber;
     }
 
     /** In a file of one column, a quoted empty string or a space is a value. */
     private boolean isBlank(Event record) {
-        return record.fields().stream().allMatch(cell -> cell.value() == null)
-                || (header.size() != 1
-                        && record.fields().size() == 1
-                        && text(record.fields().getFirst()).isEmpty());
+        return header.size() != 1
+                && record.fields().size() == 1
+                && text(record.fields().getFirst()).isEmpty();
     }
 
     /** Where two files were joined, the second's byte order mark precedes its header, and hides any quote. */
@@ -141,7 +179,8 @@ final class CsvSyntax implements EventReader.Syntax {
         List<String> names = record.fields().stream().map(CsvSyntax::text).toList();
         for (String name : names) {
             if (LOOKS_LIKE_DATA.matcher(name).matches()) {
-                throw record.refusal(name, "the first line must be a header, and this looks like a value");
+                throw record.refusal(
+                        name, "the first line must be a header, and this looks like a value; " + TITLE_ADVICE);
             }
         }
         return names;

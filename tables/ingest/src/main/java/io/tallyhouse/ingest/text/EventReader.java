@@ -1,5 +1,7 @@
 package io.tallyhouse.ingest.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -23,6 +25,7 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the events of a text. Whatever is wrong with the text is a {@link RequestException} that says where. */
@@ -46,9 +49,14 @@ public final class EventReader implements AutoCloseable {
     public EventReader(InputStream bytes, EventOptions options, long maxBytes) {
         try {
             BufferedReader text = new BufferedReader(decoded(limited(unzipped(bytes), maxBytes), options.charset()));
+            for (int line = 0; line < options.skippedLines(); line++) {
+                skipLine(text);
+            }
+            // Empty lines in their place keep the others' numbers.
+            Reader numbered = new SequenceReader(Reader.of("\n".repeat(options.skippedLines())), text);
             syntax = isJson(text, options.format())
-                    ? new JsonSyntax(text)
-                    : new CsvSyntax(text, delimiter(text, options));
+                    ? new JsonSyntax(numbered)
+                    : new CsvSyntax(numbered, delimiter(text, options), options);
         } catch (IOException problem) {
             throw unreadable(1, problem);
         }
@@ -108,8 +116,21 @@ public final class EventReader implements AutoCloseable {
                 .setInputStream(bytes)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
+        Charset charset = in.hasBOM() ? Charset.forName(in.getBOMCharsetName()) : otherwise;
         return new InputStreamReader(
-                in, (in.hasBOM() ? Charset.forName(in.getBOMCharsetName()) : otherwise).newDecoder());
+                in, charset.equals(UTF_8) ? new HalfCharacters.Utf8Decoder() : charset.newDecoder());
+    }
+
+    /** Unlike {@code readLine}, it holds none of the line. */
+    private static void skipLine(BufferedReader text) throws IOException {
+        int next = text.read();
+        while (next >= 0 && next != '\n' && next != '\r') {
+            next = text.read();
+        }
+        text.mark(1);
+        if (next == '\r' && text.read() != '\n') {
+            text.reset();
+        }
     }
 
     private static boolean isJson(BufferedReader text, EventOptions.Format format) throws IOException {
@@ -125,10 +146,10 @@ public final class EventReader implements AutoCloseable {
         return first == '{' || first == '[';
     }
 
-    /** The one that the header uses outside quotes. */
-    private static char delimiter(BufferedReader text, EventOptions options) throws IOException {
+    /** The one that the header uses outside quotes, if it uses any. */
+    private static Optional<Character> delimiter(BufferedReader text, EventOptions options) throws IOException {
         if (options.delimiter().isPresent()) {
-            return options.delimiter().get();
+            return options.delimiter();
         }
         Set<Character> seen = new HashSet<>();
         boolean quoted = false;
@@ -138,7 +159,7 @@ public final class EventReader implements AutoCloseable {
             if (begun && !quoted && (next == '\n' || next == '\r')) {
                 break;
             }
-            quoted ^= next == '"';
+            quoted ^= next == '"' && options.quoted().orElse(true);
             begun |= !Character.isWhitespace(next);
             if (begun && !quoted && EventOptions.DELIMITERS.containsValue((char) next)) {
                 seen.add((char) next);
@@ -149,7 +170,7 @@ public final class EventReader implements AutoCloseable {
             throw Failure.INVALID.because(
                     "the header has several possible delimiters; set delimiter to comma, semicolon, tab or pipe");
         }
-        return seen.stream().findAny().orElse(',');
+        return seen.stream().findAny();
     }
 
     private static RequestException unreadable(long line, IOException problem) {

@@ -30,12 +30,12 @@ public final class JsonSyntax implements EventReader.Syntax {
     private final JsonParser parser;
 
     JsonSyntax(Reader text) throws IOException {
-        parser = JSON.createParser(text);
+        parser = JSON.createParser(new SurrogateEscapes(text));
     }
 
     /** Reads text that should be one JSON value; {@link IllegalArgumentException} if it is not. */
     public static @Nullable Value parse(String json) {
-        try (JsonParser parser = JSON.createParser(json)) {
+        try (JsonParser parser = JSON.createParser(new SurrogateEscapes(Reader.of(json)))) {
             checkArgument(parser.nextToken() != null, "it is not JSON");
             Value value = value(parser);
             checkArgument(parser.nextToken() == null, "it is not JSON");

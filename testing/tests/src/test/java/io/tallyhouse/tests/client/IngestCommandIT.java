@@ -96,6 +96,44 @@ class IngestCommandIT {
     }
 
     @Test
+    void whatWasCutOrReplacedIsCountedByEveryWayIn() throws Exception {
+        String event =
+                "{\"at\": \"2027-01-05T12:00:00.123456789Z\", \"title\": \"sale \\ud83d\", \"more\": [\"\\udd25\"]}\n";
+        URI route = CLUSTER.nodes()
+                .getFirst()
+                .url()
+                .resolve("/v1/%s/namespaces/%s/tables/t/events".formatted(tenant.name(), NAME.namespace()));
+
+        assertThat(ingest(Files.writeString(files.resolve("events.jsonl"), event.repeat(2)), "--create --part-chars=1")
+                        .lines())
+                .containsExactly("{\"replaced-texts\":4,\"rows\":2,\"snapshot-id\":2,\"truncated-times\":2}");
+        assertThat(tenant.events(NAME).post(event)).isEqualTo(new Receipt(3, 1, 1, 2));
+        assertThat(RawHttp.send("POST", route, tenant.token(), event).body())
+                .isEqualTo("{\"snapshot-id\":4,\"rows\":1,\"truncated-times\":1,\"replaced-texts\":2}");
+        assertThat(rows()).hasSize(4).containsOnly("Record(2027-01-05T12:00:00.123456Z, sale \uFFFD, [\"\uFFFD\"])");
+    }
+
+    @Test
+    void theOptionsForAFileHoldForEachOfItsParts() throws IOException {
+        Path file = Files.writeString(
+                files.resolve("export.tsv"),
+                "# Exported today\nquery\tn\n\"red shoes\t1\nTotal\t2\nNA\t\\N\nmonitor 27\"\tNA\nTotal\t3\n");
+        String options = "--create --partition-by=none --part-chars=35";
+
+        ingest(file, options).failsWith(1, "skip-lines");
+        ingest(file, options + " -o skip-lines=1").failsWith(1, "quote=none");
+        ingest(file, options + " -o skip-lines=1 -o quote=none -o null=NA -o total-row=skip -o types=n:int")
+                .lines();
+
+        assertThat(rows())
+                .containsExactlyInAnyOrder(
+                        "Record(\"red shoes, 1)",
+                        "Record(Total, 2)",
+                        "Record(null, null)",
+                        "Record(monitor 27\", null)");
+    }
+
+    @Test
     void aKeyCoversTheOptionsThatGiveTheBytesTheirMeaning() {
         var events = tenant.events(NAME).with("create", "true");
         byte[] body = "at,a,b\n2027-01-05 12:00,1,2".getBytes(UTF_8);

@@ -1,0 +1,168 @@
+package io.tallyhouse.ingest.text;
+
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.io.IOContext;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import com.google.common.base.CharMatcher;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.events.EventOptions;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits delimited text into records. Some programs quote cells and others write quotes as they come, above all between
+ * tabs. Unless the sender has said which it is, a record that either might have written is refused.
+ */
+final class CsvRecords implements Closeable {
+    private static final CsvFactory CSV = new Factory().enable(CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL);
+    private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
+    /** Excel quotes a cell with a comma or a semicolon even between tabs. */
+    private static final CharMatcher NEEDS_QUOTES = CharMatcher.anyOf("\r\n\t\",;");
+
+    private static final String ADVICE =
+            "set quote=none if quotes are ordinary text in this file, or quote=double if they enclose cells";
+    /** An address or a note may have fewer in just the places where records would. */
+    private static final int TELLING_DELIMITERS = 4;
+
+    private final Parser parser;
+    private final char delimiter;
+    private final EventOptions options;
+    private boolean headerHasQuotes;
+    private long nextLine = 1;
+
+    CsvRecords(Reader text, char delimiter, EventOptions options) throws IOException {
+        this.delimiter = delimiter;
+        this.options = options;
+        CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(delimiter);
+        parser = (Parser) CSV.createParser(text);
+        parser.setSchema(options.quoted().orElse(true) ? schema : schema.withoutQuoteChar());
+    }
+
+    /**
+     * The next record that is not only empty cells, or null after the last.
+     *
+     * @param header empty until it has been read
+     */
+    @Nullable
+    Event next(List<String> header) throws IOException {
+        try {
+            while (parser.nextToken() != null) {
+                Event record = new Event(nextLine);
+                if (fill(record, header)) {
+                    return record;
+                }
+            }
+            return null;
+        } catch (JsonParseException badQuote) {
+            throw Failure.INVALID.because(
+                    "line %d: a cell starts with a quote, and does not end with the quote that closes it; if quotes are ordinary text in this file, set quote=none"
+                            .formatted(nextLine),
+                    badQuote);
+        }
+    }
+
+    long line() {
+        return nextLine;
+    }
+
+    void trimSpaces() {
+        int trim = CsvParser.Feature.TRIM_SPACES.getMask();
+        parser.overrideFormatFeatures(trim, trim);
+    }
+
+    @Override
+    public void close() throws IOException {
+        parser.close();
+    }
+
+    /** False if nothing was written in any cell. */
+    private boolean fill(Event record, List<String> header) throws IOException {
+        boolean hasText = false;
+        boolean spansLines = false;
+        for (JsonToken token = parser.nextToken(); token != JsonToken.END_ARRAY; token = parser.nextToken()) {
+            int position = record.fields().size();
+            String name = position < header.size() ? header.get(position) : "";
+            hasText |= token != JsonToken.VALUE_NULL;
+            if (token == JsonToken.VALUE_NULL
+                    || (!parser.isQuoted() && !header.isEmpty() && options.isNullMarker(parser.getText()))) {
+                record.add(name, null);
+                continue;
+            }
+            String cell = parser.getText();
+            record.add(name, new Value(Value.Kind.CELL, cell));
+            if (parser.isQuoted()) {
+                headerHasQuotes |= header.isEmpty();
+                spansLines |= LINE_BREAK.matchesAnyOf(cell);
+                nextLine += CharMatcher.is('\n').countIn(cell);
+                if (delimiter == '\t' && options.quoted().isEmpty() && !headerHasQuotes) {
+                    checkBetweenTabs(record, name, cell, header.size());
+                }
+            }
+        }
+        nextLine++;
+        if (spansLines && options.quoted().isEmpty() && isRecordOnEachLine(record)) {
+            throw Failure.INVALID.because("line %d: a quoted cell runs over lines that each look like a record; %s"
+                    .formatted(record.line(), ADVICE));
+        }
+        return hasText;
+    }
+
+    /** A program that leaves the header's names bare quotes only the cells that need it. */
+    private void checkBetweenTabs(Event record, String name, String cell, int width) {
+        if (LINE_BREAK.matchesAnyOf(cell) && (width == 1 || cell.indexOf('\t') >= 0)) {
+            throw record.refusal(
+                    name, "its opening quote is closed on a later line, which may be another record; " + ADVICE);
+        }
+        if (!cell.isBlank() && NEEDS_QUOTES.matchesNoneOf(cell) && !options.isNullMarker(cell)) {
+            throw record.refusal(name, "the quotes around it may be part of its text; " + ADVICE);
+        }
+    }
+
+    private boolean isRecordOnEachLine(Event record) {
+        int delimiters = record.fields().size() - 1;
+        IntSummaryStatistics perLine = record.fields().stream()
+                .map(cell -> cell.value() == null ? "" : cell.value().text())
+                .collect(Collectors.joining(String.valueOf(delimiter)))
+                .lines()
+                .filter(line -> !line.isEmpty())
+                .mapToInt(CharMatcher.is(delimiter)::countIn)
+                .summaryStatistics();
+        return perLine.getMin() == delimiters
+                && perLine.getMax() == delimiters
+                && perLine.getSum() - delimiters >= TELLING_DELIMITERS;
+    }
+
+    /** Jackson tells only a subclass whether a cell was quoted. */
+    private static final class Parser extends CsvParser {
+        Parser(IOContext context, int features, int csvFeatures, Reader text) {
+            super(context, features, csvFeatures, null, text);
+        }
+
+        boolean isQuoted() {
+            return _reader.isCurrentTokenQuoted();
+        }
+    }
+
+    @SuppressWarnings("serial")
+    private static final class Factory extends CsvFactory {
+        Factory() {
+            setStreamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(Event.MAX_CHARS)
+                    .build());
+        }
+
+        @Override
+        protected CsvParser _createParser(Reader text, IOContext context) {
+            return new Parser(context, _parserFeatures, _csvParserFeatures, text);
+        }
+    }
+}
