@@ -46,8 +46,7 @@ final class QueryRun {
     /** It must fit one command, and one reply together with the statement. */
     private static final int MAX_CHECKPOINT_BYTES = 3 << 20;
     /** These refusals may follow a sending whose reply was lost, and do not show what became of it. */
-    private static final Set<Failure> BEFORE_THE_KEY =
-            Set.of(Failure.UNAUTHENTICATED, Failure.FORBIDDEN, Failure.EXPIRED);
+    private static final Set<Failure> BEFORE_THE_KEY = Set.of(Failure.UNAUTHENTICATED, Failure.EXPIRED);
 
     private static final Set<Failure> PIN_IS_GONE = Set.of(Failure.NOT_FOUND, Failure.EXPIRED);
 

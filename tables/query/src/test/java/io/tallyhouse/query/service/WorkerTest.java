@@ -82,7 +82,7 @@ class WorkerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"UNAUTHENTICATED, UNKNOWN", "EXPIRED, UNKNOWN", "CONFLICT, CONFLICT"})
+    @CsvSource({"UNAUTHENTICATED, UNKNOWN", "EXPIRED, UNKNOWN", "CONFLICT, CONFLICT", "FORBIDDEN, FORBIDDEN"})
     void aRefusalThatNeverReachedTheKeyLeavesAWriteUnknown(Failure refusal, String reported) {
         QueryId id = submit();
         startWorker(attempt -> {
@@ -94,7 +94,7 @@ class WorkerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"NO_SUCH_TABLE, UNKNOWN", "TOO_LARGE, UNKNOWN", "INVALID, INVALID"})
+    @CsvSource({"NO_SUCH_TABLE, UNKNOWN", "TOO_LARGE, UNKNOWN", "FORBIDDEN, UNKNOWN", "INVALID, INVALID"})
     void aResentWriteFailsOnlyByARefusalThatSettlesItsFirstSending(Failure refusal, String reported) {
         QueryId id = submit();
         startWorker(attempt -> {
