@@ -1,9 +1,13 @@
 """Compaction of what pyarrow and PyIceberg write, as stock PyIceberg reads it afterwards."""
 
+import io
 import time
 from typing import Any
 
+import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
+from pyiceberg.exceptions import BadRequestError
 
 from tenants import NativeTable, ids_in, rows
 
@@ -58,3 +62,39 @@ def test_pyiceberg_prunes_and_overwrites_a_compacted_file(table: NativeTable) ->
     compacted.delete("kind = 'odd'")
     assert ids_in(table.load()) == list(range(0, FILES, 2))
     assert ids_in(before) == list(range(FILES))
+
+
+def test_columns_whose_names_are_escaped_alike_are_written_merged_and_read(table: NativeTable) -> None:
+    def twins(one: int) -> dict[str, Any]:
+        return {"a-b": one, "a_x2Db": f"text {one}", "c-d": -one, "c_x2dd": f"more {one}"}
+
+    def sql(text: str) -> Any:
+        query = table.tenant.call("POST", "queries", json={"sql": text})["query-id"]
+        while (status := table.tenant.call("GET", f"queries/{query}?wait-ms=5000"))["state"] in ("queued", "running"):
+            pass
+        assert status["state"] == "finished", status
+        return table.tenant.call("GET", f"queries/{query}/rows")["rows"]
+
+    def check() -> None:
+        scan = table.load().scan(selected_fields=tuple(events[0]))
+        assert scan.to_arrow().sort_by("id").to_pylist() == events
+        columns = 'a_x2Db, "c-d", c_x2dd, items[1]."a-b", items[1].a_x2Db, items[1].c_x2dd'
+        found = sql(f'SELECT {columns} FROM {table.identifier} WHERE "a-b" = 7')
+        assert found == [["text 7", -7, "more 7", 8, "text 8", "more 8"]]
+
+    events = [{"id": one, **twins(one), "items": [twins(one + 1)]} for one in range(FILES)]
+    first = pa.Table.from_pylist(events[:1])
+    table.load().update_schema().union_by_name(first.schema).commit()
+    file = io.BytesIO()
+    pq.write_table(first, file)
+    table.call("POST", "files", data=file.getvalue())
+    for event in events[1:]:
+        table.call("POST", "events", json=event)
+    check()
+    assert len(list(table.load().scan(row_filter='"a-b" = 7').plan_files())) == 1
+
+    _compact(table, 1)
+
+    check()
+    with pytest.raises(BadRequestError, match="cannot tell the partition fields"):
+        table.load().update_spec().add_identity("a-b").add_identity("a_x2Db").commit()

@@ -180,7 +180,13 @@ class NewColumnsTest {
         StockTable nested =
                 sender.table(optional(1, "u", Types.StructType.of(optional(2, "name", Types.StringType.get()))));
         sender.refuses(nested, "{'U.name':'x'}", "a nested field has this name");
-        sender.refuses(table, "{'id':1,'a b':1,'a_x20b':2}", "another column's name");
+    }
+
+    @Test
+    void namesThatAreEscapedAlikeInFilesStayApart() {
+        sender.send(table, "{'id':1,'a-b/':1,'a_x2Db/':2,'a_x2Db_x2F':3,'1st':4,'_1st':5}");
+
+        assertThat(Sender.rows(table)).containsExactly("1|null|1.0|2.0|3.0|4.0|5.0");
     }
 
     @Test

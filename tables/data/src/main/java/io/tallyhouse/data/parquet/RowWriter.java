@@ -1,5 +1,6 @@
 package io.tallyhouse.data.parquet;
 
+import io.tallyhouse.data.columns.EscapedNames;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
 import java.io.IOException;
@@ -54,17 +55,18 @@ public final class RowWriter {
     /** @param rowGroupBytes about as much as it holds in memory */
     public RowWriter(OutputFile file, Schema schema, MetricsConfig statistics, long expectedRows, int rowGroupBytes) {
         this.file = file;
+        Schema stored = EscapedNames.distinct(schema);
         Thread thread = Thread.currentThread();
         ClassLoader usual = thread.getContextClassLoader();
         thread.setContextClassLoader(WITHOUT_RESOURCES);
         try {
             this.appender = Parquet.write(file)
-                    .schema(schema)
+                    .schema(stored)
                     .setAll(PROPERTIES)
                     .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Integer.toString(rowGroupBytes))
                     .setAll(expectedRows < FEW_ROWS ? FOR_FEW_ROWS : Map.of())
                     .metricsConfig(statistics)
-                    .createWriterFunc((_, columns) -> InternalWriter.createWriter(schema, RawStrings.in(columns)))
+                    .createWriterFunc((_, columns) -> InternalWriter.createWriter(stored, RawStrings.in(columns)))
                     .build();
         } catch (IOException problem) {
             throw unavailable(problem);

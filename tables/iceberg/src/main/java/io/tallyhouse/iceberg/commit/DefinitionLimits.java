@@ -5,13 +5,16 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import io.tallyhouse.model.Failure;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.transforms.UnknownTransform;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
@@ -53,6 +56,14 @@ public final class DefinitionLimits {
                         !(field.transform() instanceof UnknownTransform),
                         "unknown partition transform " + field.transform());
             }
+        }
+        Map<String, String> escapedNames = new HashMap<>();
+        for (PartitionField field : metadata.spec().fields()) {
+            String twin = escapedNames.put(AvroSchemaUtil.makeCompatibleName(field.name()), field.name());
+            require(
+                    twin == null,
+                    "Iceberg's manifests cannot tell the partition fields '%s' and '%s' apart; rename one of them"
+                            .formatted(twin, field.name()));
         }
         require(
                 metadata.sortOrders().size() <= MAX_SPECS_OR_ORDERS,

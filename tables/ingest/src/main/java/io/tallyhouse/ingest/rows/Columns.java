@@ -6,10 +6,8 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Utf8;
-import io.tallyhouse.ingest.text.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,7 +18,6 @@ import java.util.stream.Collectors;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
 
@@ -108,14 +105,8 @@ public final class Columns {
 
     Columns with(Iterable<Guess> guesses, Optional<String> eventTime) {
         List<NestedField> all = new ArrayList<>(schema.columns());
-        Set<String> namesInFiles = all.stream()
-                .map(column -> AvroSchemaUtil.makeCompatibleName(column.name()))
-                .collect(Collectors.toCollection(HashSet::new));
         int id = lastColumnId;
         for (Guess guess : guesses) {
-            if (!namesInFiles.add(AvroSchemaUtil.makeCompatibleName(guess.name))) {
-                throw Event.refusal(guess.firstLine, guess.name, "in Parquet it would have another column's name");
-            }
             all.add(guess.column(++id, eventTime.map(Columns::fold).equals(Optional.of(fold(guess.name)))));
         }
         return new Columns(new Schema(schema.schemaId(), all, schema.identifierFieldIds()), id, specs, formerIds);
