@@ -10,3 +10,7 @@ opens would let a reload run a statement.
 **Fix.** The resend stays. The page says that Run did not start another, and when the run on screen began. The next press starts a new one. It costs nothing.
 
 **Test.** `test_console.py#test_a_resent_statement_is_shown_as_the_earlier_run`.
+
+**It came back through Reload.** The address kept the last query's id while the editor kept a newer text, so Reload showed "1 row changed" under an `INSERT` that had never run. Typing, or
+pressing Run, now takes the id out of the address, and a result names its statement whenever the editor holds another.
+`test_console.py#test_an_earlier_result_never_passes_for_that_of_the_editors_text` shows it.

@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
-from uuid import UUID
+from uuid import UUID, uuid4
 
 import pytest
 import requests
@@ -593,7 +593,7 @@ def test_unsaved_sql_outlasts_a_reload_and_open(console: Browser) -> None:
     console.sees("1 row", "[role=status]")
     console.type("textarea", "SELECT 'unsaved'")
     console.driver.refresh()
-    console.sees("1 row", "[role=status]")
+    console.sees_row("finished", "SELECT 1")
     assert editor_text(console) == "SELECT 'unsaved'"
 
     console.press("Open")
@@ -658,3 +658,102 @@ def test_a_limit_beyond_a_doubles_digits_is_saved_and_shown_exactly(browser: Bro
     browser.press("Edit limits")
     browser.sees("Limits of", "dialog")
     assert browser.script("return document.querySelector('[name=reads]').value") == "9999999999999999"
+
+
+def test_an_earlier_result_never_passes_for_that_of_the_editors_text(console: Browser, tenant: Tenant) -> None:
+    insert = f"INSERT INTO {NAMESPACE}.{tenant.create_table().name} (id) VALUES"
+    console.press("SQL")
+    run(console, f"{insert} (1)")
+    console.sees("1 row changed", "[role=status]")
+    console.type("textarea", f"{insert} (2)")
+
+    console.driver.refresh()
+    console.sees_row("finished")
+    assert console.texts(".outcome") == ["Results appear here."]
+
+    console.press("Open")
+    console.sees("1 row changed", "[role=status]")
+    assert console.texts(".outcome code") == [f"{insert} (1)"]
+    console.press("Replace it")
+    assert console.texts(".outcome code") == []
+
+    console.script("window.fetch = async () => new Response('', { status: 400 })")
+    console.press("Run")
+    console.sees("400", ".outcome [role=alert]")
+    console.driver.refresh()
+    console.sees_row("finished")
+    assert console.texts(".outcome") == ["Results appear here."]
+
+
+@pytest.mark.parametrize("is_same_user", [True, False])
+def test_unsaved_sql_outlasts_an_expired_sign_in_for_its_author_alone(
+    console: Browser, tenant: Tenant, is_same_user: bool
+) -> None:
+    other = tenant.call("POST", "credentials", json={"credential": "other", "role": "read"})
+    console.press("SQL")
+    console.sees("No queries yet")
+    console.script(
+        "sessionStorage.tallyhouse = JSON.stringify({...JSON.parse(sessionStorage.tallyhouse), token: 'ended'})"
+    )
+    run(console, "SELECT 'unsaved'")
+    console.sees("Client secret", ".sign-in")
+
+    console.type("[name=client_id]", tenant.client_id if is_same_user else other["client-id"])
+    console.type("[name=client_secret]", tenant.client_secret if is_same_user else other["client-secret"])
+    console.press("Sign in")
+
+    console.sees("No queries yet")
+    assert editor_text(console) == ("SELECT 'unsaved'" if is_same_user else "")
+
+
+def test_recent_queries_follows_one_that_is_not_open_above(console: Browser, tenant: Tenant) -> None:
+    query = tenant.call("POST", "queries", json={"sql": ENDLESS})["query-id"]
+    console.until(lambda: tenant.call("GET", f"queries/{query}")["state"] == "running")
+    console.press("SQL")
+    console.sees_row("running", ENDLESS)
+
+    tenant.call("DELETE", f"queries/{query}")
+
+    console.sees_row("cancelled", ENDLESS)
+
+
+def test_revoking_the_last_admin_credential_is_warned_of(console: Browser, tenant: Tenant) -> None:
+    tenant.call("POST", "credentials", json={"credential": "spare", "role": "admin"})
+    console.press("Credentials")
+    console.sees_row("spare", "admin")
+    console.press("Revoke", "tbody tr:first-child")
+    console.sees("You are signed in with it", "dialog .slot[aria-busy=false]")
+    assert console.texts("dialog [role=alert]") == []
+    console.press("Cancel")
+
+    tenant.call("DELETE", "credentials/spare")
+    console.press("Revoke", "tbody tr:first-child")
+
+    console.sees("the last admin credential", "dialog [role=alert]")
+
+
+def test_a_create_that_the_limit_refused_is_not_called_unknown(browser: Browser, tenant: Tenant) -> None:
+    tenant.create_table()
+    as_operator(browser, tenant.cluster)
+    browser.sees("Operator", ".who")
+    browser.driver.get(f"{tenant.cluster.nodes[0].url}/#tenants?tenant={tenant.name}")
+    browser.press("Edit limits")
+    browser.type("[name=tables]", "1")
+    browser.press("Save")
+
+    def is_refused_by(url: str) -> bool:
+        reply = requests.post(
+            f"{url}/v1/{tenant.name}/namespaces/{NAMESPACE}/tables",
+            json={"name": uuid4().hex, "schema": SCHEMA},
+            headers={"Authorization": f"Bearer {tenant.token}"},
+            timeout=60,
+        )
+        return bool(reply.status_code == 403)
+
+    browser.until(lambda: all(is_refused_by(node.url) for node in tenant.cluster.nodes))
+    browser.sign_in(tenant.url, "Tenant", client_id=tenant.client_id, client_secret=tenant.client_secret)
+    browser.press("SQL")
+    run(browser, f"CREATE TABLE {NAMESPACE}.more (id INT)")
+
+    refusal = browser.until(lambda: browser.texts(".outcome [role=alert]"))
+    assert refusal == ["this tenant is at its limit 'tables' of 1"]

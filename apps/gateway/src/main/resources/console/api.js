@@ -1,6 +1,6 @@
 import { dialogsClosed } from "./dialogs.js";
 import { queryOf } from "./dom.js";
-import { keepSession, session, signOut } from "./session.js";
+import { expireSession, keepSession, session } from "./session.js";
 
 const ATTEMPTS = 4;
 const TIMEOUT_MS = 40_000;
@@ -44,7 +44,7 @@ export async function call(method, route, { query = {}, body, token = session().
     }
     if (reply.status === 401) {
       // A dialog may hold a secret that cannot be shown again.
-      dialogsClosed().then(() => token === session()?.token && signOut());
+      dialogsClosed().then(() => token === session()?.token && expireSession());
     }
     mayHaveApplied ||= method !== "GET" && reply.status >= 500;
     if ((reply.status !== 429 && reply.status < 500) || attempt === ATTEMPTS) {

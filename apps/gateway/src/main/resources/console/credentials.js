@@ -1,13 +1,15 @@
 import { call, get, grantFor, path, tenantPath } from "./api.js";
 import { ask, tell } from "./dialogs.js";
-import { h } from "./dom.js";
+import { h, show } from "./dom.js";
 import { time } from "./format.js";
 import { slot } from "./loading.js";
 import { keepSession, session } from "./session.js";
-import { badge, button, card, code, column, field, grid, heading, numeric } from "./widgets.js";
+import { badge, button, card, code, column, field, grid, heading, numeric, problem } from "./widgets.js";
 
 export function credentialsPage() {
   const list = slot();
+  let shown = [];
+  const all = async () => (await get(tenantPath("/credentials"))).credentials;
   const change = async (method, route, body) => {
     const reply = await call(method, tenantPath(`/credentials${route}`), { body });
     if (reply) {
@@ -34,9 +36,12 @@ export function credentialsPage() {
       change("POST", path`/${credential}/rotate`, { "overlap-seconds": values.minutes * 60 }),
     );
   };
-  const revoke = ({ credential }) => {
-    const warning = h("p", "Its tokens, storage credentials and queries end within a minute. This cannot be undone.");
-    ask(`Revoke ${credential}?`, warning, "Revoke it", () => change("DELETE", path`/${credential}`));
+  const revoke = (revoked) => {
+    const { credential } = revoked;
+    const remove = () => change("DELETE", path`/${credential}`);
+    // Another admin may have been revoked since the list was drawn.
+    const present = slot(async () => warnings(revoked, await all()));
+    ask(`Revoke ${credential}?`, show(present, warnings(revoked, shown)), "Revoke it", remove);
   };
   const columns = [
     column("Name", (each) => each.credential),
@@ -46,11 +51,25 @@ export function credentialsPage() {
     column("Old secret ends", (each) => time(each["previous-secret-ends-at-ms"])),
     numeric("", (each) => [button("Rotate", () => rotate(each)), button("Revoke", () => revoke(each), "danger")]),
   ];
-  const refresh = () => list.load(async () => grid(columns, (await get(tenantPath("/credentials"))).credentials));
+  const refresh = () =>
+    list.load(async () => {
+      shown = await all();
+      return grid(columns, shown);
+    });
   refresh();
   return [
     heading("Credentials", "A role covers the whole tenant.", button("New credential", create, "primary")),
     card("All credentials", list),
+  ];
+}
+
+function warnings(revoked, credentials) {
+  const isLastAdmin = credentials.every((each) => each.role !== "admin" || each.credential === revoked.credential);
+  const message = "This is the last admin credential. Without it, only the operator can make or rotate credentials.";
+  return [
+    isLastAdmin && problem({ message }),
+    revoked["client-id"] === session().clientId && h("p", "You are signed in with it, and will be signed out."),
+    h("p", "Its tokens, storage credentials and queries end within a minute. This cannot be undone."),
   ];
 }
 

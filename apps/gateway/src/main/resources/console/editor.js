@@ -6,10 +6,11 @@ const DRAFT = "draft";
 const UNSAVED = "draft is unsaved";
 
 /** The SQL editor. Its text lasts as long as the tab, and what was typed but never run is not replaced unasked. */
-export function sqlEditor({ onEdit, onRun }) {
+export function sqlEditor({ onChange, onEdit, onRun }) {
   const keep = (isUnsaved) => {
     sessionStorage.setItem(DRAFT, area.value);
     sessionStorage.setItem(UNSAVED, isUnsaved);
+    onChange();
   };
   const area = h("textarea", {
     "aria-label": "SQL statement",

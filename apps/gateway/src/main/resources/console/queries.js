@@ -1,10 +1,11 @@
-import { call, get, path } from "./api.js";
+import { call, get, path, pause } from "./api.js";
 import { ask } from "./dialogs.js";
-import { h } from "./dom.js";
+import { h, show } from "./dom.js";
 import { duration, time } from "./format.js";
 import { listing, slot } from "./loading.js";
 import { badge, button, card, column, grid, heading, link, numeric } from "./widgets.js";
 
+const FOLLOW_MS = 2000;
 const TONES = { finished: "good", running: "warn", failed: "bad" };
 
 export const isOpen = (query) => query.state === "queued" || query.state === "running";
@@ -18,6 +19,34 @@ export const queryColumns = [
   column("Submitted", (query) => time(query["submitted-at-ms"])),
   numeric("Time", elapsed),
 ];
+
+/** A grid whose open queries are followed to their end. Only their cells are redrawn, so no press of a button is lost. */
+export function followedQueries(queries, routeOf, actionColumn) {
+  const redraws = [];
+  const followed = (plain) => ({
+    ...plain,
+    cell: (query) => {
+      const cell = h("div", plain.cell(query));
+      if (isOpen(query)) {
+        redraws.push(() => show(cell, plain.cell(query)));
+      }
+      return cell;
+    },
+  });
+  const element = grid([...queryColumns.map(followed), actionColumn], queries, "No queries yet.");
+  const update = async (query) => Object.assign(query, await get(routeOf(query["query-id"])));
+  (async () => {
+    await pause(FOLLOW_MS);
+    while (element.isConnected && queries.some(isOpen)) {
+      await Promise.allSettled(document.hidden ? [] : queries.filter(isOpen).map(update));
+      for (const redraw of redraws) {
+        redraw();
+      }
+      await pause(FOLLOW_MS);
+    }
+  })();
+  return element;
+}
 
 /** The operator's view. */
 export function openQueriesPage() {

@@ -1,5 +1,6 @@
 // Who is signed in. It lasts as long as the tab, and never holds a tenant's secret.
 const KEY = "tallyhouse";
+const EXPIRED_CLIENT = "expired client";
 
 /** `{token}` for the operator, `{token, tenant, clientId, renewAtMs, clockOffsetMs}` for a tenant, or null. */
 export function session() {
@@ -8,6 +9,21 @@ export function session() {
 
 export function keepSession(signedIn) {
   sessionStorage.setItem(KEY, JSON.stringify(signedIn));
+}
+
+/** What an expired session left in the tab is only for the credential that it had. */
+export function beginSession(signedIn) {
+  if (sessionStorage.getItem(EXPIRED_CLIENT) !== signedIn.clientId) {
+    sessionStorage.clear();
+  }
+  keepSession(signedIn);
+}
+
+/** The user did not ask to leave, so unsaved SQL and the keys of unsettled changes wait for their next sign-in. */
+export function expireSession() {
+  sessionStorage.setItem(EXPIRED_CLIENT, session().clientId ?? "");
+  sessionStorage.removeItem(KEY);
+  location.reload();
 }
 
 export function signOut() {

@@ -1,12 +1,12 @@
 import { call, grantFor } from "./api.js";
 import { form } from "./dialogs.js";
 import { h, show } from "./dom.js";
-import { keepSession } from "./session.js";
+import { beginSession } from "./session.js";
 import { button, field } from "./widgets.js";
 
 export function signInPage(onSignedIn) {
   const signingIn = (signIn) => async (values) => {
-    keepSession(await signIn(values));
+    beginSession(await signIn(values));
     onSignedIn();
   };
   const secret = (name) => h("input", { name, type: "password", autocomplete: "current-password", required: true });

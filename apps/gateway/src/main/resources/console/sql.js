@@ -1,11 +1,11 @@
 import { call, get, isUnsettled, path, tenantPath } from "./api.js";
-import { address, h } from "./dom.js";
+import { address, h, show } from "./dom.js";
 import { sqlEditor } from "./editor.js";
 import { time } from "./format.js";
 import { listing, slot } from "./loading.js";
-import { queryColumns } from "./queries.js";
+import { followedQueries } from "./queries.js";
 import { queryView } from "./query.js";
-import { button, card, column, empty, grid, heading, problem } from "./widgets.js";
+import { button, card, column, empty, heading, problem } from "./widgets.js";
 
 const DOUBLE_PRESS_MS = 500;
 
@@ -16,7 +16,9 @@ const runningKey = (sql) => `running ${sql}`;
 /** An address can fill the editor with a SELECT or show a query, but never runs one. */
 export function sqlPage({ namespace, table, query }, signal) {
   const editor = sqlEditor({
+    onChange: () => nameShownStatement(),
     onEdit: () => {
+      setAddress();
       retry?.remove();
       lastPress = undefined;
     },
@@ -27,19 +29,33 @@ export function sqlPage({ namespace, table, query }, signal) {
   let retry;
   let lastPress;
   let latest;
+  let nameShownStatement = () => {};
 
+  // A reload shows the query in the address, which must not pass for the result of a text that was typed or sent later.
+  const setAddress = (id) => {
+    const wanted = address("sql", { query: id });
+    if (!signal.aborted && location.hash !== wanted) {
+      history.replaceState(history.state, "", wanted);
+    }
+  };
   const follow = ({ "query-id": id, sql }) => {
     const key = runningKey(sql);
     sessionStorage.setItem(key, sessionStorage.getItem(key) ?? id);
-    if (!signal.aborted) {
-      history.replaceState(history.state, "", address("sql", { query: id }));
-    }
-    return queryView(routeOf(id), () => {
+    setAddress(id);
+    const label = h("div");
+    nameShownStatement = () =>
+      show(
+        label,
+        sql !== editor.text() && h("header", "This is the result of", h("code.one-line", sql ?? "(expired)")),
+      );
+    nameShownStatement();
+    const view = queryView(routeOf(id), () => {
       if (sessionStorage.getItem(key) === id) {
         sessionStorage.removeItem(key);
       }
       listRecent();
     });
+    return [label, view];
   };
   const reopen = async (id) => {
     latest = id;
@@ -52,7 +68,7 @@ export function sqlPage({ namespace, table, query }, signal) {
   };
   const listRecent = () => {
     const open = column("", (each) => button("Open", () => outcome.load(() => reopen(each["query-id"]))));
-    const render = (reply) => grid([...queryColumns, open], reply.queries, "No queries yet.");
+    const render = (reply) => followedQueries(reply.queries, routeOf, open);
     recent.load(async () => listing((page) => get(tenantPath("/queries"), { ...page, pageSize: 10 }), render));
   };
   const submit = async (sql) => {
@@ -78,6 +94,7 @@ export function sqlPage({ namespace, table, query }, signal) {
     }
     lastPress = { sql, atMs: performance.now() };
     latest = undefined;
+    setAddress();
     runButton.disabled = true;
     await outcome.load(() => submit(sql));
     runButton.disabled = false;
