@@ -28,7 +28,7 @@ Every table starts as a stream, which is always right. Replacing it with local f
 ## Pruning
 
 Finding filters in the syntax tree would mean redoing DuckDB's name resolution, view expansion and constant folding, and any
-slip would drop rows. We read its optimized plan as JSON instead, planned over the streams, which have no statistics. The plan
+slip would drop rows. We read its optimized plan as JSON instead, planned over the streams, which have no statistics, and [since DuckDB 2.0](duckdb-2.md) over stand-ins for them. The plan
 and the query run in one transaction, so `now()` folds to the same value in both.
 
 - We first took only a filter directly above a scan, and `happened::DATE = '2027-01-03'` read 21 files of 21. DuckDB does not

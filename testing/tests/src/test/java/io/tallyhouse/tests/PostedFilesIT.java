@@ -80,7 +80,9 @@ class PostedFilesIT {
     @Test
     void aFileWithIdsInOnePartitionIsStoredAsItIsWithItsBounds() throws Exception {
         Table table = readings(PartitionSpec.builderFor(READINGS).day("at").build());
-        byte[] file = duck(ROWS + "FROM range(1000)", IDS);
+        // DuckDB counts a double's NaNs in a field that Parquet's Java library does not know, which forces a rewrite.
+        byte[] file = duck(
+                "SELECT * EXCLUDE (level) FROM (%s FROM range(1000))".formatted(ROWS), IDS.replace(" level: 4,", ""));
 
         assertThat(table.appendFile(file, UUID.randomUUID())).isEqualTo(new Receipt(1, 1000));
 
@@ -92,7 +94,7 @@ class PostedFilesIT {
                         Expressions.greaterThan("id", 999),
                         Expressions.lessThan("price", -5),
                         Expressions.equal("kind", "kind 3"),
-                        Expressions.isNull("level")))
+                        Expressions.isNull("kind")))
                 .allSatisfy(none -> assertThat(table.files(none).dataFiles()).isEmpty());
         assertThat(sql("SELECT sum(id) FROM t WHERE price = -5 OR id = 999")).isEqualTo("999");
     }

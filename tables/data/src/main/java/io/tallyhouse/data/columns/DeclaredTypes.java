@@ -39,6 +39,10 @@ public final class DeclaredTypes {
         return Optional.of(text(field)).filter(declared -> keeps(declared, field.type()));
     }
 
+    public static boolean isJson(NestedField field) {
+        return of(field).equals(Optional.of(JSON));
+    }
+
     /** One of a nested field's own fields, with what the outer comment declares for it. */
     public static NestedField part(NestedField whole, NestedField part) {
         String declared = text(whole);
@@ -92,6 +96,9 @@ public final class DeclaredTypes {
 
     private static String text(NestedField field) {
         String comment = Strings.nullToEmpty(field.doc());
+        if (comment.equals(JSON)) {
+            return JSON;
+        }
         return comment.startsWith(PREFIX) ? comment.substring(PREFIX.length()) : "";
     }
 }

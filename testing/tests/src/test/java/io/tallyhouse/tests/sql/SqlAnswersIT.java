@@ -116,6 +116,8 @@ class SqlAnswersIT extends SqlTest {
                 .isEqualTo(1);
         assertThat(filesFor("SELECT count(*) FROM events WHERE happened > now() + INTERVAL 500 YEAR"))
                 .isZero();
+        assertThat(filesFor("SELECT count(*) FROM events WHERE date_trunc('week', happened) = '2027-01-04'"))
+                .isEqualTo(7);
         assertThat(filesFor("SELECT count(*) FROM recent")).isEqualTo(2);
         assertThat(filesFor("SELECT count(*) FROM recent WHERE t < TIMESTAMP '2027-01-20' + INTERVAL 1 DAY"))
                 .isEqualTo(1);
@@ -125,6 +127,33 @@ class SqlAnswersIT extends SqlTest {
                 .isZero();
         assertThat(filesFor("SELECT count(*) FROM events WHERE event LIKE 'zz%'"))
                 .isZero();
+    }
+
+    /** The filters are read from DuckDB's plans, whose form changes with its version. */
+    @Test
+    void prunesByEveryDocumentedKindOfFilter() {
+        run("""
+                CREATE TABLE t PARTITIONED BY (i) AS SELECT n::INTEGER AS i, n, n::DECIMAL(9, 2) AS small, n::DECIMAL(30, 2) AS big,
+                    n = 0 AS flag, n || 'x' AS s, (DATE '2027-01-05' + to_months(i))::DATE AS d, d::TIMESTAMP AS ts, nullif(n, 1) AS gap
+                FROM range(3) AS r(n)""");
+
+        for (String filter : List.of(
+                "i = 1",
+                "n > 1",
+                "1 > n",
+                "n BETWEEN 2 AND 5",
+                "n IN (1, 7, 9)",
+                "small = 1",
+                "big >= 2",
+                "flag = true",
+                "s LIKE '1%'",
+                "gap IS NULL",
+                "d < '2027-02-01'",
+                "date_trunc('month', d) = '2027-02-01'",
+                "ts::DATE = '2027-01-05'",
+                "n = 9 OR (i = 1 AND s = '1x')")) {
+            assertThat(filesFor("FROM t WHERE " + filter)).as(filter).isOne();
+        }
     }
 
     @Test

@@ -60,6 +60,8 @@ class SqlDialectIT extends SqlTest {
                 "UPDATE t SET n = s::INT WHERE TRY_CAST(s AS INT) IS NOT NULL",
                 "UPDATE t SET n = s::INT FROM (VALUES (1), (3)) AS good(k) WHERE id = k",
                 "MERGE INTO t USING (VALUES (1), (3)) AS good(k) ON id = k WHEN MATCHED THEN UPDATE SET n = s::INT",
+                "MERGE INTO t USING range(3) r ON id = r WHEN MATCHED THEN UPDATE SET n = r",
+                "MERGE INTO t USING range(3) r ON id = r.range WHEN MATCHED THEN UPDATE SET n = range",
                 "UPDATE t SET s = 1., n = 2",
                 "UPDATE t SET f = id / 1_00. WHERE id = 1.e0",
                 "INSERT INTO t (id, f) VALUES (3, 5.)",
@@ -121,6 +123,60 @@ class SqlDialectIT extends SqlTest {
         both("CREATE OR REPLACE TABLE t AS SELECT 'plain' AS doc");
         both("INSERT INTO t VALUES ('text')");
         assertSameAsPlain("FROM t");
+    }
+
+    @Test
+    void aJsonColumnIsReadAsJsonAtAnyDepth() {
+        both("CREATE TABLE t (p JSON, l JSON[], s STRUCT(p JSON), m MAP(VARCHAR, JSON[]))");
+        both("INSERT INTO t VALUES (?, [?, NULL], {p: ?}, MAP {'k': [?]}), (NULL, NULL, NULL, NULL)"
+                .replace("?", "json_object('tags', ['a', 'b'])"));
+        both("ALTER TABLE t ADD COLUMN later JSON");
+        both("CREATE TABLE copied AS FROM t");
+
+        for (String value : List.of("p", "l[1]", "s.p", "m['k'][1]", "later")) {
+            assertSameAsPlain(
+                    "SELECT typeof(?), (?).tags[1], json_object('p', ?), to_json(?) FROM copied".replace("?", value));
+        }
+        assertSameAsPlain("SELECT json_group_array(p), json_group_array(t) FROM t");
+    }
+
+    @Test
+    void textInAJsonColumnThatIsNoJsonIsKeptAndCanBeMended() {
+        run("CREATE TABLE t AS FROM (VALUES (1, 'broken'), (2, '[1, 2]'), (3, '{'), (4, '4')) AS v(id, p)");
+        table("t").updateSchema(schema -> schema.updateColumnDoc("p", "JSON"));
+
+        assertRefused(INVALID, "Malformed JSON", "SELECT p[0] FROM t");
+        run("DELETE FROM t WHERE id = 4");
+        run("UPDATE t SET id = 0 WHERE id = 1");
+        assertRows("FROM t WHERE NOT json_valid(p)", "0|broken", "3|{");
+        run("UPDATE t SET p = json_array(p::VARCHAR) WHERE NOT json_valid(p)");
+        assertRows("SELECT p[0] FROM t", "\"broken\"", "1", "\"{\"");
+    }
+
+    @Test
+    void aJsonColumnThatIsReplacedByTextIsText() {
+        both("CREATE TABLE t AS SELECT json_object('plan', 'pro') AS p");
+        both("CREATE OR REPLACE TABLE t AS SELECT p ->> 'plan' AS p FROM t");
+
+        assertRows("SELECT typeof(p), p = 'pro' FROM t", "VARCHAR|true");
+    }
+
+    @Test
+    void aViewMeansWhatItMeantBeforeDuckDbChangedItsDefaults() {
+        run("CREATE TABLE t AS SELECT 0 AS n, 'abc' AS s, NULL AS nothing");
+        run("CREATE VIEW v AS SELECT list_transform([n], x -> x + 1), 1 // n, 1 % n, s ~ 'b', typeof(nothing) FROM t");
+
+        assertRows("FROM v", "[1]|null|null|false|INTEGER");
+    }
+
+    @Test
+    void aNamespaceMayHaveTheNameOfOneOfDuckDbsOwn() {
+        for (String namespace : List.of("system", "memory", "temp", "main")) {
+            run("CREATE SCHEMA " + namespace);
+            run("CREATE TABLE %s.t AS SELECT DATE '2027-01-05' AS d".formatted(namespace));
+            run("UPDATE %1$s.t SET d = (SELECT date_trunc('month', d) FROM %1$s.t)".formatted(namespace));
+            assertRows("SELECT day(d) FROM %s.t".formatted(namespace), "1");
+        }
     }
 
     @Test

@@ -6,6 +6,7 @@ import static io.tallyhouse.model.Failure.INVALID;
 import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.TOO_LARGE;
 import static io.tallyhouse.model.Failure.UNAVAILABLE;
+import static io.tallyhouse.model.Failure.UNSUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -72,6 +73,10 @@ class SqlGuardsIT extends SqlTest {
                     .as(sql)
                     .isInstanceOf(RequestException.class)
                     .hasMessageNotContaining("swordfish");
+        }
+        for (String write : List.of("COPY (SELECT 1) TO 'scratch/rows.csv'", "DELETE FROM t RETURNING n")) {
+            assertRefused(UNSUPPORTED, "only queries", "WITH w AS (%s) FROM w".formatted(write));
+            assertRefused(UNSUPPORTED, "only queries", "WITH w AS (%s) INSERT INTO t SELECT 1".formatted(write));
         }
         assertThat(secret).hasContent("word\nswordfish\n");
         assertRows("SELECT current_setting('threads') <= 4, current_setting('enable_external_access')", "true|false");

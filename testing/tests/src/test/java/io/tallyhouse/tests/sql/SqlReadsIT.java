@@ -234,7 +234,9 @@ class SqlReadsIT extends SqlTest {
         plain.run("CREATE TABLE t AS SELECT range AS n, range % 2 = 0 AS even FROM range(10000)");
         assertSameAsPlain(
                 "SELECT INTERVAL 1 DAY * n, NULL, n::HUGEINT, n::UBIGINT, [n]::BIGINT[1], json_object('n', n) FROM t");
-        assertRows("SELECT (1, '1'::BIT), {'BIT)': 'it''s'::ENUM('it''s', ')')}", "(1, 1)|{\"BIT)\":\"it's\"}");
+        assertRows(
+                "SELECT (1, '1'::BIT), {'BIT)': 'it''s'::ENUM('it''s', ')')}",
+                "{\"1\":1,\"2\":\"1\"}|{\"BIT)\":\"it's\"}");
         assertRows("SELECT (1, 'a')", "{\"1\":1,\"2\":\"a\"}");
         assertRows(
                 "SELECT '1'::ENUM('0', '1'), ~0::UHUGEINT, [TIMETZ '01:02:03+04'], '101'::BIT, 7::BIGNUM, 1 AS bit, 255::UTINYINT, ~0::UBIGINT",

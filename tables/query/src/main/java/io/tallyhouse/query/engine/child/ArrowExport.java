@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.arrow.c.ArrowArray;
 import org.apache.arrow.c.ArrowSchema;
 import org.apache.arrow.c.CDataDictionaryProvider;
@@ -19,8 +18,6 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.VectorUnloader;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
-import org.apache.arrow.vector.types.pojo.Field;
-import org.apache.arrow.vector.types.pojo.Schema;
 
 /** Turns a result into an Arrow IPC stream, a piece at a time. */
 final class ArrowExport implements AutoCloseable {
@@ -56,10 +53,7 @@ final class ArrowExport implements AutoCloseable {
             }
             check(CApi.TO_ARROW_SCHEMA.pointer(
                     options, types, names, (long) columns.size(), MemorySegment.ofAddress(schema.memoryAddress())));
-            this.root = VectorSchemaRoot.create(
-                    new Schema(named(
-                            Data.importSchema(ALLOCATOR, schema, dictionaries).getFields())),
-                    ALLOCATOR);
+            this.root = VectorSchemaRoot.create(Data.importSchema(ALLOCATOR, schema, dictionaries), ALLOCATOR);
         } finally {
             columns.forEach(column -> CApi.DESTROY_LOGICAL_TYPE.destroy(column.type()));
         }
@@ -121,17 +115,6 @@ final class ArrowExport implements AutoCloseable {
             }
         }
         write(Math.clamp(count * (long) MAX_BATCH_BYTES / bytes, 1, count - 1));
-    }
-
-    /** The fields of {@code (1, 2)} have no names, and Arrow's Java readers would take them for one. */
-    private static List<Field> named(List<Field> fields) {
-        return IntStream.range(0, fields.size())
-                .mapToObj(position -> {
-                    Field field = fields.get(position);
-                    String name = field.getName().isEmpty() ? Integer.toString(position + 1) : field.getName();
-                    return new Field(name, field.getFieldType(), named(field.getChildren()));
-                })
-                .toList();
     }
 
     private static void check(MemorySegment error) {

@@ -39,6 +39,7 @@ public final class ChildMain {
         connection = new DuckConnection(database);
         scans = new ScanFunction(database, worker);
         scans.register(connection);
+        JsonLabel.register(connection);
     }
 
     /** Takes the path of DuckDB's library. It ends with its input, and so with the worker. */

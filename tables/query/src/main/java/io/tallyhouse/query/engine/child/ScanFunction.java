@@ -1,21 +1,12 @@
 package io.tallyhouse.query.engine.child;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** The table function that reads a stream. Unlike an Arrow stream, DuckDB may scan it any number of times. */
@@ -34,7 +25,7 @@ public final class ScanFunction {
     private final Map<Long, Object> held = new ConcurrentHashMap<>();
 
     private final AtomicLong lastHeld = new AtomicLong();
-    private final MemorySegment release = callback(this::release);
+    private final MemorySegment release = Callbacks.ofOne(this::release);
 
     ScanFunction(MemorySegment database, WorkerChannel worker) {
         this.database = database;
@@ -47,15 +38,14 @@ public final class ScanFunction {
         CApi.TABLE_FUNCTION_ADD_PARAMETER.call(function, CApi.CREATE_LOGICAL_TYPE.pointer(INTEGER_TYPE));
         CApi.TABLE_FUNCTION_SUPPORTS_PROJECTION_PUSHDOWN.call(function, true);
         CApi.TABLE_FUNCTION_SET_BIND.call(
-                function, callback(info -> guard(info, CApi.BIND_SET_ERROR, () -> bind(info))));
+                function, Callbacks.ofOne(info -> guard(info, CApi.BIND_SET_ERROR, () -> bind(info))));
         CApi.TABLE_FUNCTION_SET_INIT.call(
-                function, callback(info -> guard(info, CApi.INIT_SET_ERROR, () -> startPass(info))));
+                function, Callbacks.ofOne(info -> guard(info, CApi.INIT_SET_ERROR, () -> startPass(info))));
         CApi.TABLE_FUNCTION_SET_LOCAL_INIT.call(
-                function, callback(info -> guard(info, CApi.INIT_SET_ERROR, () -> startThread(info))));
-        BiConsumer<MemorySegment, MemorySegment> fill =
-                (info, output) -> guard(info, CApi.FUNCTION_SET_ERROR, () -> fill(info, output));
+                function, Callbacks.ofOne(info -> guard(info, CApi.INIT_SET_ERROR, () -> startThread(info))));
         CApi.TABLE_FUNCTION_SET_FUNCTION.call(
-                function, callback(BiConsumer.class, fill, FunctionDescriptor.ofVoid(ADDRESS, ADDRESS)));
+                function,
+                Callbacks.ofTwo((info, output) -> guard(info, CApi.FUNCTION_SET_ERROR, () -> fill(info, output))));
         if (CApi.REGISTER_TABLE_FUNCTION.number(connection.handle(), function) != 0) {
             throw new DuckException("cannot register " + NAME);
         }
@@ -141,21 +131,6 @@ public final class ScanFunction {
             step.run();
         } catch (RuntimeException problem) {
             setError.call(info, Arena.ofAuto().allocateFrom(DuckException.describe(problem)));
-        }
-    }
-
-    private static MemorySegment callback(Consumer<MemorySegment> body) {
-        return callback(Consumer.class, body, FunctionDescriptor.ofVoid(ADDRESS));
-    }
-
-    @SuppressWarnings("restricted")
-    private static MemorySegment callback(Class<?> consumer, Object body, FunctionDescriptor signature) {
-        try {
-            MethodType type = signature.toMethodType();
-            MethodHandle accept = MethodHandles.publicLookup().findVirtual(consumer, "accept", type.erase());
-            return Linker.nativeLinker().upcallStub(accept.bindTo(body).asType(type), signature, Arena.global());
-        } catch (ReflectiveOperationException impossible) {
-            throw new LinkageError("no consumer", impossible);
         }
     }
 }

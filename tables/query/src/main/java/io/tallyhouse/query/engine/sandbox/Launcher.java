@@ -58,7 +58,7 @@ final class Launcher {
         Path library = directory.resolve(Sandbox.LIBRARY);
         if (!Files.exists(library)) {
             String platform = !System.getProperty("os.name").equals("Linux")
-                    ? "osx_universal"
+                    ? "macos_arm64"
                     : System.getProperty("os.arch").equals("aarch64") ? "linux_arm64" : "linux_amd64";
             Path partial = directory.resolve("unpacking");
             try (InputStream packed = Launcher.class.getResourceAsStream("/libduckdb_java.so_" + platform)) {

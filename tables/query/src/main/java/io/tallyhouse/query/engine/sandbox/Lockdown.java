@@ -4,6 +4,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** DuckDB's own guards, and what its errors mean for the statement. */
 final class Lockdown {
@@ -12,11 +13,11 @@ final class Lockdown {
     private Lockdown() {}
 
     static List<String> script(Limits limits) {
-        return List.of(
+        List<String> guards = List.of(
                 "SET autoinstall_known_extensions = false",
                 "SET autoload_known_extensions = false",
-                "SET GLOBAL TimeZone = 'UTC'",
                 "SET threads = " + limits.threads(),
+                "SET async_threads = " + limits.threads(),
                 "SET memory_limit = '%d bytes'".formatted(limits.memoryBytes()),
                 "SET temp_directory = '%s/spill'".formatted(Sandbox.SCRATCH),
                 "SET max_temp_directory_size = '%d bytes'".formatted(limits.diskBytes()),
@@ -27,8 +28,10 @@ final class Lockdown {
                 "SET GLOBAL enable_geoparquet_conversion = false",
                 "SET allowed_directories = ['%s/', '%s/']".formatted(Sandbox.INPUTS, Sandbox.SCRATCH),
                 "SET enable_external_access = false",
-                "SET allowed_configs = ['disabled_optimizers', 'enable_progress_bar', 'enable_progress_bar_print']",
+                "SET allowed_configs = ['disabled_optimizers', 'enable_progress_bar', 'enable_progress_bar_print',"
+                        + " 'nested_loop_join_threshold']",
                 "SET lock_configuration = true");
+        return Stream.concat(Dialect.SCRIPT.stream(), guards.stream()).toList();
     }
 
     /** Any kind but {@code INVALID} leaves the process unfit for another statement. */

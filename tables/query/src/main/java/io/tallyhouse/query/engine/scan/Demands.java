@@ -1,7 +1,6 @@
 package io.tallyhouse.query.engine.scan;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallyhouse.query.engine.child.ScanFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,8 +52,8 @@ final class Demands {
 
     private void visit(JsonNode operator, List<Conditions> above, boolean isLimited) {
         String type = operator.path("type").asText();
-        if (type.equals("LOGICAL_GET") && operator.path("name").asText().equals(ScanFunction.NAME)) {
-            int id = operator.at("/parameters/0/value").asInt();
+        if (StandIn.is(operator)) {
+            int id = StandIn.scanId(operator);
             Expression filter = above.stream()
                     .map(each -> each.through(position -> scanned(operator, position)))
                     .map(each -> new FilterPushdown(each.positions(), schemas.apply(id)).allOf(each.expressions()))
@@ -75,15 +74,15 @@ final class Demands {
 
     private static int passedOn(JsonNode operator, int position) {
         if (operator.path("type").asText().equals(FILTER)) {
-            return operator.has("projection_map")
-                    ? operator.get("projection_map").path(position).asInt(-1)
-                    : position;
+            return operator.path("projection_map").isEmpty()
+                    ? position
+                    : operator.get("projection_map").path(position).asInt(-1);
         }
         return FilterPushdown.position(operator.path("expressions").path(position));
     }
 
     private static int scanned(JsonNode scan, int position) {
         JsonNode column = scan.path("column_indexes").path(position).path("index");
-        return column.canConvertToInt() && !scan.has("projection_ids") ? column.asInt() : -1;
+        return column.canConvertToInt() && scan.path("projection_ids").isEmpty() ? column.asInt() : -1;
     }
 }

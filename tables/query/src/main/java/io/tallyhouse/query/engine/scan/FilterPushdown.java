@@ -36,15 +36,15 @@ record FilterPushdown(IntUnaryOperator positions, Schema schema) {
             case "COMPARE_IN" -> in(children);
             case "COMPARE_BETWEEN" ->
                 and(
-                        compare(condition.path("input"), condition.path("lower"), Operand::atLeast),
-                        compare(condition.path("input"), condition.path("upper"), Operand::atMost));
-            case "COMPARE_EQUAL" -> either(condition, Operand::equalTo, Operand::equalTo);
-            case "COMPARE_LESSTHAN" -> either(condition, Operand::below, Operand::above);
-            case "COMPARE_LESSTHANOREQUALTO" -> either(condition, Operand::atMost, Operand::atLeast);
-            case "COMPARE_GREATERTHAN" -> either(condition, Operand::above, Operand::below);
-            case "COMPARE_GREATERTHANOREQUALTO" -> either(condition, Operand::atLeast, Operand::atMost);
+                        compare(children.path(0), children.path(1), Operand::atLeast),
+                        compare(children.path(0), children.path(2), Operand::atMost));
+            case "COMPARE_EQUAL" -> either(children, Operand::equalTo, Operand::equalTo);
+            case "COMPARE_LESSTHAN" -> either(children, Operand::below, Operand::above);
+            case "COMPARE_LESSTHANOREQUALTO" -> either(children, Operand::atMost, Operand::atLeast);
+            case "COMPARE_GREATERTHAN" -> either(children, Operand::above, Operand::below);
+            case "COMPARE_GREATERTHANOREQUALTO" -> either(children, Operand::atLeast, Operand::atMost);
             case "BOUND_FUNCTION" ->
-                condition.path("name").asText().matches("prefix|starts_with")
+                functionName(condition).matches("prefix|starts_with")
                         ? compare(children.path(0), children.path(1), Operand::prefixOf)
                         : alwaysTrue();
             default -> alwaysTrue();
@@ -62,9 +62,9 @@ record FilterPushdown(IntUnaryOperator positions, Schema schema) {
     }
 
     private Expression either(
-            JsonNode comparison, Function<Operand, Expression> test, Function<Operand, Expression> mirrored) {
-        JsonNode left = comparison.path("left");
-        JsonNode right = comparison.path("right");
+            JsonNode sides, Function<Operand, Expression> test, Function<Operand, Expression> mirrored) {
+        JsonNode left = sides.path(0);
+        JsonNode right = sides.path(1);
         return and(compare(left, right, test), compare(right, left, mirrored));
     }
 
@@ -77,7 +77,7 @@ record FilterPushdown(IntUnaryOperator positions, Schema schema) {
         if (!constant.path("type").asText().equals("VALUE_CONSTANT")) {
             return Optional.empty();
         }
-        return column(isCast ? value.path("child") : value)
+        return column(isCast ? value.at("/children/0") : value)
                 .flatMap(column -> Operand.of(column, constant.path("value")));
     }
 
@@ -91,6 +91,12 @@ record FilterPushdown(IntUnaryOperator positions, Schema schema) {
                 ? Optional.empty()
                 : Optional.of(schema.columns().get(position))
                         .filter(column -> column.type().isPrimitiveType());
+    }
+
+    /** Without its catalog and schema. */
+    static String functionName(JsonNode call) {
+        JsonNode path = call.at("/qname/path");
+        return path.path(path.size() - 1).asText();
     }
 
     /** Negative unless the expression is a plain column. */

@@ -1,7 +1,9 @@
 package io.tallyhouse.query.engine.scan;
 
+import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.child.JsonLabel;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +32,13 @@ record Projection(StoredColumn root, Map<Integer, String> constants) {
         return Sql.list(IntStream.range(0, root.children().size()).boxed().toList(), Projection::columnName);
     }
 
-    /**
-     * A field at the top or inside structs.
-     *
-     * @param type null to take it as it is stored, for a field that the table has dropped
-     */
-    String field(int id, @Nullable Type type) {
-        return find(root, this::column, id, type).orElseGet(() -> missing(id, type));
+    /** A field at the top or inside structs, as SQL reads it. */
+    String field(Types.NestedField field) {
+        return find(root, this::column, field.fieldId(), field).orElseGet(() -> missing(field));
+    }
+
+    String field(int id, Type type) {
+        return field(plain(id, type));
     }
 
     /**
@@ -46,23 +49,26 @@ record Projection(StoredColumn root, Map<Integer, String> constants) {
     String key(int id, @Nullable Integer structId, Type type) {
         return structId == null || has(id)
                 ? field(id, type)
-                : "CASE WHEN %s IS NOT NULL THEN %s END".formatted(field(structId, null), missing(id, type));
+                : "CASE WHEN %s IS NOT NULL THEN %s END"
+                        .formatted(find(root, this::column, structId, null).orElse("NULL"), missing(plain(id, type)));
     }
 
     boolean has(int id) {
         return find(root, Projection::columnName, id, null).isPresent();
     }
 
-    private Optional<String> find(StoredColumn struct, IntFunction<String> access, int id, @Nullable Type type) {
+    /** @param field null to take it as it is stored, for a field that the table has dropped */
+    private Optional<String> find(
+            StoredColumn struct, IntFunction<String> access, int id, Types.@Nullable NestedField field) {
         for (int position = 0; position < struct.children().size(); position++) {
             StoredColumn child = struct.children().get(position);
             if (Objects.equals(child.id(), id)) {
                 return Optional.of(
-                        type == null ? access.apply(position) : convert(access.apply(position), child, type, 0));
+                        field == null ? access.apply(position) : convert(access.apply(position), child, field, 0));
             }
             if (child.type().equals(StoredColumn.STRUCT)) {
                 String value = access.apply(position);
-                Optional<String> nested = find(child, inner -> member(value, inner), id, type);
+                Optional<String> nested = find(child, inner -> member(value, inner), id, field);
                 if (nested.isPresent()) {
                     return nested;
                 }
@@ -71,43 +77,61 @@ record Projection(StoredColumn root, Map<Integer, String> constants) {
         return Optional.empty();
     }
 
-    private String missing(int id, @Nullable Type type) {
-        return type == null ? "NULL" : Sql.cast(constants.getOrDefault(id, "NULL"), type);
+    private static Types.NestedField plain(int id, Type type) {
+        return Types.NestedField.optional(id, "key", type);
+    }
+
+    private String missing(Types.NestedField field) {
+        return "CAST((%s) AS %s)".formatted(constants.getOrDefault(field.fieldId(), "NULL"), SqlTypes.readName(field));
     }
 
     /** Returns the very same text if nothing needs changing, which keeps DuckDB's filters and projections pushed down. */
-    private String convert(String value, StoredColumn stored, Type type, int depth) {
+    private String convert(String value, StoredColumn stored, Types.NestedField field, int depth) {
+        Type type = field.type();
         String item = "item" + depth;
         if (type instanceof Types.StructType struct && stored.type().equals(StoredColumn.STRUCT)) {
             return struct(value, stored, struct, depth);
         }
         if (type instanceof Types.ListType list && stored.type().equals(StoredColumn.LIST)) {
-            String element = convert(item, stored.children().getFirst(), list.elementType(), depth + 1);
+            String element = convert(
+                    item,
+                    stored.children().getFirst(),
+                    DeclaredTypes.part(field, list.fields().getFirst()),
+                    depth + 1);
             // DuckDB writes a null struct as two nulls, and may then take a field for always null. A copy has no
             // counts.
             boolean isSame = element.equals(item) && !list.elementType().isStructType();
             return isSame ? value : "list_transform(%s, lambda %s: %s)".formatted(value, item, element);
         }
         if (type instanceof Types.MapType map && stored.type().equals(StoredColumn.MAP)) {
-            String key = convert(member(item, 0), stored.children().getFirst(), map.keyType(), depth + 1);
-            String mapped = convert(member(item, 1), stored.children().getLast(), map.valueType(), depth + 1);
+            String key = convert(
+                    member(item, 0),
+                    stored.children().getFirst(),
+                    DeclaredTypes.part(field, map.fields().getFirst()),
+                    depth + 1);
+            String mapped = convert(
+                    member(item, 1),
+                    stored.children().getLast(),
+                    DeclaredTypes.part(field, map.fields().getLast()),
+                    depth + 1);
             return key.equals(member(item, 0)) && mapped.equals(member(item, 1))
                     ? value
                     : "map_from_entries(list_transform(map_entries(%s), lambda %s: {key: %s, value: %s}))"
                             .formatted(value, item, key, mapped);
         }
-        return primitive(value, stored, type);
+        String exact = primitive(value, stored, type);
+        return DeclaredTypes.isJson(field) ? "%s(%s)".formatted(JsonLabel.NAME, exact) : exact;
     }
 
     private String struct(String value, StoredColumn stored, Types.StructType struct, int depth) {
         List<Integer> ids = stored.children().stream().map(StoredColumn::id).toList();
         List<String> members = new ArrayList<>();
-        boolean isSame = ids.size() == struct.fields().size();
+        boolean isSame = ids.size() == struct.fields().size() && !isFilteredWrongly(struct);
         for (Types.NestedField field : struct.fields()) {
             int position = ids.indexOf(field.fieldId());
             String member = position < 0
-                    ? missing(field.fieldId(), field.type())
-                    : convert(member(value, position), stored.children().get(position), field.type(), depth);
+                    ? missing(field)
+                    : convert(member(value, position), stored.children().get(position), field, depth);
             isSame &= position == members.size()
                     && member.equals(member(value, position))
                     && stored.children().get(position).name().equals(field.name());
@@ -116,6 +140,15 @@ record Projection(StoredColumn root, Map<Integer, String> constants) {
         return isSame
                 ? value
                 : "CASE WHEN %s IS NOT NULL THEN struct_pack(%s) END".formatted(value, String.join(", ", members));
+    }
+
+    /**
+     * In a struct that holds a list or map, DuckDB's Parquet reader applies a filter on an inner struct's field to another
+     * field. No filter reaches the reader through a copy.
+     */
+    private static boolean isFilteredWrongly(Types.StructType struct) {
+        return struct.fields().stream().anyMatch(field -> field.type().isStructType())
+                && TypeUtil.find(struct, type -> type.isListType() || type.isMapType()) != null;
     }
 
     /** Only casts that keep the value, or else fail. */

@@ -71,12 +71,21 @@ public final class ReadQuery {
 
     /** The columns, and no rows. */
     static String shape(Schema schema, boolean withPlaces) {
-        return "SELECT %s%s WHERE false"
-                .formatted(
-                        Sql.list(
-                                schema.columns(),
-                                column -> Sql.cast("NULL", column.type()) + " AS " + Sql.name(column.name())),
-                        withPlaces ? ", NULL::UUID AS %s, NULL::BIGINT AS %s".formatted(FILE, ROW) : "");
+        return "SELECT %s WHERE false"
+                .formatted(Sql.list(
+                        typesByName(schema, withPlaces).entrySet(),
+                        column -> "NULL::%s AS %s".formatted(column.getValue(), column.getKey())));
+    }
+
+    /** The columns in their order, with their names quoted. */
+    static Map<String, String> typesByName(Schema schema, boolean withPlaces) {
+        Map<String, String> types = new LinkedHashMap<>();
+        schema.columns().forEach(column -> types.put(Sql.name(column.name()), SqlTypes.readName(column)));
+        if (withPlaces) {
+            types.put(FILE, "UUID");
+            types.put(ROW, "BIGINT");
+        }
+        return types;
     }
 
     /** @param wanted by position, the columns to read; the others are NULL */
@@ -125,7 +134,7 @@ public final class ReadQuery {
         for (Types.NestedField column : columns) {
             boolean isWanted = wanted.test(selected.size());
             if (isWanted) {
-                rows.column("column" + column.fieldId(), from -> from.field(column.fieldId(), column.type()));
+                rows.column("column" + column.fieldId(), from -> from.field(column));
             }
             selected.add(
                     isWanted ? "data.column%d AS %s".formatted(column.fieldId(), Sql.name(column.name())) : "NULL");
@@ -157,8 +166,7 @@ public final class ReadQuery {
         DeletedPositions.COLUMNS
                 .columns()
                 .forEach(column -> positions.column(
-                        column.name(),
-                        from -> required(from, column.fieldId()).field(column.fieldId(), column.type())));
+                        column.name(), from -> required(from, column.fieldId()).field(column)));
         Function<TableFile, String> described = file -> "(%s, '%s'::UUID, %d, %d, %d)"
                 .formatted(
                         Sql.string(file.location()),

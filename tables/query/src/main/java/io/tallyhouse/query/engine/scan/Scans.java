@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine.scan;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.query.engine.child.ScanFunction;
 import io.tallyhouse.query.engine.child.Stream;
+import io.tallyhouse.query.engine.sandbox.Optimizers;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.ArrayList;
@@ -33,7 +34,8 @@ public final class Scans implements AutoCloseable {
     private static final long WORTH_STREAMING_BYTES = 64 << 20;
 
     /** These would turn a long IN list into a join, or only take time. */
-    private static final String NOT_FOR_PRUNING = "in_clause,join_order,build_side_probe_side,common_subplan";
+    private static final String FOR_PRUNING =
+            Optimizers.without("in_clause", "join_order", "build_side_probe_side", "common_subplan");
 
     /** @param isWhole whether there are no more tasks than these */
     private record Listed(Scan scan, List<ScanTask> tasks, boolean isWhole, boolean stopsEarly) {
@@ -69,7 +71,7 @@ public final class Scans implements AutoCloseable {
                 .setShapeSql(ReadQuery.shape(table.schema(), withPlaces))
                 .setMaxThreads(1)
                 .build());
-        sandbox.post("CREATE VIEW %s AS FROM %s(%d)".formatted(view, ScanFunction.NAME, scan.id()));
+        defineAsStream(scan);
         return scan;
     }
 
@@ -132,12 +134,22 @@ public final class Scans implements AutoCloseable {
         inputs.close();
     }
 
+    private void defineAsStream(Scan scan) {
+        define(scan, "FROM %s(%d)".formatted(ScanFunction.NAME, scan.id()));
+    }
+
+    private void define(Scan scan, String rows) {
+        sandbox.post("CREATE OR REPLACE VIEW %s AS %s".formatted(scan.view(), rows));
+    }
+
     private Map<Integer, Demands.Demand> demands(String query) {
+        scans.forEach(scan -> define(scan, StandIn.query(scan)));
         String plan = sandbox.run(
-                "SET disabled_optimizers = '%s'".formatted(NOT_FOR_PRUNING),
+                FOR_PRUNING,
                 "SELECT left(json_serialize_plan(%s, optimize := true, skip_null := true, skip_empty := true), %d)"
                         .formatted(Sql.string(query), Sql.MAX_JSON_CHARS + 1));
-        sandbox.post("SET disabled_optimizers = ''");
+        sandbox.post(Optimizers.without());
+        scans.forEach(this::defineAsStream);
         Optional<JsonNode> tree = Sql.tryJson(plan).filter(json -> json.has("plans"));
         if (tree.isPresent()) {
             return Demands.of(tree.get(), id -> scans.get(id).table().schema());
@@ -175,9 +187,7 @@ public final class Scans implements AutoCloseable {
         }
         ParallelSteps.map(held, LISTINGS_AT_ONCE, each -> {
             Listed listed = each.getKey();
-            String create =
-                    "CREATE OR REPLACE VIEW %s AS ".formatted(listed.scan().view());
-            if (!each.getValue().read(listed.scan(), _ -> true, listed.tasks(), rows -> sandbox.post(create + rows))) {
+            if (!each.getValue().read(listed.scan(), _ -> true, listed.tasks(), rows -> define(listed.scan(), rows))) {
                 stream(listed);
             }
             return listed;

@@ -88,7 +88,9 @@ final class Binder {
     }
 
     private List<Reference> references(SqlTokens query) {
-        return References.in(query, Sql.json(sandbox.run(References.treeOf(query.source()))));
+        JsonNode tree = Sql.json(sandbox.run(References.treeOf(query.source())));
+        FaultyJoins.avoid(tree, sandbox);
+        return References.in(query, tree);
     }
 
     private Found find(Reference reference, Namespace home) {
@@ -124,7 +126,7 @@ final class Binder {
         if (views.containsKey(found)) {
             return Objects.requireNonNull(views.get(found));
         }
-        String namespace = "memory." + Sql.name(found.name().namespace().toString());
+        String namespace = "memory." + Sql.name(schemaName(found.name().namespace()));
         String view = namespace + "."
                 + Sql.name(found.name().name() + (reference.unit().isEmpty() ? "" : "@" + views.size()));
         if (!takenInLowerCase.add(Ascii.toLowerCase(view))) {
@@ -145,6 +147,11 @@ final class Binder {
             throw Failure.INVALID.because("%s is a view, which has no snapshots".formatted(found.name()));
         }
         return view;
+    }
+
+    /** A schema with the name of one of DuckDB's catalogs would make that catalog's own names ambiguous. */
+    private static String schemaName(Namespace namespace) {
+        return namespace + (namespace.toString().matches("(?i)memory|system|temp") ? "." : "");
     }
 
     private void declareView(String view, TableIdentifier name, ViewText text) {

@@ -38,7 +38,10 @@ final class MergeStatement {
         TargetTable target = TargetTable.read(session, tokens);
         tokens.expect("USING");
         String source = "SELECT * FROM " + tokens.until("ON", "USING").text();
-        String alias = aliasOf(source, session);
+        JsonNode from =
+                Sql.json(session.sandbox().run(References.treeOf(source))).at("/statements/0/node/from_table");
+        String alias = aliasOf(from);
+        source += columnAlias(from, tokens.copy());
         // Tables of two namespaces may share a name, which must then be taken for neither.
         MergeStatement merge = Ascii.equalsIgnoreCase(alias, target.alias())
                 ? new MergeStatement(target.withHiddenAlias(), with, source, SOURCE)
@@ -51,14 +54,26 @@ final class MergeStatement {
         return merge.target.apply(with, merge.edits(condition), true);
     }
 
-    private static String aliasOf(String source, StatementContext session) {
-        JsonNode from =
-                Sql.json(session.sandbox().run(References.treeOf(source))).at("/statements/0/node/from_table");
+    private static String aliasOf(JsonNode from) {
         if (from.isMissingNode() || from.path("type").asText().equals("JOIN")) {
             throw Failure.UNSUPPORTED.because("the source of a MERGE is one table, or a query in parentheses");
         }
         String unnamed = from.at("/function/function_name").asText("unnamed_subquery");
         return Sql.name(from.path("alias").asText(from.path("table_name").asText(unnamed)));
+    }
+
+    /** The column of {@code range(3) r} answers to both names, but {@code SELECT *} passes on only the second. */
+    private static String columnAlias(JsonNode from, SqlTokens clauses) {
+        String function = from.at("/function/function_name").asText();
+        boolean hasTwoNames = !function.isEmpty()
+                && from.has("alias")
+                && from.path("column_name_alias").isEmpty();
+        while (hasTwoNames && !clauses.isEmpty()) {
+            if (Ascii.equalsIgnoreCase(clauses.value(), function) && !clauses.peek("(")) {
+                return "(%s)".formatted(Sql.name(function));
+            }
+        }
+        return "";
     }
 
     private static String condition(StatementContext session, SqlTokens tokens) {

@@ -86,7 +86,9 @@ record TargetTable(StatementContext session, PinnedTable table, String alias, Sc
         String kept =
                 "SELECT %s FROM %s AS old ANTI JOIN %s AS edits ON edits.file_id = old.%s AND edits.place = old.%s"
                         .formatted(
-                                Sql.list(table.schema().columns(), column -> "old." + Sql.name(column.name())),
+                                Sql.list(
+                                        table.schema().columns(),
+                                        column -> Sql.cast("old." + Sql.name(column.name()), column.type())),
                                 TOUCHED,
                                 EDITS,
                                 ReadQuery.FILE,

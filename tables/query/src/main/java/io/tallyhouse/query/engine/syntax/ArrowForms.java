@@ -4,16 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.Set;
 
 /** Puts a result's columns in forms that keep their values in Arrow. */
 public final class ArrowForms {
-    /** A quoted field name is matched first, so that nothing in it is taken for a type. */
-    private static final Pattern LOST_IN_ARROW = Pattern.compile(
-            "(\"[^\"]*+\")|\\b(?:ENUM\\((?:'[^']*+'|, )*+\\)|(?:UTINYINT|USMALLINT|UINTEGER|UBIGINT|UHUGEINT|BIGNUM|BIT|TIME WITH TIME ZONE|VARIANT|GEOMETRY)(?=[,)\\[]|$))");
+    private record Member(String name, SqlTokens type) {}
 
-    /** A struct without field names, which no cast can spell. */
-    private static final Pattern UNNAMED = Pattern.compile("STRUCT\\([A-Z_]++(?: WITH TIME ZONE)?[,()\\[]");
+    private static final Set<String> LOST_IN_ARROW =
+            Set.of("ENUM", "UHUGEINT", "BIGNUM", "BIT", "TIME WITH TIME ZONE", "VARIANT", "GEOMETRY");
 
     private static final Map<String, String> WIDENED =
             Map.of("UTINYINT", "INTEGER", "USMALLINT", "INTEGER", "UINTEGER", "BIGINT", "UBIGINT", "DECIMAL(20,0)");
@@ -60,10 +58,10 @@ public final class ArrowForms {
             List<SqlTokens> both = element.parenthesized().list();
             parts.add(inAny("map_keys(%s)".formatted(value), both.getFirst()));
             parts.add(inAny("map_values(%s)".formatted(value), both.getLast()));
-        } else if (element.accept("STRUCT")) {
-            for (SqlTokens member : element.parenthesized().list()) {
-                parts.add(hasLongInterval(
-                        "struct_extract_at(%s, %d)".formatted(value, parts.size() + 1), typeOf(member)));
+        } else {
+            for (Member member : members(element)) {
+                parts.add(
+                        hasLongInterval("struct_extract_at(%s, %d)".formatted(value, parts.size() + 1), member.type()));
             }
         }
         List<String> conditions = parts.stream().flatMap(Optional::stream).toList();
@@ -75,11 +73,16 @@ public final class ArrowForms {
                 .map(each -> "list_bool_or(list_transform(%s, lambda %s: %s))".formatted(list, ELEMENT, each));
     }
 
-    /** A struct's field may have no name before its type. */
-    private static SqlTokens typeOf(SqlTokens member) {
-        SqlTokens rest = member.copy();
-        rest.identifier();
-        return rest.isEmpty() || rest.peek("(", "[", "WITH") ? member : rest;
+    /** Empty for any type but a struct or a tuple. A tuple's fields are named by their positions. */
+    private static List<Member> members(SqlTokens type) {
+        List<Member> members = new ArrayList<>();
+        if (type.peek("STRUCT (", "TUPLE (")) {
+            boolean isNamed = type.value().equals("STRUCT");
+            for (SqlTokens member : type.parenthesized().list()) {
+                members.add(new Member(isNamed ? member.identifier() : Integer.toString(members.size() + 1), member));
+            }
+        }
+        return members;
     }
 
     /**
@@ -87,13 +90,37 @@ public final class ArrowForms {
      * bytes, and Arrow's JDBC driver misreads unsigned numbers.
      */
     private static String cast(String described) {
-        String kept = LOST_IN_ARROW
-                .matcher(described)
-                .replaceAll(match -> match.group(1) == null ? WIDENED.getOrDefault(match.group(), "VARCHAR") : "$1");
-        if (described.contains("UNION(")
-                || (!kept.equals(described) && UNNAMED.matcher(described).find())) {
-            return AS_TEXT;
+        return described.contains("UNION(")
+                ? AS_TEXT
+                : replacement(SqlTokens.of(described)).map(type -> "::" + type).orElse("");
+    }
+
+    /** Empty if the type can stay. */
+    private static Optional<String> replacement(SqlTokens type) {
+        SqlTokens dimensions = type.copy();
+        SqlTokens element = dimensions.until("[");
+        String name = element.copy().until("(").text();
+        Optional<String> replaced = element.accept("MAP")
+                ? nested(
+                        name,
+                        element.parenthesized().list().stream()
+                                .map(part -> new Member("", part))
+                                .toList(),
+                        false)
+                : nested("STRUCT", members(element), name.equals("TUPLE"));
+        return replaced.or(() -> Optional.ofNullable(LOST_IN_ARROW.contains(name) ? "VARCHAR" : WIDENED.get(name)))
+                .map(other -> other + dimensions.text());
+    }
+
+    private static Optional<String> nested(String kind, List<Member> members, boolean isReplaced) {
+        List<String> parts = new ArrayList<>();
+        boolean differs = false;
+        for (Member member : members) {
+            Optional<String> other = replacement(member.type());
+            differs |= isReplaced || other.isPresent();
+            parts.add((member.name().isEmpty() ? "" : Sql.name(member.name()) + " ")
+                    + other.orElse(member.type().text()));
         }
-        return kept.equals(described) ? "" : "::" + kept;
+        return differs ? Optional.of("%s(%s)".formatted(kind, String.join(", ", parts))) : Optional.empty();
     }
 }

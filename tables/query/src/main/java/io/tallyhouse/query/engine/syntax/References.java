@@ -29,6 +29,9 @@ public final class References {
     private static final Set<String> TABLE_FUNCTIONS =
             Set.of("range", "generate_series", "unnest", "repeat", "json_each", "json_tree");
 
+    /** DuckDB also takes INSERT, UPDATE, DELETE, MERGE and COPY in a WITH clause. */
+    private static final Set<String> QUERIES = Set.of("SELECT_NODE", "SET_OPERATION_NODE");
+
     private final NavigableMap<Long, JsonNode> tablesByByteOffset = new TreeMap<>();
 
     /** The names of WITH queries, in lower case. */
@@ -122,7 +125,7 @@ public final class References {
             case "TABLE_FUNCTION" ->
                 checkFunction(node.at("/function/function_name").asText());
             case "SHOW_REF" -> checkDescribes(node);
-            default -> {}
+            default -> checkReads(node.path("type").asText());
         }
         if (node.isArray()) {
             node.forEach(this::walk);
@@ -144,6 +147,12 @@ public final class References {
 
     private static String lowerCase(JsonNode name) {
         return Ascii.toLowerCase(name.asText());
+    }
+
+    private static void checkReads(String kind) {
+        if (kind.endsWith("_NODE") && !QUERIES.contains(kind)) {
+            throw Failure.UNSUPPORTED.because("a WITH clause can hold only queries");
+        }
     }
 
     private static void checkFunction(String name) {

@@ -2,7 +2,6 @@ package io.tallyhouse.query.engine.syntax;
 
 import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.model.Failure;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -38,13 +37,19 @@ public final class SqlTypes {
         return "CAST((%s) AS %s)".formatted(value, declaredName(column));
     }
 
-    /** A scan gives a declared type as its stored one, so a column that a query passes on must take it back. */
+    /** The type that a scan gives a column: its stored one, but for what is declared as JSON. */
+    public static String readName(Types.NestedField field) {
+        return DeclaredTypes.isJson(field)
+                ? DeclaredTypes.JSON
+                : name(field.type(), part -> readName(DeclaredTypes.part(field, part)));
+    }
+
+    /** A scan gives a coarse timestamp as a plain one, so a column that a query passes on must take its type back. */
     public static Types.NestedField keepingDeclaration(Types.NestedField column, Types.StructType table) {
         Types.NestedField former = table.field(column.name());
-        String type = name(column.type());
+        String type = declaredName(column);
         boolean lostIt = former != null
-                && declaredName(column).equals(type)
-                && name(former.type()).equals(type)
+                && readName(former).equals(type)
                 && !declaredName(former).equals(type);
         return lostIt ? former.asOptional() : column;
     }
@@ -154,6 +159,7 @@ public final class SqlTypes {
             case "UUID" -> Types.UUIDType.get();
             case "BLOB" -> Types.BinaryType.get();
             case "STRUCT" -> struct(arguments, column);
+            case "TUPLE" -> throw Failure.UNSUPPORTED.because("the fields of column %s need names".formatted(column));
             default ->
                 throw Failure.UNSUPPORTED.because(
                         "column %s has the type %s, which a table cannot hold; cast it".formatted(column, name));
@@ -161,14 +167,12 @@ public final class SqlTypes {
     }
 
     private Type struct(List<SqlTokens> members, String column) {
-        List<Types.NestedField> fields = new ArrayList<>();
-        for (SqlTokens member : members) {
-            String name = member.identifier();
-            if (member.isEmpty() || member.peek("(", "[")) {
-                throw Failure.UNSUPPORTED.because("the fields of column %s need names".formatted(column));
-            }
-            fields.add(field(name, member, column));
+        if (members.isEmpty()) {
+            throw Failure.UNSUPPORTED.because(
+                    "column %s has a struct with no fields, which a table cannot hold".formatted(column));
         }
-        return Types.StructType.of(fields);
+        return Types.StructType.of(members.stream()
+                .map(member -> field(member.identifier(), member, column))
+                .toList());
     }
 }
