@@ -18,14 +18,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Vends S3 credentials in Iceberg's forms.
  *
  * @param nodeId this node, whose own S3 front it prefers: a client that reached the one can reach the other
+ * @param isReachable whether this node is connected to the node of an id
  * @param balancer an address for all the fronts, which outlives any of them
  */
-public record StorageAccess(CredentialIssuer issuer, Cluster cluster, String nodeId, Optional<URI> balancer) {
+public record StorageAccess(
+        CredentialIssuer issuer,
+        Cluster cluster,
+        String nodeId,
+        Predicate<String> isReachable,
+        Optional<URI> balancer) {
     /** Credentials for one table's location, as the properties of an Iceberg {@code FileIO}. */
     public record Grant(TableId table, Map<String, String> config) {
         /** The value of a reply's {@code storage-credentials}. */
@@ -76,10 +83,12 @@ public record StorageAccess(CredentialIssuer issuer, Cluster cluster, String nod
         return config;
     }
 
+    /** An engine uses only the first. Every node has a front, and this one's is the only one that is surely up. */
     private List<String> endpoints() {
         return cluster.map().nodes().stream()
-                .filter(node -> node.roles().contains(Role.STORE))
-                .sorted(Comparator.<ClusterNode, Boolean>comparing(node -> !node.isActive())
+                .filter(node -> node.roles().contains(Role.STORE) || node.id().equals(nodeId))
+                .sorted(Comparator.<ClusterNode, Boolean>comparing(node -> !isReachable.test(node.id()))
+                        .thenComparing(node -> !node.isActive())
                         .thenComparing(node -> !node.id().equals(nodeId)))
                 .map(node -> node.s3Url().toString())
                 .toList();

@@ -94,7 +94,7 @@ public final class TestGateway implements AutoCloseable {
         backend = new Backend(
                 tables.catalog(),
                 home,
-                new StorageAccess(issuer, cluster, MemoryGroups.NODE, Optional.empty()),
+                new StorageAccess(issuer, cluster, MemoryGroups.NODE, _ -> true, Optional.empty()),
                 () -> Instant.now().plusMillis(advancedMs.get()),
                 admission);
         TenantPermits permits =

@@ -236,7 +236,11 @@ public final class Node implements AutoCloseable {
                 catalog,
                 home,
                 new StorageAccess(
-                        credentials, cluster, config.self().id(), settings.get(GatewaySettings.BALANCED_S3_URL)),
+                        credentials,
+                        cluster,
+                        config.self().id(),
+                        transport::isConnected,
+                        settings.get(GatewaySettings.BALANCED_S3_URL)),
                 clock,
                 admission);
 

@@ -25,6 +25,8 @@ class RolesIT {
         Table table = Clicks.create(cluster.client().tenant(tenant), "events");
         for (TestNode node : cluster.nodes()) {
             Table through = cluster.signIn(tenant, node).table(table.name());
+            // An engine uses only the first, which must not be a node that may have died.
+            assertThat(through.storage().keys().endpoints()).startsWith(node.s3Url());
             for (long id = 0; id < 25; id++) {
                 through.append(Clicks.rows(id));
             }
