@@ -553,6 +553,7 @@ paths:
         - $ref: '#/components/parameters/filter'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
+        - $ref: '#/components/parameters/statistics'
       responses:
         '200':
           description: Delete files come first. Every page is of the same snapshot
@@ -750,6 +751,7 @@ paths:
         - $ref: '#/components/parameters/filter'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
+        - $ref: '#/components/parameters/statistics'
       responses:
         '200':
           description: As for a table
@@ -1567,6 +1569,11 @@ components:
       in: query
       description: The next-page-token of the page before
       schema: {type: string}
+    statistics:
+      name: statistics
+      in: query
+      description: With false, the files come without their column statistics and split offsets
+      schema: {type: boolean, default: true}
     pageSize:
       name: pageSize
       in: query
@@ -1753,7 +1760,7 @@ components:
         destination: {$ref: '#/components/schemas/Identifier'}
     Credential:
       type: object
-      description: Its config holds the properties of an Iceberg FileIO, and every store node's URL in tallyhouse.s3-endpoints
+      description: Its config holds the properties of an Iceberg FileIO, and the URLs of the answering node and of every store node in tallyhouse.s3-endpoints
       required: [prefix, config]
       additionalProperties: false
       properties:

@@ -1,5 +1,6 @@
 package io.tallyhouse.client;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.tallyhouse.client.http.Rest;
@@ -26,23 +27,37 @@ import org.apache.iceberg.expressions.Expression;
 
 /** The files of one snapshot that may hold rows matching a filter, delete files first, fetched a page at a time. */
 public final class FileListing implements Iterable<ListedFile> {
-    /** Decoding a page takes longer than fetching it. */
+    public static final int LEAN_PAGE_FILES = 1000;
+
+    private static final int PAGE_FILES = 3000;
+
+    /** Decoding a page's statistics takes longer than fetching it. */
     private static final int PAGES_AT_ONCE = 3;
 
     private final ListingPages pages;
+    private final boolean readsAhead;
     private final TableId table;
     private final Schema schema;
     private final Map<Integer, PartitionSpec> specs = new HashMap<>();
 
     public FileListing(Rest rest, RoutePath route, Expression filter) {
-        boolean all = filter.op() == Expression.Operation.TRUE;
-        pages = new ListingPages(rest, all ? route : route.with("filter", json(rest, route, filter)));
+        this(rest, filtered(rest, route, filter).with("pageSize", PAGE_FILES), true);
+    }
+
+    private FileListing(Rest rest, RoutePath route, boolean readsAhead) {
+        this.readsAhead = readsAhead;
+        pages = new ListingPages(rest, route);
         table = TableId.parse(pages.first().getTableUuid()).orElseThrow();
         schema = SchemaParser.fromJson(pages.first().getSchemaJson());
         for (String json : pages.first().getSpecJsonList()) {
             PartitionSpec spec = PartitionSpecParser.fromJson(schema, json);
             specs.put(spec.specId(), spec);
         }
+    }
+
+    /** Its files have no column statistics or split offsets, and an iterator holds only one short page of them. */
+    public static FileListing lean(Rest rest, RoutePath route) {
+        return new FileListing(rest, route.with("statistics", false).with("pageSize", LEAN_PAGE_FILES), false);
     }
 
     public long snapshotId() {
@@ -59,6 +74,9 @@ public final class FileListing implements Iterable<ListedFile> {
 
     @Override
     public Iterator<ListedFile> iterator() {
+        if (!readsAhead) {
+            return Iterables.concat(Iterables.transform(pages, this::decode)).iterator();
+        }
         return Iterators.concat(Streams.stream(pages)
                 .gather(Gatherers.mapConcurrent(
                         PAGES_AT_ONCE, page -> decode(page).iterator()))
@@ -83,10 +101,13 @@ public final class FileListing implements Iterable<ListedFile> {
     }
 
     /** How a value is spelled depends on its column's type, so the filter is first bound to the present schema. */
-    private static String json(Rest rest, RoutePath route, Expression filter) {
+    private static RoutePath filtered(Rest rest, RoutePath route, Expression filter) {
+        if (filter.op() == Expression.Operation.TRUE) {
+            return route;
+        }
         Schema schema =
                 SchemaParser.fromJson(rest.get(route.with("pageSize", 1)).required("schema"));
-        return Filter.of(schema, filter).toJson();
+        return route.with("filter", Filter.of(schema, filter).toJson());
     }
 
     private List<ListedFile> decode(ListedFilePage page) {

@@ -12,15 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A listing's pages. The first is fetched at once, and each later one when it is reached. */
 final class ListingPages implements Iterable<ListedFilePage> {
-    private static final int PAGE_FILES = 3000;
-
     private final Rest rest;
     private final RoutePath route;
     private final ListedFilePage first;
 
     ListingPages(Rest rest, RoutePath route) {
         this.rest = rest;
-        this.route = route.with("pageSize", PAGE_FILES);
+        this.route = route;
         this.first = fetch("");
     }
 

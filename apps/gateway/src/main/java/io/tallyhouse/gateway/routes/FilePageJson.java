@@ -52,7 +52,9 @@ public record FilePageJson(Tables tables, Paging paging) {
     Response page(Request request, String listing, TableRef table, Supplier<OptionalLong> snapshot) {
         // The suffix tells these tokens from an earlier release's, which had no schema id.
         String scope = Paging.scope(request, listing + "/2");
-        FileScan.Builder scan = filtered(request).setLimit(Paging.pageSize(request, MAX_PAGE_FILES));
+        FileScan.Builder scan = filtered(request)
+                .setLimit(Paging.pageSize(request, MAX_PAGE_FILES))
+                .setWithoutStatistics(request.query("statistics").equals(Optional.of("false")));
         Optional<TablePosition> position = paging.position(request, scope)
                 .map(bytes -> TablePosition.decode(bytes).within(table));
         if (position.isPresent()) {

@@ -34,7 +34,6 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.And;
 import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Or;
 import org.apache.iceberg.util.JsonUtil;
 import org.slf4j.Logger;
@@ -153,7 +152,7 @@ public final class PinnedTable {
 
     public FileListing files(Expression filter) {
         RoutePath files = filtered(route(tenant, pinId()).to("files"), filter);
-        return new FileListing(tenant.rest(), files, Expressions.alwaysTrue());
+        return FileListing.lean(tenant.rest(), files);
     }
 
     private TableColumns parseColumns() {
@@ -182,7 +181,7 @@ public final class PinnedTable {
     private OptionalLong headWithSameFiles(Expression read) {
         RoutePath files = filtered(tenant.route(name).to("files").with("table-uuid", uuid()), read);
         try {
-            FileListing head = new FileListing(tenant.rest(), files, Expressions.alwaysTrue());
+            FileListing head = FileListing.lean(tenant.rest(), files);
             return Iterables.elementsEqual(identities(head), identities(files(read)))
                     ? OptionalLong.of(head.snapshotId())
                     : OptionalLong.empty();

@@ -167,7 +167,8 @@ public final class Scans implements AutoCloseable {
         for (int weight = 0;
                 all.hasNext() && weight < MAX_HELD_FILES && (weight < ALWAYS_HELD_FILES || listableFiles.get() > 0); ) {
             first.add(all.next());
-            int added = 1 + first.getLast().deletes().size() / DELETES_PER_FILE;
+            int added =
+                    first.getLast().data().weight() + first.getLast().deletes().size() / DELETES_PER_FILE;
             weight += added;
             listableFiles.addAndGet(-added);
         }

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.scan;
 
+import io.tallyhouse.client.FileListing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.child.Pass;
@@ -12,6 +13,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -29,8 +31,10 @@ final class StreamedScans implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StreamedScans.class);
     private static final double MOST_PROGRESS = 0.99;
     private static final int MAX_BATCH_FILES = 64;
-    private static final int PAGE_FILES = 500;
     private static final long MAX_BATCH_BYTES = 32 << 20;
+
+    /** Parsed, this much of a table's definition takes as much of the heap as a listed file. */
+    private static final int DEFINITION_CHARS_PER_FILE = 128;
 
     private final Sandbox sandbox;
     private final Inputs inputs;
@@ -154,10 +158,20 @@ final class StreamedScans implements AutoCloseable {
             takenBack.addAll(batch);
         }
 
+        /** An open listing holds a page, its own copy of the schema, and all the delete files. */
+        private int weightOf(TaskListing listing) {
+            int each = listing.hasNext()
+                    ? Objects.requireNonNull(listing.peek()).data().weight()
+                    : 0;
+            return FileListing.LEAN_PAGE_FILES * each
+                    + scan.table().definitionChars() / DEFINITION_CHARS_PER_FILE
+                    + TaskListing.deletesIn(listing);
+        }
+
         synchronized List<ScanTask> nextBatch() {
             if (tasks == null) {
                 tasks = scan.tasks().iterator();
-                keptFiles.set(tasks instanceof TaskListing ? PAGE_FILES + TaskListing.deletesIn(tasks) : 0);
+                keptFiles.set(tasks instanceof TaskListing listing ? weightOf(listing) : 0);
                 listedFiles.keep(keptFiles.get());
             }
             List<ScanTask> batch = new ArrayList<>();

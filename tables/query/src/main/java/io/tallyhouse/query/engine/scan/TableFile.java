@@ -19,6 +19,8 @@ import org.apache.iceberg.FileFormat;
  * @param id names its content, in the cache and in SQL
  */
 public record TableFile(ListedFile listed, UUID id) {
+    private static final int USUAL_ENTRY_BYTES = 512;
+
     static TableFile of(ListedFile listed) {
         ContentFile<?> file = listed.file();
         if (file.format() != FileFormat.PARQUET || file.keyMetadata() != null) {
@@ -33,7 +35,12 @@ public record TableFile(ListedFile listed, UUID id) {
                 .putString(file.location(), UTF_8)
                 .hash()
                 .asBytes());
-        return new TableFile(listed.withoutStatistics(), new UUID(hash.getLong(), hash.getLong()));
+        return new TableFile(listed, new UUID(hash.getLong(), hash.getLong()));
+    }
+
+    /** How many files it counts as in the limits on a node's heap. Long partition values or paths make it several. */
+    public int weight() {
+        return Math.ceilDiv(listed.entry().getSerializedSize(), USUAL_ENTRY_BYTES);
     }
 
     PartitionId partition() {

@@ -15,6 +15,7 @@ final class TaskListing extends AbstractIterator<ScanTask> {
     private final Iterator<ListedFile> files;
     private final DeleteIndex<TableFile> deletes =
             new DeleteIndex<>(file -> file.listed().entry());
+    private int deletesWeight;
 
     TaskListing(Iterable<ListedFile> listing) {
         this.files = listing.iterator();
@@ -22,7 +23,7 @@ final class TaskListing extends AbstractIterator<ScanTask> {
 
     /** The delete files that it holds, which are all listed before the first task. */
     static int deletesIn(Iterator<ScanTask> tasks) {
-        return tasks.hasNext() && tasks instanceof TaskListing listing ? listing.deletes.size() : 0;
+        return tasks.hasNext() && tasks instanceof TaskListing listing ? listing.deletesWeight : 0;
     }
 
     @Override
@@ -32,7 +33,8 @@ final class TaskListing extends AbstractIterator<ScanTask> {
             if (file.listed().file().content() == FileContent.DATA) {
                 return new ScanTask(file, deletes.applyingTo(file.listed().entry()));
             }
-            if (deletes.size() == MAX_DELETE_FILES) {
+            deletesWeight += file.weight();
+            if (deletesWeight > MAX_DELETE_FILES) {
                 throw Failure.TOO_LARGE.because(
                         "the scan has over 100,000 delete files; narrow it, or wait for compaction");
             }

@@ -129,9 +129,12 @@ record TargetTable(StatementContext session, PinnedTable table, String alias, Sc
                         .run("SELECT to_json(list(DISTINCT file_id) FILTER (file_id IS NOT NULL)) FROM " + EDITS))
                 .forEach(id -> ids.add(id.asText()));
         List<ScanTask> touched = new ArrayList<>();
+        long weight = 0;
         for (ScanTask task : scan.tasks()) {
             if (ids.remove(task.data().id().toString())) {
                 touched.add(task);
+                weight += task.data().weight();
+                TableWriter.requireRemovable(weight);
             }
         }
         if (!ids.isEmpty()) {
