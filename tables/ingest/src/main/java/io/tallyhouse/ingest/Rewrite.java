@@ -8,6 +8,7 @@ import io.tallyhouse.data.partition.Partitioner;
 import io.tallyhouse.ingest.rows.FileCount;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntries;
+import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.store.HomeGroups;
 import java.util.ArrayList;
@@ -60,7 +61,10 @@ final class Rewrite {
 
     private void add(StructLike row, long bytes) {
         Partition partition = partitioner.of(row);
-        if (partitions.add(partition) && partitions.size() > MAX_PARTITIONS) {
+        if (partitions.add(partition)) {
+            Partitions.requireShort(layout.defaultSpec(), partition);
+        }
+        if (partitions.size() > MAX_PARTITIONS) {
             throw PostedRows.tooLarge("rows of over %d partitions".formatted(MAX_PARTITIONS));
         }
         waiting.computeIfAbsent(partition, _ -> new ArrayList<>()).add(row);

@@ -22,7 +22,6 @@ import org.apache.iceberg.types.Types;
 
 /** Converts between Iceberg's description of a file and the catalog's. Sequence numbers are the caller's to carry. */
 public final class FileEntries {
-    private static final int MAX_PARTITION_BYTES = 2048;
     private static final int MAX_LIST_LENGTH = 10_000;
 
     /** Small enough that a table's totals cannot overflow. */
@@ -55,7 +54,7 @@ public final class FileEntries {
                 .setRecordCount(file.recordCount())
                 .setSizeBytes(file.fileSizeInBytes());
         require(file.recordCount() >= 0 && file.recordCount() <= MAX_RECORDS, file, "an impossible record count");
-        require(entry.getPartition().size() <= MAX_PARTITION_BYTES, file, "partition values of over 2 KB");
+        require(entry.getPartition().size() <= Partitions.MAX_BYTES, file, "partition values of over 2 KB");
         // Split offsets only speed up planning, so too many are dropped.
         if (file.splitOffsets() != null && file.splitOffsets().size() <= MAX_LIST_LENGTH) {
             entry.addAllSplitOffsets(file.splitOffsets());

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * of a spec is a prefix of another. An unpartitioned file's is empty.
  */
 public final class Partitions {
+    public static final int MAX_BYTES = 2048;
+
     private static final byte NULL = 0;
     private static final byte WORD = 1;
     private static final byte TWO_WORDS = 2;
@@ -54,6 +56,16 @@ public final class Partitions {
             write(out, exact(spec.fields().get(position), partition.get(position, Object.class)));
         }
         return ByteString.copyFrom(out.toByteArray());
+    }
+
+    /** Lets a writer refuse long values before it holds many of them. Returns their length when encoded. */
+    public static int requireShort(PartitionSpec spec, StructLike partition) {
+        int bytes = encode(spec, partition).size();
+        if (bytes > MAX_BYTES) {
+            throw Failure.INVALID.because(
+                    "a row has partition values of over 2 KB; partition the table by a bucket or a truncation of the long column");
+        }
+        return bytes;
     }
 
     public static void requireStorable(PartitionSpec spec, StructLike partition) {

@@ -1,6 +1,5 @@
 package io.tallyhouse.data.parquet;
 
-import com.google.protobuf.ByteString;
 import io.tallyhouse.data.parquet.ColumnFit.Leaf;
 import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.data.partition.Partitioner;
@@ -8,9 +7,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.Bounds;
 import io.tallyhouse.model.catalog.TableLayout;
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,11 +19,8 @@ import org.apache.iceberg.MetricsModes;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
-import org.apache.iceberg.util.BinaryUtil;
-import org.apache.iceberg.util.UnicodeUtil;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
@@ -108,8 +102,7 @@ public final class FileShape {
         }
         List<FooterColumn> columns = new ArrayList<>(leaves.size());
         for (Leaf leaf : leaves) {
-            FooterColumn column =
-                    FooterColumn.of(footer, footer.groups(), leaf.position(), leaf.type(), leaf.mayBeNull());
+            FooterColumn column = FooterColumn.of(footer, leaf.position(), leaf.type(), leaf.mayBeNull());
             if ((leaf.provesPresence() && column.nulls() != 0) || isOutOfRange(column, leaf.type())) {
                 return Optional.empty();
             }
@@ -195,55 +188,17 @@ public final class FileShape {
     }
 
     private Metrics metrics(List<FooterColumn> columns, long rows, Map<Integer, FloatColumn> floats) {
-        Map<Integer, Long> nans = new HashMap<>();
-        Map<Integer, Long> sizes = HashMap.newHashMap(leaves.size());
-        Map<Integer, Long> values = HashMap.newHashMap(leaves.size());
-        Map<Integer, Long> nulls = HashMap.newHashMap(leaves.size());
-        Map<Integer, ByteBuffer> lower = HashMap.newHashMap(leaves.size());
-        Map<Integer, ByteBuffer> upper = HashMap.newHashMap(leaves.size());
+        Metrics metrics = FooterColumn.emptyMetrics(rows, leaves.size());
         for (int index = 0; index < leaves.size(); index++) {
             Leaf leaf = leaves.get(index);
-            FooterColumn column = columns.get(index);
-            if (leaf.mode() instanceof MetricsModes.None) {
-                continue;
-            }
-            sizes.put(leaf.fieldId(), column.bytes());
-            values.put(leaf.fieldId(), rows);
-            if (column.nulls() >= 0) {
-                nulls.put(leaf.fieldId(), column.nulls());
-            }
-            if (column.lower() != null && column.upper() != null && !(leaf.mode() instanceof MetricsModes.Counts)) {
-                lower.put(leaf.fieldId(), shortened(column.lower(), leaf, false));
-                upper.put(leaf.fieldId(), shortened(column.upper(), leaf, true));
-            }
+            columns.get(index).addTo(metrics, leaf.fieldId(), leaf.type(), leaf.mode());
             FloatColumn measured = floats.get(leaf.fieldId());
-            if (measured != null) {
-                nans.put(leaf.fieldId(), measured.nans());
-                measured.correct(leaf.fieldId(), leaf.type(), lower, upper);
+            if (measured != null && !(leaf.mode() instanceof MetricsModes.None)) {
+                metrics.nanValueCounts().put(leaf.fieldId(), measured.nans());
+                measured.correct(leaf.fieldId(), leaf.type(), metrics.lowerBounds(), metrics.upperBounds());
             }
         }
-        return new Metrics(rows, sizes, values, nulls, nans, lower, upper);
-    }
-
-    /** Null if no shorter value lies above an upper bound. */
-    private static @Nullable ByteBuffer shortened(ByteString bound, Leaf leaf, boolean isUpper) {
-        ByteBuffer bytes = bound.asReadOnlyByteBuffer();
-        if (!(leaf.mode() instanceof MetricsModes.Truncate mode) || bound.size() <= mode.length()) {
-            return bytes;
-        }
-        return switch (leaf.type().typeId()) {
-            case STRING ->
-                Conversions.toByteBuffer(
-                        leaf.type(),
-                        isUpper
-                                ? UnicodeUtil.truncateStringMax(bound.toStringUtf8(), mode.length())
-                                : UnicodeUtil.truncateStringMin(bound.toStringUtf8(), mode.length()));
-            case BINARY ->
-                isUpper
-                        ? BinaryUtil.truncateBinaryMax(bytes, mode.length())
-                        : BinaryUtil.truncateBinaryMin(bytes, mode.length());
-            default -> bytes;
-        };
+        return metrics;
     }
 
     private static boolean isFloating(Type type) {

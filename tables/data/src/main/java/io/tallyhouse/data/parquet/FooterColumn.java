@@ -7,11 +7,15 @@ import io.tallyhouse.model.catalog.Bounds;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.List;
+import java.util.HashMap;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.MetricsModes;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.BinaryUtil;
 import org.apache.iceberg.util.NaNUtil;
+import org.apache.iceberg.util.UnicodeUtil;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
@@ -24,29 +28,37 @@ import org.jspecify.annotations.Nullable;
  * @param nulls negative if a row group does not count them
  * @param lower in Iceberg's binary form. Both are null unless every row group that may have a value bounds it
  */
-record FooterColumn(
+public record FooterColumn(
         long bytes,
         long nulls,
         @Nullable ByteString lower,
         @Nullable ByteString upper) {
 
-    /** @param mayBeNull by the file's schema */
-    static FooterColumn of(PostedFooter footer, List<RowGroup> groups, int leaf, Type type, boolean mayBeNull) {
-        BoundOrder order = Bounds.orderOf(type);
-        boolean isBounded = footer.isOrderedByType(leaf);
-        long bytes = 0;
-        long nulls = 0;
-        ByteString lower = null;
-        ByteString upper = null;
-        for (RowGroup group : groups) {
-            ColumnMetaData chunk = group.columns.get(leaf).meta_data;
+    /** Takes the column's chunks one at a time, and keeps none of them. */
+    public static final class Builder {
+        private final Type type;
+        private final boolean mayBeNull;
+        private boolean isBounded = true;
+        private long bytes;
+        private long nulls;
+        private @Nullable ByteString lower;
+        private @Nullable ByteString upper;
+
+        /** @param mayBeNull by the file's schema */
+        public Builder(Type type, boolean mayBeNull) {
+            this.type = type;
+            this.mayBeNull = mayBeNull;
+        }
+
+        public void add(ColumnMetaData chunk) {
             Statistics statistics = chunk.isSetStatistics() ? chunk.statistics : new Statistics();
             long nullsHere = mayBeNull ? nulls(statistics, chunk.num_values) : 0;
             bytes += chunk.total_compressed_size;
             nulls = nulls < 0 || nullsHere < 0 ? -1 : nulls + nullsHere;
             if (nullsHere == chunk.num_values) {
-                continue;
+                return;
             }
+            BoundOrder order = Bounds.orderOf(type);
             // The older fields min and max are in an order that depends on the writer.
             ByteString least = bound(statistics.min_value, chunk, type, -0.0);
             ByteString greatest = bound(statistics.max_value, chunk, type, 0.0);
@@ -57,7 +69,72 @@ record FooterColumn(
                 upper = upper == null || Bounds.compare(order, greatest, upper) > 0 ? greatest : upper;
             }
         }
-        return isBounded ? new FooterColumn(bytes, nulls, lower, upper) : new FooterColumn(bytes, nulls, null, null);
+
+        public FooterColumn build() {
+            return isBounded
+                    ? new FooterColumn(bytes, nulls, lower, upper)
+                    : new FooterColumn(bytes, nulls, null, null);
+        }
+    }
+
+    static FooterColumn of(PostedFooter footer, int leaf, Type type, boolean mayBeNull) {
+        Builder column = new Builder(type, mayBeNull);
+        column.isBounded = footer.isOrderedByType(leaf);
+        for (RowGroup group : footer.groups()) {
+            column.add(group.columns.get(leaf).meta_data);
+        }
+        return column.build();
+    }
+
+    /** A file's statistics with no column yet, for {@link #addTo}. */
+    public static Metrics emptyMetrics(long rows, int columns) {
+        return new Metrics(
+                rows,
+                HashMap.newHashMap(columns),
+                HashMap.newHashMap(columns),
+                HashMap.newHashMap(columns),
+                new HashMap<>(),
+                HashMap.newHashMap(columns),
+                HashMap.newHashMap(columns));
+    }
+
+    /** Adds as much as the mode asks for to a file's statistics. */
+    public void addTo(Metrics file, int fieldId, Type type, MetricsModes.MetricsMode mode) {
+        if (mode instanceof MetricsModes.None) {
+            return;
+        }
+        file.columnSizes().put(fieldId, bytes);
+        file.valueCounts().put(fieldId, file.recordCount());
+        if (nulls >= 0) {
+            file.nullValueCounts().put(fieldId, nulls);
+        }
+        if (lower != null && upper != null && !(mode instanceof MetricsModes.Counts)) {
+            file.lowerBounds().put(fieldId, shortened(lower, type, mode, false));
+            // A null leaves the bound out.
+            file.upperBounds().computeIfAbsent(fieldId, _ -> shortened(upper, type, mode, true));
+        }
+    }
+
+    /** Null if no shorter value lies above an upper bound. */
+    private static @Nullable ByteBuffer shortened(
+            ByteString bound, Type type, MetricsModes.MetricsMode mode, boolean isUpper) {
+        ByteBuffer bytes = bound.asReadOnlyByteBuffer();
+        if (!(mode instanceof MetricsModes.Truncate cut) || bound.size() <= cut.length()) {
+            return bytes;
+        }
+        return switch (type.typeId()) {
+            case STRING ->
+                Conversions.toByteBuffer(
+                        type,
+                        isUpper
+                                ? UnicodeUtil.truncateStringMax(bound.toStringUtf8(), cut.length())
+                                : UnicodeUtil.truncateStringMin(bound.toStringUtf8(), cut.length()));
+            case BINARY ->
+                isUpper
+                        ? BinaryUtil.truncateBinaryMax(bytes, cut.length())
+                        : BinaryUtil.truncateBinaryMin(bytes, cut.length());
+            default -> bytes;
+        };
     }
 
     static Object value(ByteString bound, Type type) {

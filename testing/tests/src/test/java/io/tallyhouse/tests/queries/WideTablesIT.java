@@ -14,12 +14,16 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.transforms.Transforms;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +77,70 @@ class WideTablesIT {
                 "INSERT INTO s VALUES " + joined(10_000, ", ", _ -> "(NULL)"))) {
             assertThatThrownBy(() -> sql.rows(statement)).hasMessageContaining("with its table's columns written out");
         }
+    }
+
+    @Test
+    void longPartitionValuesAreRefused() {
+        sql.queries().run("CREATE TABLE t (payload VARCHAR) PARTITIONED BY (payload)");
+
+        assertThatThrownBy(() -> sql.rows("INSERT INTO t SELECT range || repeat('x', 1000000) FROM range(100)"))
+                .hasMessageContaining("partition values of over 2 KB");
+        assertThatThrownBy(() -> sql.rows("INSERT INTO t SELECT range || repeat(chr(1), 2000) FROM range(2200)"))
+                .hasMessageContaining("partition values of the statement's files take over 4 MiB");
+        assertThat(sql.rows("SELECT count(*) FROM t")).containsExactly("[0]");
+    }
+
+    @Test
+    void aPostedFileIsRefusedAtItsFirstLongPartitionValue() throws IOException, SQLException {
+        sql.queries().run("CREATE TABLE t (payload VARCHAR) PARTITIONED BY (payload)");
+        Path file = scratch.resolve("long.parquet");
+        try (PlainDuck plain = new PlainDuck(1)) {
+            plain.run("COPY (SELECT range || repeat('x', 100000) AS payload FROM range(20)) TO '%s'".formatted(file));
+        }
+        byte[] content = Files.readAllBytes(file);
+
+        assertThatThrownBy(() -> sql.table("t").appendFile(content, UUID.randomUUID()))
+                .hasMessageContaining("row 1: a row has partition values of over 2 KB");
+    }
+
+    @Test
+    void longValuesAreFiledByTheirBucketAndTheirStart() {
+        sql.queries().run("CREATE TABLE t (a VARCHAR, b VARCHAR) PARTITIONED BY (truncate(2, a), bucket(1000, b))");
+
+        sql.queries().run("INSERT INTO t SELECT 'ab' || repeat('x', 70000000), repeat('y', 5000)");
+
+        assertThat(sql.table("t").files(Expressions.alwaysTrue()).dataFiles())
+                .map(file -> file.partition().get(0, Object.class) + " "
+                        + file.partition().get(1, Object.class))
+                .containsExactly("ab "
+                        + Transforms.bucket(1000).bind(Types.StringType.get()).apply("y".repeat(5000)));
+    }
+
+    @Test
+    void manyWideFilesAreWrittenWithTheStatisticsThatTheCatalogKeeps() {
+        sql.queries()
+                .run(
+                        "CREATE TABLE t (p INTEGER, %s) PARTITIONED BY (p) WITH ('write.metadata.metrics.default' = 'full')"
+                                .formatted(joined(1000, ", ", "c%d BOOLEAN"::formatted)));
+
+        sql.queries().run("INSERT INTO t SELECT range%s FROM range(%d)".formatted(", true".repeat(1000), FILES));
+
+        assertThat(sql.table("t").files(Expressions.alwaysTrue()).dataFiles())
+                .hasSize(FILES)
+                .allMatch(file -> file.lowerBounds().size() == 100);
+    }
+
+    @Test
+    void manyListingsOfFilesWithWideStatisticsAreOpenAtOnce() {
+        sql.queries()
+                .run("CREATE TABLE t PARTITIONED BY (p) AS SELECT range AS p, %s FROM range(1000)"
+                        .formatted(joined(99, ", ", "true AS c%d"::formatted)));
+        long head = sql.table("t").head().snapshotId();
+        String readings =
+                joined(16, " UNION ALL ", n -> "SELECT p FROM t AT (VERSION => %d + %d - %<d)".formatted(head, n));
+
+        assertThat(sql.rows("SELECT count(*) FROM (FROM (%s) LIMIT 5)".formatted(readings)))
+                .containsExactly("[5]");
     }
 
     @Test

@@ -13,6 +13,8 @@ import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.harness.Clicks;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.data.Record;
@@ -50,6 +52,20 @@ class SqlWritesIT extends SqlTest {
             "DELETE FROM t");
 
     /** These files have one size and two layouts, and several are written in a second. */
+    @Test
+    void veryManyFilesKeepTheStatisticsOfTheirOldestColumns() {
+        run("CREATE TABLE t PARTITIONED BY (p) AS SELECT range AS p%s FROM range(1500)"
+                .formatted(IntStream.range(0, 99)
+                        .mapToObj(", true AS c%d"::formatted)
+                        .collect(Collectors.joining())));
+
+        assertThat(table("t").files(Expressions.alwaysTrue()).dataFiles())
+                .hasSize(1500)
+                .allMatch(file -> file.lowerBounds().containsKey(80)
+                        && !file.lowerBounds().containsKey(100));
+        assertThat(rows("SELECT count(*) FROM t WHERE c98 AND p < 10")).containsExactly("10");
+    }
+
     @Test
     void aWriteIsNotMisledByTheFilesOfTheOneBefore() {
         run("CREATE TABLE pairs (s TEXT, t TEXT) PARTITIONED BY (bucket(1, t))");

@@ -1,8 +1,11 @@
 package io.tallyhouse.query.engine.write;
 
-import io.tallyhouse.client.HadoopClasses;
+import com.google.common.collect.Maps;
 import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.ParallelSteps;
 import io.tallyhouse.query.engine.syntax.Sql;
@@ -12,19 +15,22 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.Metrics;
 import org.apache.iceberg.util.UUIDUtil;
 
 /** Has the child write a query's rows to its own disk, then describes the files and uploads them. */
 record Outputs(Sandbox sandbox, Destination destination) {
     private static final int MAX_FILES = 10_000;
-    private static final int UPLOADS_AT_ONCE = 8;
+    private static final int MAX_PARTITION_BYTES = 4 << 20;
+    private static final int FILES_AT_ONCE = 8;
 
     List<DataFile> write(String query, Storage storage) {
         Partitioning partitioning = new Partitioning(destination.spec());
@@ -42,10 +48,14 @@ record Outputs(Sandbox sandbox, Destination destination) {
                 var _ = sandbox.resolve(path).toFile().delete();
             }
         }
-        HadoopClasses.initialize();
-        return ParallelSteps.map(paths, UPLOADS_AT_ONCE, path -> upload(path, partitioning, storage)).stream()
-                .flatMap(Optional::stream)
-                .toList();
+        Map<String, DataFile> files = describe(paths, partitions(paths, partitioning));
+        return ParallelSteps.map(
+                List.copyOf(files.entrySet()),
+                FILES_AT_ONCE,
+                file -> OutageRetries.run(() -> {
+                    storage.put(file.getValue().location(), sandbox.resolve(file.getKey()));
+                    return file.getValue();
+                }));
     }
 
     private static String rowsOf(String path) {
@@ -70,31 +80,48 @@ record Outputs(Sandbox sandbox, Destination destination) {
             }
             return paths;
         } catch (IOException problem) {
-            throw Failure.UNAVAILABLE.because("the worker cannot use its disk: " + problem, problem);
+            throw diskFailure(problem);
         }
     }
 
-    private Optional<DataFile> upload(String path, Partitioning partitioning, Storage storage)
-            throws IOException, InterruptedException {
-        Path local = sandbox.resolve(path);
-        Metrics metrics = FileStatistics.of(local, destination);
-        if (metrics.recordCount() == 0) {
-            return Optional.empty();
+    private List<Partition> partitions(List<String> paths, Partitioning partitioning) {
+        if (destination.spec().fields().isEmpty()) {
+            return Collections.nCopies(paths.size(), new Partition(List.of()));
         }
-        String location = destination.location() + "/data/" + UUIDUtil.generateUuidV7() + ".parquet";
-        OutageRetries.run(() -> {
-            storage.put(location, local);
-            return location;
-        });
-        DataFiles.Builder file = DataFiles.builder(destination.spec())
-                .withPath(location)
-                .withFormat(FileFormat.PARQUET)
-                .withFileSizeInBytes(Files.size(local))
-                .withMetrics(metrics);
-        if (!destination.spec().fields().isEmpty()) {
+        AtomicInteger bytes = new AtomicInteger();
+        return ParallelSteps.map(paths, FILES_AT_ONCE, path -> {
             String firstRow = "SELECT to_json(%s) FROM %s LIMIT 1".formatted(partitioning.sourceValues(), rowsOf(path));
-            file.withPartition(partitioning.partition(Sql.json(sandbox.runAside(firstRow))));
+            Partition partition = partitioning.partition(Sql.json(sandbox.runAside(firstRow)), path);
+            if (bytes.addAndGet(Partitions.requireShort(destination.spec(), partition)) > MAX_PARTITION_BYTES) {
+                throw Failure.TOO_LARGE.because(
+                        "the partition values of the statement's files take over 4 MiB; write fewer partitions at a time");
+            }
+            return partition;
+        });
+    }
+
+    /** The files that have rows, by their paths in the child. */
+    private Map<String, DataFile> describe(List<String> paths, List<Partition> partitions) {
+        FileStatistics statistics = new FileStatistics(destination, paths.size());
+        // The files of one builder share their partitions' Avro schema.
+        DataFiles.Builder file = DataFiles.builder(destination.spec()).withFormat(FileFormat.PARQUET);
+        Map<String, DataFile> files = new LinkedHashMap<>();
+        for (int index = 0; index < paths.size(); index++) {
+            Path local = sandbox.resolve(paths.get(index));
+            try {
+                file.withPath(destination.location() + "/data/" + UUIDUtil.generateUuidV7() + ".parquet")
+                        .withPartition(partitions.get(index))
+                        .withFileSizeInBytes(Files.size(local))
+                        .withMetrics(statistics.of(local));
+            } catch (IOException problem) {
+                throw diskFailure(problem);
+            }
+            files.put(paths.get(index), file.build());
         }
-        return Optional.of(file.build());
+        return Maps.filterValues(files, described -> described.recordCount() > 0);
+    }
+
+    private static RequestException diskFailure(IOException problem) {
+        return Failure.UNAVAILABLE.because("the worker cannot use its disk: " + problem, problem);
     }
 }

@@ -1,28 +1,36 @@
 package io.tallyhouse.query.engine.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Ints;
 import io.tallyhouse.data.partition.Derivation;
 import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.data.partition.Partitioner;
+import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A spec in SQL, which only has to group the rows as {@link Partitioner} does. A file's partition is what that makes of
- * its first row.
+ * its first row, but for a bucket, whose source may be too long to bring into the node.
  */
 record Partitioning(PartitionSpec spec) {
+    private static final Pattern KEY_IN_PATH = Pattern.compile("=([^/]*)/");
+
     List<String> keys() {
         return spec.fields().stream()
                 .filter(field -> !field.transform().isVoid())
@@ -30,21 +38,39 @@ record Partitioning(PartitionSpec spec) {
                 .toList();
     }
 
-    /** A list, as text, of the values that a row is partitioned by. */
+    /** A list, as text, of as much of a row's values as decides its partition. */
     String sourceValues() {
-        return "CAST([%s] AS VARCHAR[])"
-                .formatted(Sql.list(
-                        spec.fields(),
-                        field -> field.transform().isVoid() ? "NULL" : "CAST(%s AS VARCHAR)".formatted(plain(field))));
+        return "CAST([%s] AS VARCHAR[])".formatted(Sql.list(spec.fields(), this::sourceValue));
     }
 
-    Partition partition(JsonNode sourceValues) {
-        return new Partitioner(spec)
+    /** @param path has a directory {@code name=value} for each of the {@link #keys} */
+    Partition partition(JsonNode sourceValues, String path) {
+        Partition derived = new Partitioner(spec)
                 .ofSources(position -> sourceValues.hasNonNull(position)
                         ? parse(
                                 sourceValues.get(position).asText(),
                                 type(spec.fields().get(position)))
                         : null);
+        Iterator<MatchResult> keys = KEY_IN_PATH.matcher(path).results().iterator();
+        List<@Nullable Object> values = new ArrayList<>();
+        for (PartitionField field : spec.fields()) {
+            String key = field.transform().isVoid() ? "" : keys.next().group(1);
+            values.add(isBucket(field) ? Ints.tryParse(key) : derived.values().get(values.size()));
+        }
+        return new Partition(values);
+    }
+
+    private String sourceValue(PartitionField field) {
+        if (field.transform().isVoid() || isBucket(field)) {
+            return "NULL";
+        }
+        // What is left of a longer value is still refused, even if it is bytes in hexadecimal.
+        return "left(CAST(%s AS VARCHAR), %d)".formatted(plain(field), 2 * Partitions.MAX_BYTES);
+    }
+
+    private boolean isBucket(PartitionField field) {
+        return !field.transform().isVoid()
+                && new Derivation(field.transform(), type(field)).kind() == Derivation.Kind.BUCKET;
     }
 
     private String key(PartitionField field) {

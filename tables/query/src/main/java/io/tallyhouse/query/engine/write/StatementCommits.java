@@ -12,6 +12,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.StoredBody;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.UUID;
@@ -26,6 +27,9 @@ import org.apache.iceberg.util.UUIDUtil;
  */
 public final class StatementCommits {
     private static final int MAX_INLINE_BYTES = 64 << 10;
+
+    /** A silent request is sent again, here to the same node, which would then parse a large commit twice at once. */
+    private static final Duration WORK_PER_MIB = Duration.ofSeconds(5);
 
     private StatementCommits() {}
 
@@ -88,6 +92,7 @@ public final class StatementCommits {
                 : change.getBody().toByteArray();
         try {
             tenant.rest()
+                    .allowing(WORK_PER_MIB.multipliedBy(body.length >> 20))
                     .send(
                             change.getMethod(),
                             new RoutePath(change.getPath(), ""),
