@@ -13,6 +13,7 @@ import io.tallyhouse.query.flight.FlightPort;
 import io.tallyhouse.query.flight.SignInTokens;
 import io.tallyhouse.query.service.LocalQueryService;
 import io.tallyhouse.query.service.QuerySettings;
+import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.DiskProbe;
 import io.tallyhouse.server.config.NodeConfig;
@@ -63,11 +64,13 @@ final class NodeQueries implements AutoCloseable {
             DuckEngine engine = DuckEngine.start(config.settings(), directory, metrics);
             DiskHealth disk = new DiskHealth(System::nanoTime);
             probe = Optional.of(new DiskProbe(directory, disk));
+            long fullBelowBytes = config.settings().get(ReplicationSettings.RESERVED_BYTES);
             queries.startWorker(
                     id,
                     engine,
                     new LocalSubmitters(self, security),
-                    () -> cluster.map().node(id).filter(ClusterNode::isActive).isPresent(),
+                    () -> cluster.map().node(id).filter(ClusterNode::isActive).isPresent()
+                            && directory.toFile().getUsableSpace() >= fullBelowBytes,
                     disk,
                     metrics);
         }

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.queries;
 
+import com.google.common.collect.Lists;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
 import io.tallyhouse.catalog.queries.proto.Job;
@@ -11,6 +12,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.LogPosition;
 import java.util.Optional;
+import java.util.Set;
 
 /** What workers do to open queries. A worker holds a query by its attempt number, which a rerun makes worthless. */
 final class QueryAttempts {
@@ -40,7 +42,7 @@ final class QueryAttempts {
         }
         edits.read().due(Kind.TIMER, MAX_TIMERS).forEach(query -> fireTimer(query, beat.getMaxLostLeases(), edits));
         edits.read()
-                .next(beat.getRoom())
+                .next(beat.getRoom(), Set.copyOf(Lists.transform(beat.getGivenUpList(), QueryCommand.Beat.Held::getId)))
                 .map(query -> edits.put(query.toBuilder()
                         .setState(Query.State.RUNNING)
                         .setAttempt(query.getAttempt() + 1)

@@ -12,6 +12,7 @@ import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.WritableRows;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** The queries' section of a shard. A command refuses by throwing, which it must do before its first write. */
@@ -69,8 +70,8 @@ public final class QueryMachine implements StateMachine {
     }
 
     private static QueryReply.Builder withDue(QueryReply.Builder reply, Room room, QueryRows rows) {
-        return reply.setBeatDue(
-                        rows.next(room).isPresent() || !rows.due(Kind.TIMER, 1).isEmpty())
+        return reply.setBeatDue(rows.next(room, Set.of()).isPresent()
+                        || !rows.due(Kind.TIMER, 1).isEmpty())
                 .setTidyingDue(!rows.due(Kind.TIDYING, 1).isEmpty());
     }
 

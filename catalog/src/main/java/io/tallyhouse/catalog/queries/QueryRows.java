@@ -16,6 +16,7 @@ import io.tallyhouse.replication.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Reads the queries' rows. */
 record QueryRows(Rows rows, LogPosition now) {
@@ -82,15 +83,19 @@ record QueryRows(Rows rows, LogPosition now) {
     }
 
     /** The oldest query of the tenant that has the fewest running, or of several such the one that has waited longest. */
-    Optional<Query> next(Room room) {
+    Optional<Query> next(Room room, Set<QueryId> passedOver) {
         byte[] end = switch (room) {
             case FOR_ANYONE -> Kind.TURN.end();
             case FOR_NEWCOMERS -> Kind.TURN.of(1);
             default -> Kind.TURN.of(0);
         };
-        return take(Kind.TURN.start(), end, 1, QueryId.parser()).stream()
-                .flatMap(turn ->
-                        indexed(Kind.QUEUE.of(turn.getTenant()), Kind.QUEUE.of(turn.getTenant() + 1L), 1).stream())
+        int enough = passedOver.size() + 1;
+        return take(Kind.TURN.start(), end, enough, QueryId.parser()).stream()
+                .map(QueryId::getTenant)
+                .flatMap(tenant ->
+                        take(Kind.QUEUE.of(tenant), Kind.QUEUE.of(tenant + 1L), enough, QueryId.parser()).stream())
+                .filter(id -> !passedOver.contains(id))
+                .map(this::require)
                 .findFirst();
     }
 

@@ -6,6 +6,7 @@ import io.tallyhouse.model.Failure;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
@@ -27,6 +28,7 @@ public final class PageWriter extends OutputStream {
     private ByteString page = ByteString.empty();
     private ByteString unparsed = ByteString.empty();
     private long neededBytes = PREFIX_BYTES;
+    private boolean mayHaveStored;
 
     PageWriter(String run, long maxBytes, BiConsumer<Integer, ByteString> store) {
         this.result = Result.newBuilder().setRun(run);
@@ -59,6 +61,11 @@ public final class PageWriter extends OutputStream {
             storePage();
         }
         return result;
+    }
+
+    /** The name of its run, if that may have pages in the store. */
+    public Optional<String> storedRun() {
+        return mayHaveStored ? Optional.of(result.getRun()) : Optional.empty();
     }
 
     private void parse() {
@@ -94,6 +101,7 @@ public final class PageWriter extends OutputStream {
     }
 
     private void storePage() {
+        mayHaveStored = true;
         store.accept(result.getPages(), page.concat(END));
         result.setPages(result.getPages() + 1).setBytes(result.getBytes() + page.size());
         page = ByteString.empty();

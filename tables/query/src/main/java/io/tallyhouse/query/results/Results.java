@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Queries' results in the object store, as {@code results/QUERY.TENANT/RUN/PAGE}. No table has that location, so no
@@ -58,10 +59,25 @@ public final class Results {
 
     /** Deletes the pages of all of the query's runs. */
     public void erase(QueryId id) {
-        List<StoredObject> pages = store.list(directory(id), "", LISTED);
+        erase(directory(id), _ -> true);
+    }
+
+    public void eraseRun(QueryId id, String run) {
+        erase(directory(id, run), _ -> true);
+    }
+
+    /** Deletes the pages of an ended query that are not its result, which are all of them unless it finished. */
+    public void eraseUnused(Query query) {
+        String result = directory(query.getId(), query.getResult().getRun());
+        erase(directory(query.getId()), page -> !page.key().startsWith(result));
+    }
+
+    private void erase(String directory, Predicate<StoredObject> unwanted) {
+        List<StoredObject> pages = store.list(directory, "", LISTED);
         while (!pages.isEmpty()) {
-            store.deleteAll(pages.stream().map(StoredObject::version).toList());
-            pages = store.list(directory(id), pages.getLast().key(), LISTED);
+            store.deleteAll(
+                    pages.stream().filter(unwanted).map(StoredObject::version).toList());
+            pages = store.list(directory, pages.getLast().key(), LISTED);
         }
     }
 
@@ -79,7 +95,11 @@ public final class Results {
     }
 
     private static String key(QueryId id, String run, int page) {
-        return directory(id) + run + "/" + page;
+        return directory(id, run) + page;
+    }
+
+    private static String directory(QueryId id, String run) {
+        return directory(id) + run + "/";
     }
 
     private static String directory(QueryId id) {

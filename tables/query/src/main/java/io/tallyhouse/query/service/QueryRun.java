@@ -30,11 +30,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One worker's hold on one query. It tries the statement until that has an outcome, or the hold is lost. */
+/** One worker's hold on one query. It tries the statement until that has an outcome, or is another worker's to try. */
 final class QueryRun {
     private static final Logger LOG = LoggerFactory.getLogger(QueryRun.class);
-    /** About six minutes of pauses. Without an end, a statement that kills its process would do so for a day. */
-    private static final int MAX_TRIES = 20;
+    /** Without an end, a statement that kills its process would do so for a day. */
+    private static final int ENOUGH_ATTEMPTS = 20;
+
+    /** Many workers could use up those attempts within a short outage. */
+    private static final Duration ENOUGH_TIME = Duration.ofMinutes(5);
 
     private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
@@ -65,6 +68,7 @@ final class QueryRun {
     private volatile Optional<Landing> landing = Optional.empty();
     private long saves;
     private boolean othersWaiting;
+    private boolean handsOn;
 
     QueryRun(QueryRecord claimed, Workshop workshop) {
         this.query = claimed.getQuery();
@@ -111,11 +115,22 @@ final class QueryRun {
         return othersWaiting;
     }
 
+    /** Present if the query is to be handed on. It is how long this worker should leave it to the others. */
+    Optional<Duration> handOnFor() {
+        return handsOn ? Optional.of(pause(query.getAttempt())) : Optional.empty();
+    }
+
     void toEnd() {
         Timer.Sample started = Timer.start(workshop.metrics());
         String outcome = "lost";
         try {
-            QueryCommand.End.Builder end = outcome().setId(query.getId()).setAttempt(query.getAttempt());
+            Optional<QueryCommand.End.Builder> reached = outcome();
+            if (reached.isEmpty()) {
+                handsOn = true;
+                outcome = "handed-on";
+                return;
+            }
+            QueryCommand.End.Builder end = reached.get().setId(query.getId()).setAttempt(query.getAttempt());
             end.setOnlyReads(end.hasProblem() && onlyReads());
             persist(() -> othersWaiting = workshop.ledger().end(end));
             outcome = end.hasResult() ? "finished" : "failed";
@@ -126,15 +141,17 @@ final class QueryRun {
         }
     }
 
-    private QueryCommand.End.Builder outcome() throws InterruptedException {
+    /** Empty after a failure that another worker may not have, since it has its own disk and its own links. */
+    private Optional<QueryCommand.End.Builder> outcome() throws InterruptedException {
         if (query.getMayNotResend()) {
-            return QueryCommand.End.newBuilder().setProblem(problem(Failure.UNKNOWN.because("it was not resent")));
+            return Optional.of(
+                    QueryCommand.End.newBuilder().setProblem(problem(Failure.UNKNOWN.because("it was not resent"))));
         }
         boolean mayStartOver = query.getMayHaveEnded() && !checkpoint.isEmpty() && onlyReads();
         for (int tries = 1; ; tries++) {
             RequestException failure;
             try {
-                return QueryCommand.End.newBuilder().setResult(tryOnce());
+                return Optional.of(QueryCommand.End.newBuilder().setResult(tryOnce()));
             } catch (RequestException failed) {
                 failure = failed;
             } catch (RuntimeException bug) {
@@ -150,14 +167,17 @@ final class QueryRun {
                         "query {} landed, and ends with no page: {}",
                         query.getId().getUuid(),
                         failure.getMessage());
-                return QueryCommand.End.newBuilder()
-                        .setResult(result(landing.get().outcome(), Result.newBuilder()));
+                return Optional.of(QueryCommand.End.newBuilder()
+                        .setResult(result(landing.get().outcome(), Result.newBuilder())));
             }
             if (mayStartOver && PIN_IS_GONE.contains(failure.failure())) {
                 mayStartOver = false;
                 dropPins();
-            } else if (!Workshop.mayPass(failure) || (committing ? isLongOverdue() : tries >= MAX_TRIES)) {
-                return QueryCommand.End.newBuilder().setProblem(problem(failure));
+            } else if (!Workshop.mayPass(failure) || (committing ? isLongOverdue() : wasTriedEnough())) {
+                return Optional.of(QueryCommand.End.newBuilder().setProblem(problem(failure)));
+            } else if (landing.isEmpty()) {
+                LOG.info("query {} is handed on: {}", query.getId().getUuid(), failure.getMessage());
+                return Optional.empty();
             }
             Thread.sleep(pause(tries));
         }
@@ -183,6 +203,11 @@ final class QueryRun {
         return workshop.clock().millis() > deadlineMs + query.getLifetimes().getKeyMs();
     }
 
+    private boolean wasTriedEnough() {
+        return query.getAttempt() >= ENOUGH_ATTEMPTS
+                && workshop.clock().millis() - query.getStartedAtMs() >= ENOUGH_TIME.toMillis();
+    }
+
     private boolean isOutOfPatience(Landing known) {
         return workshop.clock().millis() - known.atMs() > COUNT_PATIENCE.toMillis();
     }
@@ -197,9 +222,26 @@ final class QueryRun {
                 job.getNamespace(),
                 !QuerySubmitters.clientOf(query).role().includes(TenantRole.WRITE),
                 job.getDescribeOnly());
-        StatementOutcome outcome =
-                workshop.engine().run(workshop.submitters().actingFor(query), statement, new Try(pages));
-        return result(outcome, pages.finish());
+        try {
+            StatementOutcome outcome =
+                    workshop.engine().run(workshop.submitters().actingFor(query), statement, new Try(pages));
+            return result(outcome, pages.finish());
+        } catch (InterruptedException | RuntimeException failure) {
+            // On a thread of its own, since this one may have been interrupted, and the store may be what failed.
+            pages.storedRun().ifPresent(run -> Thread.startVirtualThread(() -> erase(run)));
+            throw failure;
+        }
+    }
+
+    private void erase(String run) {
+        try {
+            workshop.results().eraseRun(query.getId(), run);
+        } catch (RequestException failure) {
+            LOG.debug(
+                    "the pages of query {} are left to its tidying: {}",
+                    query.getId().getUuid(),
+                    failure.getMessage());
+        }
     }
 
     private static Result result(StatementOutcome outcome, Result.Builder pages) {
@@ -246,7 +288,7 @@ final class QueryRun {
     }
 
     private static Duration pause(int tries) {
-        return Comparators.min(FIRST_PAUSE.multipliedBy(1L << Math.min(tries - 1, MAX_TRIES)), LONGEST_PAUSE);
+        return Comparators.min(FIRST_PAUSE.multipliedBy(1L << Math.min(tries - 1, ENOUGH_ATTEMPTS)), LONGEST_PAUSE);
     }
 
     private final class Try implements Attempt {

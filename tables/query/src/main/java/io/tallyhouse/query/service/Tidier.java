@@ -18,7 +18,7 @@ import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Releases the pins of queries that have ended, and later deletes their results. Any step may be done twice. */
+/** Frees the pins and unused pages of queries that have ended, and later deletes their results. Any step may be done twice. */
 final class Tidier implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Tidier.class);
     private static final Duration LEASE = Duration.ofSeconds(10);
@@ -75,18 +75,25 @@ final class Tidier implements AutoCloseable {
     private void tidy(Query query, ByteString checkpoint) {
         if (query.getTidying() == Query.Tidying.ERASE) {
             workshop.results().erase(query.getId());
-        } else if (!checkpoint.isEmpty()) {
-            try {
-                workshop.engine().release(workshop.submitters().actingFor(query), checkpoint);
-            } catch (RequestException failure) {
-                if (Workshop.mayPass(failure)) {
-                    throw failure;
-                }
-                LOG.info(
-                        "the pins of query {} are left to end: {}",
-                        query.getId().getUuid(),
-                        failure.getMessage());
+            return;
+        }
+        if (!checkpoint.isEmpty()) {
+            release(query, checkpoint);
+        }
+        // An attempt that fails erases its own pages, but not if its worker dies or cannot reach the store.
+        if (query.getAttempt() > (query.hasResult() ? 1 : 0)) {
+            workshop.results().eraseUnused(query);
+        }
+    }
+
+    private void release(Query query, ByteString checkpoint) {
+        try {
+            workshop.engine().release(workshop.submitters().actingFor(query), checkpoint);
+        } catch (RequestException failure) {
+            if (Workshop.mayPass(failure)) {
+                throw failure;
             }
+            LOG.info("the pins of query {} are left to end: {}", query.getId().getUuid(), failure.getMessage());
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,9 @@ final class Worker implements AutoCloseable {
 
     private static final Duration HANDING_BACK = Duration.ofSeconds(2);
 
+    /** Each beat names the queries that were lately handed on, so a worker with this many takes no more for now. */
+    private static final int MAX_HANDED_ON = 1000;
+
     private final String node;
     private final Workshop workshop;
     private final Tidier tidier;
@@ -44,6 +48,7 @@ final class Worker implements AutoCloseable {
     private final int slots;
     private final Duration lease;
     private final Map<QueryRun, Thread> runs = new ConcurrentHashMap<>();
+    private final Map<QueryCommand.Beat.Held, Long> handedOnUntilNanos = new ConcurrentHashMap<>();
     private final Semaphore wakeUps = new Semaphore(0);
     private final Thread thread = Thread.ofVirtual().name("query-worker").unstarted(this::serve);
     private volatile boolean claiming;
@@ -100,8 +105,9 @@ final class Worker implements AutoCloseable {
     public void close() {
         thread.interrupt();
         Uninterruptibles.joinUninterruptibly(thread);
-        List<QueryCommand.Beat.Held> held =
-                runs.keySet().stream().map(QueryRun::held).toList();
+        List<QueryCommand.Beat.Held> held = Stream.concat(
+                        runs.keySet().stream().map(QueryRun::held), handedOnUntilNanos.keySet().stream())
+                .toList();
         runs.forEach(Worker::stop);
         if (!held.isEmpty()) {
             Uninterruptibles.joinUninterruptibly(Thread.startVirtualThread(() -> handBack(held)), HANDING_BACK);
@@ -148,7 +154,8 @@ final class Worker implements AutoCloseable {
             nextRightsCheckNanos = System.nanoTime() + RIGHTS_CHECK.toNanos();
             runs.keySet().forEach(run -> Thread.startVirtualThread(run::cancelIfRevoked));
         }
-        boolean mustBeat = woken || (!runs.isEmpty() && System.nanoTime() - nextBeatNanos >= 0);
+        boolean hasNews = !runs.isEmpty() || !handedOnUntilNanos.isEmpty();
+        boolean mustBeat = woken || (hasNews && System.nanoTime() - nextBeatNanos >= 0);
         if (!mustBeat) {
             QueryReply due = workshop.ledger().due(room());
             tidier.poke(due.getTidyingDue());
@@ -172,7 +179,12 @@ final class Worker implements AutoCloseable {
                 .setMaxLostLeases(MAX_LOST_LEASES)
                 .setRoom(room());
         runs.keySet().forEach(run -> beat.addHeld(run.held()));
+        beat.addAllGivenUp(List.copyOf(handedOnUntilNanos.keySet()));
         QueryReply reply = workshop.ledger().beat(beat);
+        // Only now is it certain that the ledger has heard of them.
+        for (QueryCommand.Beat.Held told : beat.getGivenUpList()) {
+            handedOnUntilNanos.computeIfPresent(told, (_, until) -> System.nanoTime() - until < 0 ? until : null);
+        }
         tidier.poke(reply.getTidyingDue());
         runs.forEach((run, running) -> {
             if (reply.getLostList().stream().anyMatch(run::isSameAttempt)) {
@@ -180,7 +192,8 @@ final class Worker implements AutoCloseable {
             }
         });
         reply.getRecordsList().forEach(this::start);
-        if (reply.getBeatDue()) {
+        // What is due may be only the queries that this worker passes over.
+        if (reply.getBeatDue() && reply.getRecordsCount() > 0) {
             wake();
         }
     }
@@ -193,8 +206,10 @@ final class Worker implements AutoCloseable {
             try {
                 run.toEnd();
             } finally {
+                run.handOnFor()
+                        .ifPresent(pause -> handedOnUntilNanos.put(run.held(), System.nanoTime() + pause.toNanos()));
                 runs.remove(run);
-                wakeUps.release(run.leftOthersWaiting() ? 1 : 0);
+                wakeUps.release(run.leftOthersWaiting() || run.handOnFor().isPresent() ? 1 : 0);
             }
         });
         runs.put(run, running);
@@ -209,8 +224,8 @@ final class Worker implements AutoCloseable {
 
     /** No query is preempted, so some slots are kept from tenants that already have one. */
     private Room room() {
-        int free = accepting.getAsBoolean() && !disk.isBad() ? slots - running() : 0;
-        if (free <= 0) {
+        int free = !disk.isBad() && accepting.getAsBoolean() ? slots - running() : 0;
+        if (free <= 0 || handedOnUntilNanos.size() >= MAX_HANDED_ON) {
             return Room.FOR_NOBODY;
         }
         return free > (slots + 2) / 4 ? Room.FOR_ANYONE : Room.FOR_NEWCOMERS;

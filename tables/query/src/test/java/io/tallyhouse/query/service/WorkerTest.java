@@ -4,30 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tallyhouse.catalog.ShardMachine;
-import io.tallyhouse.catalog.home.HomeMachine;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.queries.QueryStates;
-import io.tallyhouse.catalog.queries.QuerySubmitters;
-import io.tallyhouse.catalog.queries.proto.Job;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.Room;
-import io.tallyhouse.catalog.table.TableMachine;
-import io.tallyhouse.catalog.tenants.Client;
-import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.access.TenantRole;
-import io.tallyhouse.model.catalog.RequestKey;
-import io.tallyhouse.model.store.MemoryObjectStore;
-import io.tallyhouse.query.engine.Attempt;
-import io.tallyhouse.query.engine.SqlEngine;
-import io.tallyhouse.query.engine.Statement;
 import io.tallyhouse.query.engine.StatementOutcome;
 import io.tallyhouse.replication.Groups;
-import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.Settings;
 import java.io.ByteArrayInputStream;
@@ -38,33 +23,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.util.UUIDUtil;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The real ledger and worker, around an engine that fails when it is told to. */
-class WorkerTest {
-    private interface Script {
-        StatementOutcome run(Attempt attempt) throws InterruptedException;
-    }
-
-    private static final ByteString WRITE = ByteString.copyFromUtf8("the prepared write");
-    private static final ByteString PINS = ByteString.copyFromUtf8("the pins");
+/** How a query ends when its worker, its ledger or its commit fails. */
+class WorkerTest extends ScriptedWorkers {
     private static final String LONG_READ = "SELECT 1" + ", 1".repeat(10_000);
-    private static final StatementOutcome ONE_ROW_CHANGED = new StatementOutcome(false, 1, 0, 0);
-
-    private final MemoryGroups groups =
-            new MemoryGroups().host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine()));
-    private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
-    private final QueryLedger ledger = new QueryLedger(groups);
-    private final List<ByteString> released = new CopyOnWriteArrayList<>();
-
-    private final AtomicLong diskNanos = new AtomicLong();
-    private final DiskHealth disk = new DiskHealth(diskNanos::get);
-
-    @AutoClose
-    private final LocalQueryService queries = new LocalQueryService(ledger, store, groups.clock(), Settings.DEFAULTS);
 
     @Test
     void aWriteOfUnknownOutcomeIsTriedAgainFromItsCheckpointWhichIsThenReleased() {
@@ -256,18 +221,6 @@ class WorkerTest {
         assertThat(state).isEqualTo(Query.State.CANCELLED);
     }
 
-    private QueryId pinnedByADeadWorker(String sql) {
-        QueryId id = submit(sql);
-        ledger.beat(QueryCommand.Beat.newBuilder().setRoom(Room.FOR_ANYONE).setLeaseMs(1));
-        ledger.save(QueryCommand.Save.newBuilder()
-                .setId(id)
-                .setAttempt(1)
-                .setNumber(1)
-                .setCheckpoint(PINS));
-        groups.advance(Duration.ofMinutes(1));
-        return id;
-    }
-
     private static Script readerOf(Failure pinIsGone) {
         return attempt -> {
             if (attempt.checkpoint().equals(PINS)) {
@@ -353,34 +306,6 @@ class WorkerTest {
                 .matches(page -> page.key().contains(open.getUuid())));
     }
 
-    private QueryId submit() {
-        return submit("INSERT INTO t VALUES (1)");
-    }
-
-    private QueryId submit(String sql) {
-        QueryId id = QueryId.newBuilder()
-                .setTenant(1)
-                .setUuid(UUIDUtil.generateUuidV7().toString())
-                .build();
-        ledger.submit(QueryCommand.Submit.newBuilder()
-                .setId(id)
-                .setSubmitter(QuerySubmitters.of(new Client(
-                        new io.tallyhouse.catalog.tenants.TenantAccount(1, "acme", 1),
-                        Client.FIRST,
-                        TenantRole.WRITE,
-                        1)))
-                .setJob(Job.newBuilder().setSql(sql))
-                .setOnlyReads(queries.surelyOnlyReads(sql))
-                .setKey(RequestKey.newBuilder().setKey("k"))
-                .setLifetimes(queries.lifetimes())
-                .setMaxOpen(1));
-        return id;
-    }
-
-    private Query ended(QueryId id) {
-        return await().until(() -> ledger.find(id).getQuery(), query -> !QueryStates.isOpen(query));
-    }
-
     @Test
     void aWorkerWhoseDiskHangsGivesItsQueryUp() {
         QueryId id = submit();
@@ -405,37 +330,5 @@ class WorkerTest {
         hang.join().close();
 
         assertThat(ended(id).getResult().getRowsChanged()).isEqualTo(1);
-    }
-
-    private void startWorker(Script script) {
-        startWorker(queries, script);
-    }
-
-    private void startWorker(LocalQueryService node, Script script) {
-        SqlEngine engine = new SqlEngine() {
-            @Override
-            public StatementOutcome run(Tenant tenant, Statement statement, Attempt attempt)
-                    throws InterruptedException {
-                return script.run(attempt);
-            }
-
-            @Override
-            public void release(Tenant tenant, ByteString checkpoint) {
-                released.add(checkpoint);
-            }
-
-            @Override
-            public void close() {}
-        };
-        Submitters anyone = new Submitters() {
-            @Override
-            public Tenant actingFor(Query query) {
-                return null;
-            }
-
-            @Override
-            public void confirm(Query query) {}
-        };
-        node.startWorker("node", engine, anyone, () -> true, disk, new SimpleMeterRegistry());
     }
 }

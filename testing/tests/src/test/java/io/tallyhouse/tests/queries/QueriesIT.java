@@ -134,15 +134,34 @@ class QueriesIT {
             return probe.toFile().mkdir();
         });
         try {
-            // A worker is the first to hear of a query that is submitted through its own node.
-            Queries queries = CLUSTER.signIn(sql.credentials(), bad).queries();
-            await().atMost(TestCluster.PATIENCE)
-                    .until(() -> IntStream.range(0, 10)
-                            .noneMatch(_ ->
-                                    queries.run("SELECT 1").status().worker().equals(bad.id())));
+            awaitNoQueriesOn(bad);
         } finally {
             Files.delete(probe);
         }
+    }
+
+    @Test
+    void aWorkerWhoseDiskIsFullTakesNoQueries() throws IOException {
+        TestNode full = CLUSTER.nodes().getLast();
+        full.stop();
+        full.set("replication.reserved-bytes", 1L << 60);
+        full.start();
+        try {
+            full.awaitListening();
+            awaitNoQueriesOn(full);
+        } finally {
+            full.stop();
+            full.set("replication.reserved-bytes", 256L << 20);
+        }
+    }
+
+    /** A worker is the first to hear of a query that is submitted through its own node. */
+    private void awaitNoQueriesOn(TestNode node) {
+        Queries queries = CLUSTER.signIn(sql.credentials(), node).queries();
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> IntStream.range(0, 10)
+                        .noneMatch(
+                                _ -> queries.run("SELECT 1").status().worker().equals(node.id())));
     }
 
     @Test

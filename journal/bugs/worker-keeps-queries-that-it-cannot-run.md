@@ -1,0 +1,25 @@
+# A worker kept queries that only others could run
+
+**Found by** an independent tester (a model), who filled one disk of three.
+
+**How it showed.** The full node went on claiming queries, tried each for five minutes and failed it, beside two idle workers.
+In our own run, 3 of 12 small `SELECT`s were still stuck after a minute.
+
+**Cause.** A worker asked only whether its disk [failed or hung](worker-with-bad-disk.md). It also spent all 20 tries itself, as if every fault
+were the whole cluster's. A cut link to a table's leader, or too little disk for a spill, holds a query in the same way.
+
+**Fix.** A worker takes nothing while its disk has less than `replication.reserved-bytes` free. After any failure that may pass, it hands the query
+back, and names it in its beats for a pause that grows to 30 s. The ledger gives a beat none of the queries that it names, so others can take the query at once,
+and a lone worker still tries again. A query ends after 20 attempts and five minutes, since many workers could use up the attempts in seconds.
+
+We considered three other ways, and built none of them:
+
+- Taking nothing below `sql.reserved-bytes` would stop all SQL when every disk is nearly full, although small queries still work then.
+- Taking nothing for a while after a failure would let one tenant's failing queries idle every worker.
+- Recording the failed workers in the query's row needs timers in the ledger, which the beat already provides.
+
+**Cost.** A retry loses the first worker's cache and waits its turn in the queue. It no longer holds a slot while it pauses. A worker behind a cut link
+still spends its client's 30 s on a query before it hands it on.
+
+**Test.** `QueriesIT#aWorkerWhoseDiskIsFullTakesNoQueries`; `FailedAttemptsTest#aQueryThatOneWorkerCannotRunGoesToAnother`,
+`#aBeatPassesOverTheQueryThatItHandsBack` and `#aQueryThatNoWorkerCanRunIsEnded`.

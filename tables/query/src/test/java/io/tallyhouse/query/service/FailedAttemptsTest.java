@@ -1,0 +1,149 @@
+package io.tallyhouse.query.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.queries.proto.Room;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.Attempt;
+import io.tallyhouse.query.engine.StatementOutcome;
+import io.tallyhouse.runtime.Settings;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What becomes of a query, and of its pages, after an attempt at it has failed. */
+class FailedAttemptsTest extends ScriptedWorkers {
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aQueryThatOneWorkerCannotRunGoesToAnother(boolean committing) {
+        QueryId id = submit();
+        AtomicBoolean failed = new AtomicBoolean();
+        startWorker(attempt -> {
+            if (committing) {
+                attempt.saveBeforeCommit(WRITE);
+            }
+            failed.set(true);
+            throw Failure.UNAVAILABLE.because("this node cannot reach the table's leader");
+        });
+        await().untilTrue(failed);
+
+        try (LocalQueryService other = new LocalQueryService(ledger, store, groups.clock(), Settings.DEFAULTS)) {
+            List<ByteString> resumedFrom = new CopyOnWriteArrayList<>();
+            startWorker(other, attempt -> {
+                resumedFrom.add(attempt.checkpoint());
+                return ONE_ROW_CHANGED;
+            });
+
+            assertThat(ended(id).getResult().getRowsChanged()).isEqualTo(1);
+            assertThat(resumedFrom).containsExactly(committing ? WRITE : ByteString.EMPTY);
+        }
+    }
+
+    @Test
+    void aBeatPassesOverTheQueryThatItHandsBack() {
+        QueryId first = submit();
+        ledger.beat(claim());
+        QueryId second = submit("SELECT 1", "another key", 2);
+
+        assertThat(ledger.beat(claim().addGivenUp(held(first, 1))).getRecordsList())
+                .map(taken -> taken.getQuery().getId())
+                .containsExactly(second);
+        assertThat(ledger.beat(claim().addGivenUp(held(first, 1))).getRecordsList())
+                .isEmpty();
+        assertThat(ledger.beat(claim()).getRecords(0).getQuery().getId()).isEqualTo(first);
+    }
+
+    @Test
+    void aQueryThatNoWorkerCanRunIsEnded() {
+        QueryId id = submit();
+        for (int attempt = 1; attempt < 20; attempt++) {
+            ledger.beat(claim());
+            ledger.beat(claim().addGivenUp(held(id, attempt)));
+        }
+        groups.advance(Duration.ofMinutes(5));
+
+        startWorker(_ -> {
+            throw Failure.UNAVAILABLE.because("the process was killed");
+        });
+
+        assertThat(ended(id).getProblem().getMessage()).isEqualTo("the process was killed");
+        assertThat(ended(id).getAttempt()).isEqualTo(20);
+    }
+
+    private static QueryCommand.Beat.Builder claim() {
+        return QueryCommand.Beat.newBuilder().setRoom(Room.FOR_ANYONE).setLeaseMs(10_000);
+    }
+
+    private static QueryCommand.Beat.Held.Builder held(QueryId id, int attempt) {
+        return QueryCommand.Beat.Held.newBuilder().setId(id).setAttempt(attempt);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aDeadWorkersPagesGoWhenTheQueryEndsAndItsResultStays(boolean finishes) {
+        QueryId id = pinnedByADeadWorker("SELECT * FROM t");
+        store.put("results/%s.1/dead/0".formatted(id.getUuid()), new ByteArrayInputStream(new byte[1]));
+
+        startWorker(attempt -> {
+            writePage(attempt);
+            if (!finishes) {
+                throw Failure.TOO_LARGE.because("the result is too large");
+            }
+            return new StatementOutcome(true, 0, 0, 0);
+        });
+
+        String run = ended(id).getResult().getRun();
+        await().untilAsserted(() -> assertThat(store.list("", "", 10))
+                .hasSize(finishes ? 1 : 0)
+                .allMatch(page -> page.key().contains(run)));
+    }
+
+    @Test
+    void aPageStoredAfterACancelledQueryWasTidiedGoesToo() {
+        QueryId id = submit();
+        CompletableFuture<Boolean> tidied = new CompletableFuture<>();
+        CompletableFuture<Integer> stored = new CompletableFuture<>();
+        startWorker(attempt -> {
+            tidied.join();
+            CompletableFuture.runAsync(() -> writePage(attempt)).join();
+            stored.complete(store.list("", "", 10).size());
+            throw new InterruptedException();
+        });
+        await().until(() -> ledger.find(id).getQuery().getState() == Query.State.RUNNING);
+        ledger.cancel(id);
+        await().until(() -> ledger.find(id).getQuery().getTidying() == Query.Tidying.ERASE);
+
+        tidied.complete(true);
+
+        assertThat(stored).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(1);
+        await().until(() -> store.list("", "", 10).isEmpty());
+    }
+
+    private static void writePage(Attempt attempt) {
+        try (BufferAllocator memory = new RootAllocator();
+                VectorSchemaRoot rows = VectorSchemaRoot.of(new BigIntVector("n", memory))) {
+            rows.setRowCount(100_000);
+            new ArrowStreamWriter(rows, null, attempt.results()).writeBatch();
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+}
