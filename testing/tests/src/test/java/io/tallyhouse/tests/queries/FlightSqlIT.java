@@ -31,10 +31,15 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
@@ -59,6 +64,9 @@ import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.util.AutoCloseables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.function.ThrowingConsumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stock JDBC driver against one node, over TLS. */
 class FlightSqlIT {
@@ -110,6 +118,64 @@ class FlightSqlIT {
             assertThatThrownBy(() -> statement.executeQuery("SELECT nothing FROM t"))
                     .hasStackTraceContaining("nothing");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTC", "America/New_York", "Asia/Tokyo"})
+    void theManualsCallsReadTimesRightInAnyZone(String zone) throws Throwable {
+        // New York's clocks skip the first time and repeat the second.
+        for (String time : List.of("2027-03-14T02:30:00.123456", "2027-11-07T05:30:01")) {
+            LocalDateTime wanted = LocalDateTime.parse(time);
+            readIn(
+                    zone,
+                    "SELECT t::TIMESTAMPTZ, t, t::DATE, t::TIME::VARCHAR FROM (SELECT TIMESTAMP '%s' AS t)"
+                            .formatted(time),
+                    row -> {
+                        assertThat(row.getObject(1, Instant.class)).isEqualTo(wanted.toInstant(ZoneOffset.UTC));
+                        assertThat(row.getObject(2, LocalDateTime.class)).isEqualTo(wanted);
+                        assertThat(row.getObject(3, LocalDate.class)).isEqualTo(wanted.toLocalDate());
+                        assertThat(row.getString(4))
+                                .isEqualTo(wanted.toLocalTime().toString());
+                    });
+        }
+    }
+
+    @Test
+    void getTimestampIsRightOutsideUtc() {
+        KnownBug.stillFails(
+                "2027-01-05T22:00:00Z",
+                () -> readIn(
+                        "America/New_York",
+                        "SELECT TIMESTAMPTZ '2027-01-05 12:00:00+00'",
+                        row -> assertThat(row.getTimestamp(1).toInstant()).hasToString("2027-01-05T12:00:00Z")));
+    }
+
+    private void readIn(String zone, String query, ThrowingConsumer<ResultSet> check) throws Throwable {
+        TimeZone usual = TimeZone.getDefault();
+        TimeZone.setDefault(TimeZone.getTimeZone(zone));
+        try (Connection connection = connect(sql.credentials());
+                ResultSet rows = connection.createStatement().executeQuery(query)) {
+            assertThat(rows.next()).isTrue();
+            check.accept(rows);
+        } finally {
+            TimeZone.setDefault(usual);
+        }
+    }
+
+    /** The driver sends nothing for either call, and is not put off by a server that has no transactions. */
+    @Test
+    void aRollbackUndoesAWriteOrIsRefused() throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
+        try (Connection connection = connect(sql.credentials());
+                Statement statement = connection.createStatement()) {
+            assertThat(connection.getMetaData().supportsTransactions()).isFalse();
+            connection.setAutoCommit(false);
+            statement.executeUpdate("DELETE FROM t");
+            connection.rollback();
+        }
+        List<String> left = sql.rows("SELECT count(*) FROM t");
+
+        KnownBug.stillFails("[0]", () -> assertThat(left).containsExactly("[1]"));
     }
 
     @Test
