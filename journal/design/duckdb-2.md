@@ -62,6 +62,9 @@ queries, in three rounds that alternate the settings. The machine was busy, so d
 | `unused_columns` | a zero's sign in a joined struct; inner structs | 16.6, 19.6, 21.6 | on |
 | `join_order` | filters that differ only in a zero's sign | 12.3, 13.9, 14.1 | on |
 
+With all eleven off, a second run took 7.5, 7.9 and 8.1 s, against 7.4, 8.0 and 8.2 s with none off. Each user's latest event took 440 ms for 160, while
+TPC-H's queries 4 and 21 became faster: 110 ms for 230, and 280 for 470. We did not measure at a scale that spills, nor the time that a small query takes to plan.
+
 We turned off every implicated pass that SQL can do without, even where we could not show that a tenant reaches its fault. The last four must stay: without the first two
 nothing is pruned, and ordinary joins become cross products. Their single rules have no switches. So we steer round the two faults that analytics would meet, and list the rest as known.
 
