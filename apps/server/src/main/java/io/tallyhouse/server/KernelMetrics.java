@@ -24,6 +24,9 @@ final class KernelMetrics {
     private static final int OWN_TICKS = 11;
     private static final int REAPED_TICKS = 13;
 
+    // Of the first line of /proc/stat, which sums all cores.
+    private static final int STOLEN_TICKS = 8;
+
     // Fields of /sys/block/DISK/stat.
     private static final int SECTORS_WRITTEN = 6;
     private static final int FLUSHES = 15;
@@ -33,6 +36,10 @@ final class KernelMetrics {
     static void register(MeterRegistry metrics, String host) {
         counter(metrics, "process.children.cpu.seconds", () -> childrenTicks() / TICKS_PER_SECOND);
         Gauge.builder("process.resident.bytes", KernelMetrics::residentBytes).register(metrics);
+        counter(
+                metrics,
+                "machine.cpu.stolen.seconds",
+                () -> field(Path.of("/proc/stat"), STOLEN_TICKS) / TICKS_PER_SECOND);
         counter(metrics, "machine.sent.packets", () -> sentPackets(host));
         counter(metrics, "machine.disk.flushes", () -> overDisks(FLUSHES));
         counter(metrics, "machine.disk.written.bytes", () -> SECTOR_BYTES * overDisks(SECTORS_WRITTEN));
