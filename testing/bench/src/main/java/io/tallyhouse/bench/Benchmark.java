@@ -7,6 +7,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.tallyhouse.bench.load.ScratchCluster;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.bench.load.Workload;
+import io.tallyhouse.bench.scale.SavedCatalog;
 import io.tallyhouse.cli.ClusterOptions;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.runtime.Scheduling;
@@ -78,6 +79,11 @@ abstract class Benchmark implements Callable<Integer> {
         return List.of();
     }
 
+    /** What its own cluster starts as a copy of. */
+    Optional<SavedCatalog> savedCatalog() {
+        return Optional.empty();
+    }
+
     /** Of a benchmark whose load several generators can share. It must then be able to {@link #merge}. */
     Optional<PartOptions> parts() {
         return Optional.empty();
@@ -134,9 +140,23 @@ abstract class Benchmark implements Callable<Integer> {
             progress.printf("Using the cluster at %s%n", given.urls());
             return Target.given(given.urls(), given.trust(), given.adminToken(), progress);
         }
+        return startCluster(savedCatalog());
+    }
+
+    final Target startCluster(Optional<SavedCatalog> saved) throws IOException, InterruptedException {
+        PrintWriter progress = spec.commandLine().getErr();
         defaultSettings().forEach(settings::putIfAbsent);
         progress.printf("Starting %d nodes under %s%n", nodes, scratch);
-        return Target.own(ScratchCluster.start(scratch, nodes, settings, jvmOptions()), progress);
+        if (saved.isEmpty()) {
+            return Target.own(ScratchCluster.start(scratch, nodes, settings, jvmOptions()), progress);
+        }
+        if (!saved.get().exists()) {
+            // A cluster keeps its settings, and this run's --set must not reach later runs.
+            saved.get().seed(_ -> ScratchCluster.start(scratch, nodes, defaultSettings(), jvmOptions()), progress);
+        }
+        return saved.get()
+                .startCopy(
+                        template -> ScratchCluster.start(scratch, nodes, settings, jvmOptions(), template), progress);
     }
 
     private ObjectNode setup(Target target) throws IOException {

@@ -16,8 +16,10 @@ import io.tallyhouse.bench.load.Verdict;
 import io.tallyhouse.bench.load.Workload;
 import io.tallyhouse.bench.load.WriterReport;
 import io.tallyhouse.bench.load.Writers;
+import io.tallyhouse.bench.scale.SavedCatalog;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.store.format.Report;
 import java.io.PrintWriter;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -130,6 +132,12 @@ final class CommitBench extends Benchmark {
 
     @Override
     Workload workload() {
+        steady.resolve(given.isNamed());
+        return peakLoad();
+    }
+
+    /** Whatever the cluster. */
+    Workload peakLoad() {
         int rate = load.rateOr(Workload.peakRateFor(CORES));
         int tables = load.tablesOr(Math.clamp(3L * rate, 1, MAX_DEFAULT_TABLES));
         Preconditions.checkArgument(liveUploads || !steady.wanted, "--steady needs live uploads");
@@ -172,22 +180,26 @@ final class CommitBench extends Benchmark {
     }
 
     @Override
+    Optional<SavedCatalog> savedCatalog() {
+        return steady.savedCatalog(nodes);
+    }
+
+    @Override
     Report run(Target target, Workload workload) throws InterruptedException {
         Part part = parts.part();
-        Plan plan = new Plan(workload, part, steady.wanted ? steady.staggerSeconds : 0);
+        Plan plan = new Plan(workload, part, steady.staggerSeconds());
         steady.tableProperties().forEach(properties::putIfAbsent);
-        TimedRun run = TimedRun.prepare(
-                target,
-                Fleet.create(target, plan.workload(), properties),
-                plan,
-                new Writers.Style(liveUploads, viaAnyNode, !noReceipts, oneCall));
+        Fleet fleet = Fleet.create(target, plan.workload(), properties);
+        steady.seed(target, scratch, Map.of(plan, fleet));
+        TimedRun run =
+                TimedRun.prepare(target, fleet, plan, new Writers.Style(liveUploads, viaAnyNode, !noReceipts, oneCall));
         RunClock clock = parts.clock(workload);
         CompletableFuture<Floor> floor = Floor.beside(target.urls(), scratch, workload, clock);
         WriterReport writers = run.measure(clock);
         Timings times = run.writers().commitTimes();
         Set<Integer> seen = new HashSet<>();
         return new CommitReport(
-                timed(),
+                timed() + steady.catalog(),
                 writers,
                 times.of(commit ->
                         part.global(commit.table()) < BUSIEST_TABLES && commit.dueNanos() >= workload.warmUpNanos()),

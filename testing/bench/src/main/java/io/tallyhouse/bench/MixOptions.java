@@ -34,6 +34,11 @@ final class MixOptions {
     @Nullable
     Long seed;
 
+    @Option(
+            names = "--engines-together",
+            description = "All stock engines fire within 4 s, once a minute, as scheduled jobs do.")
+    boolean enginesTogether;
+
     @Mixin
     SteadyOptions steady = new SteadyOptions();
 
@@ -43,20 +48,23 @@ final class MixOptions {
                 rate,
                 timedSeconds,
                 steady.leadInSeconds() + warmUpSeconds,
-                steady.wanted ? steady.staggerSeconds : 0,
+                steady.staggerSeconds(),
                 historyEvery,
                 burstTables,
+                enginesTogether,
                 Objects.requireNonNullElse(seed, Objects.requireNonNullElse(sharedSeed, freshSeed)));
     }
 
     String describe(Mix mix, boolean clusterIsNamed) {
-        return "the mixed load of seed %d%s, with history in %s; %s"
+        return "the mixed load of seed %d%s%s, with history in %s; %s%s"
                 .formatted(
                         mix.seed(),
                         mix.burstTables() == 0 ? "" : " and a burst on " + mix.burstTables() + " tables",
+                        enginesTogether ? ", its engines firing together" : "",
                         historyEvery == 1 ? "every table" : "one table in " + historyEvery,
                         steady.wanted
                                 ? "in the steady state; " + steady.shortened(clusterIsNamed)
-                                : "not the steady state");
+                                : "not the steady state",
+                        steady.catalog());
     }
 }

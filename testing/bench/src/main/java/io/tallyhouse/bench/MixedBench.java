@@ -7,7 +7,9 @@ import io.tallyhouse.bench.load.Workload;
 import io.tallyhouse.bench.mixed.Mix;
 import io.tallyhouse.bench.mixed.MixedReport;
 import io.tallyhouse.bench.mixed.MixedRun;
+import io.tallyhouse.bench.scale.SavedCatalog;
 import io.tallyhouse.client.http.RestJson;
+import io.tallyhouse.store.format.Report;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import picocli.CommandLine.Option;
         footerHeading = "%nExamples:%n",
         footer = {
             "  tallyhouse bench mixed --json mixed.json",
+            "  tallyhouse bench mixed --steady --catalog 1 --engines-together --rate 3000 --seconds 600",
             "  tallyhouse bench mixed --steady --rate 10000 --seconds 600 --part 1/3 --start-at T --url URL,URL,URL"
         })
 final class MixedBench extends Benchmark {
@@ -35,7 +38,7 @@ final class MixedBench extends Benchmark {
     @Option(
             names = "--burst",
             paramLabel = "N",
-            description = "Halfway through, N tables each get a stock engine's load and append within 4 s.")
+            description = "Once a minute, N more tables each get a stock engine's load and append within 4 s.")
     int burstTables;
 
     @Mixin
@@ -55,6 +58,7 @@ final class MixedBench extends Benchmark {
 
     @Override
     Workload workload() {
+        load.steady.resolve(given.isNamed());
         return mix().workload();
     }
 
@@ -78,8 +82,18 @@ final class MixedBench extends Benchmark {
     }
 
     @Override
+    Optional<SavedCatalog> savedCatalog() {
+        return load.steady.savedCatalog(nodes);
+    }
+
+    @Override
     Report run(Target target, Workload workload) throws InterruptedException {
-        MixedRun run = new MixedRun(target, mix(), parts.part(), load.steady.tableProperties());
+        MixedRun run = new MixedRun(
+                target,
+                mix(),
+                parts.part(),
+                load.steady.tableProperties(),
+                busy -> load.steady.seed(target, scratch, busy));
         return new Result(run.measure(load.describe(mix(), given.isNamed()), parts.clock(workload)));
     }
 

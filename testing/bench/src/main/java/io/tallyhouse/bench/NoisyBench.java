@@ -19,7 +19,9 @@ import io.tallyhouse.bench.noisy.Offence;
 import io.tallyhouse.bench.noisy.Offenders;
 import io.tallyhouse.bench.noisy.Strain;
 import io.tallyhouse.bench.noisy.Window;
+import io.tallyhouse.bench.scale.SavedCatalog;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.store.format.Report;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -95,6 +98,7 @@ final class NoisyBench extends Benchmark {
     @Override
     Workload workload() {
         Preconditions.checkArgument(scale > 0 && load.seconds > 0, "the scale and the duration must be positive");
+        load.steady.resolve(given.isNamed());
         return mix().workload();
     }
 
@@ -104,13 +108,19 @@ final class NoisyBench extends Benchmark {
     }
 
     @Override
+    Optional<SavedCatalog> savedCatalog() {
+        return load.steady.savedCatalog(nodes);
+    }
+
+    @Override
     Report run(Target target, Workload workload) throws InterruptedException {
         List<List<Offence>> stages = stages();
         Offenders offenders = new Offenders(target, scale, load.seconds, stages);
         HonestPoster poster = new HonestPoster(target);
         Map<String, String> tableProperties = new LinkedHashMap<>(load.steady.tableProperties());
         tableProperties.putAll(properties);
-        MixedRun run = new MixedRun(target, mix(), Part.WHOLE, tableProperties);
+        MixedRun run = new MixedRun(
+                target, mix(), Part.WHOLE, tableProperties, busy -> load.steady.seed(target, scratch, busy));
         RunClock clock = RunClock.startingSoon(workload);
         poster.start(clock, workload.endNanos());
         List<CompletableFuture<Noise.Result>> answers = new ArrayList<>();
@@ -152,6 +162,7 @@ final class NoisyBench extends Benchmark {
     private static Map<String, Latency> kinds(MixedRun run, HonestPoster poster, Slice slice) {
         Map<String, Latency> kinds = new LinkedHashMap<>(run.latencies(slice));
         kinds.remove(RequestKind.OTHERS_SENT_LATE_BY.key());
+        kinds.remove(RequestKind.OTHERS_WITH_NO_CONNECTION.key());
         kinds.put("upload", run.uploads(slice));
         kinds.put(HonestPoster.KIND, poster.latency(slice));
         return kinds;

@@ -8,6 +8,7 @@ import com.google.common.io.Closer;
 import io.tallyhouse.bench.http.Reply;
 import io.tallyhouse.bench.load.Fleet;
 import io.tallyhouse.bench.load.Latency;
+import io.tallyhouse.bench.load.Plan;
 import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.bench.load.TimedRun;
@@ -20,6 +21,7 @@ import io.tallyhouse.bench.noisy.Surge;
 import io.tallyhouse.bench.noisy.Window;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.store.format.Report;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +71,7 @@ final class OverloadBench extends Benchmark {
      * @param arrivedPerSecond what the generators managed to send
      * @param surgeSeconds until the surge's last answer, which is what the rate is taken over
      * @param lightDuring the part of the steady load whose tenants have at most the average number of tables
+     * @param lightConnectionWait the part of that which was spent in the generator, waiting for a connection
      * @param secondsAfter the steady load in each second after the surge was due to end
      * @param recoverySeconds how many of those passed before the first that was back to normal
      */
@@ -80,6 +84,7 @@ final class OverloadBench extends Benchmark {
             Latency before,
             Latency during,
             Latency lightDuring,
+            Latency lightConnectionWait,
             List<Latency> secondsAfter,
             long recoverySeconds,
             boolean withinTarget,
@@ -113,6 +118,7 @@ final class OverloadBench extends Benchmark {
             WriterReport.line(out, "before", before);
             WriterReport.line(out, "during", during);
             WriterReport.line(out, "light tenants", lightDuring);
+            WriterReport.line(out, "no connection", lightConnectionWait);
             WriterReport.line(
                     out, "recovery", (recoverySeconds == CALM_SECONDS ? "none in " : "") + recoverySeconds + " s");
             WriterReport.line(out, "target", withinTarget ? "met" : "MISSED");
@@ -159,9 +165,9 @@ final class OverloadBench extends Benchmark {
         Latency during = times.between(start.toNanos(), endNanos);
         List<Fleet.Member> tables = steady.fleet().tables();
         Multiset<Tenant> owners = HashMultiset.create(Lists.transform(tables, Fleet.Member::tenant));
-        Latency light = times.of(commit -> commit.dueNanos() >= start.toNanos()
+        Predicate<Plan.Entry> light = commit -> commit.dueNanos() >= start.toNanos()
                 && commit.dueNanos() < endNanos
-                && owners.count(tables.get(commit.table()).tenant()) <= tables.size() / workload.tenants());
+                && owners.count(tables.get(commit.table()).tenant()) <= tables.size() / workload.tenants();
         List<Latency> after = IntStream.range(0, CALM_SECONDS)
                 .mapToObj(second -> times.between(
                         endNanos + TimeUnit.SECONDS.toNanos(second), endNanos + TimeUnit.SECONDS.toNanos(second + 1)))
@@ -186,8 +192,8 @@ final class OverloadBench extends Benchmark {
         }
         double surgeSeconds = (lastAnswerNanos - start.toNanos()) / 1e9;
         long rate = Math.round(acknowledged / surgeSeconds);
-        long arrived =
-                Math.round((offered - misses.getOrDefault("commit: " + Reply.NOT_SENT.kind(), 0L)) / surgeSeconds);
+        long arrived = Math.round(
+                (offered - misses.getOrDefault("commit: " + Reply.notSent(0).kind(), 0L)) / surgeSeconds);
         boolean withinTarget = arrived >= 0.9 * TIMES_CAPACITY * capacity
                 && rate >= 0.9 * capacity
                 && recoverySeconds <= RECOVERY_SECONDS;
@@ -199,7 +205,8 @@ final class OverloadBench extends Benchmark {
                 misses,
                 before,
                 during,
-                light,
+                times.of(light),
+                steady.writers().connectionWaits().of(light),
                 after,
                 recoverySeconds,
                 withinTarget,

@@ -20,8 +20,7 @@ import io.tallyhouse.bench.scale.ScaleResults;
 import io.tallyhouse.bench.scale.ScaleStage;
 import io.tallyhouse.bench.scale.Size;
 import io.tallyhouse.bench.steady.Everyday;
-import io.tallyhouse.client.ClusterStatus;
-import io.tallyhouse.server.config.NodeConfig;
+import io.tallyhouse.store.format.Report;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -125,15 +124,12 @@ final class ScaleBench extends Benchmark {
         var _ = Size.times(factor);
         CommitBench peak = new CommitBench();
         peak.load = load;
-        return peak.workload();
+        return peak.peakLoad();
     }
 
     @Override
     Report run(Target target, Workload workload) throws InterruptedException {
-        List<ClusterStatus.Shard> shards = target.admin().cluster().shards();
-        try (CatalogPeer peer = nodeConfig == null
-                ? new CatalogPeer(target.ownCluster(), shards)
-                : new CatalogPeer(NodeConfig.read(nodeConfig), scratch, shards)) {
+        try (CatalogPeer peer = CatalogPeer.join(target, nodeConfig, scratch)) {
             return seedOnly ? seed(target, peer) : new ScaleReport(measure(target, peer, workload));
         } catch (IOException failed) {
             throw new UncheckedIOException(failed);

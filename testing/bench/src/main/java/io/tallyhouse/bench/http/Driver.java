@@ -57,9 +57,9 @@ public final class Driver implements AutoCloseable {
         return timed(trust, CORES / 2, affordableConnections(nodes, 0.5));
     }
 
-    /** For a few more timed requests, which should not queue in the generator behind the main load's bursts. */
+    /** For other timed requests, which should not queue in the generator behind the main load's bursts. */
     public static Driver secondary(SSLContext trust, int nodes) {
-        return timed(trust, 1, affordableConnections(nodes, 0.25));
+        return timed(trust, CORES / 8, affordableConnections(nodes, 0.2));
     }
 
     private static Driver timed(SSLContext trust, int threads, int connectionsPerNode) {
@@ -82,10 +82,10 @@ public final class Driver implements AutoCloseable {
     }
 
     /** The request is built on a driver thread, and the future completes on it, so neither may block. */
-    public CompletableFuture<Reply> send(URI node, Supplier<ByteBuf> request) {
+    public CompletableFuture<Reply> send(URI node, String tenant, Supplier<ByteBuf> request) {
         return lanes.computeIfAbsent(node, this::openLanes)
                 .get(ThreadLocalRandom.current().nextInt(threads))
-                .send(request);
+                .send(tenant, request);
     }
 
     public static InetSocketAddress addressOf(URI node) {

@@ -10,6 +10,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
@@ -31,14 +33,22 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
     private static final int MAX_REPLY_BYTES = 64 << 20;
 
-    private record Pending(Supplier<ByteBuf> request, CompletableFuture<Reply> reply, long queuedNanos) {}
+    private record Pending(Supplier<ByteBuf> request, CompletableFuture<Reply> reply, long queuedNanos) {
+        long waitedNanos() {
+            return System.nanoTime() - queuedNanos;
+        }
+
+        void giveUp() {
+            reply.complete(Reply.notSent(waitedNanos()));
+        }
+    }
 
     private final EventLoop thread;
     private final Bootstrap dialler;
     private final int maxConnections;
     private final long longestQueueingNanos;
     private final Deque<Connection> idle = new ArrayDeque<>();
-    private final Deque<Pending> waiting = new ArrayDeque<>();
+    private final TenantQueues<Pending> waiting = new TenantQueues<>();
     private int connections;
     private int dialling;
 
@@ -65,21 +75,21 @@ final class Lane {
         });
     }
 
-    CompletableFuture<Reply> send(Supplier<ByteBuf> request) {
+    CompletableFuture<Reply> send(String tenant, Supplier<ByteBuf> request) {
         Pending pending = new Pending(request, new CompletableFuture<>(), System.nanoTime());
         thread.execute(() -> {
-            waiting.add(pending);
+            waiting.add(tenant, pending);
             dispatch();
         });
         return pending.reply();
     }
 
     private void dispatch() {
-        while (!waiting.isEmpty() && System.nanoTime() - waiting.element().queuedNanos() > longestQueueingNanos) {
-            waiting.remove().reply().complete(Reply.NOT_SENT);
+        while (!waiting.isEmpty() && waiting.oldest().waitedNanos() > longestQueueingNanos) {
+            waiting.removeOldest().giveUp();
         }
         while (!waiting.isEmpty() && !idle.isEmpty()) {
-            idle.pop().carry(waiting.remove());
+            idle.pop().carry(waiting.removeNext());
         }
         while (dialling < waiting.size() && connections < maxConnections && !thread.isShuttingDown()) {
             connections++;
@@ -94,8 +104,9 @@ final class Lane {
         dialling--;
         if (!connected) {
             connections--;
-            Optional.ofNullable(waiting.poll())
-                    .ifPresent(pending -> pending.reply().complete(Reply.NOT_SENT));
+            if (!waiting.isEmpty()) {
+                waiting.removeOldest().giveUp();
+            }
         }
         dispatch();
     }
@@ -103,12 +114,14 @@ final class Lane {
     private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         private final Channel channel;
         private @Nullable CompletableFuture<Reply> reply;
+        private long waitedNanos;
 
         Connection(Channel channel) {
             this.channel = channel;
         }
 
         void carry(Pending pending) {
+            waitedNanos = pending.waitedNanos();
             try {
                 var _ = channel.writeAndFlush(pending.request().get(), channel.voidPromise());
                 reply = pending.reply();
@@ -134,7 +147,9 @@ final class Lane {
                     response.headers().get(Rest.LEADER_HEADER),
                     response.headers().get(UploadReceipts.HEADER),
                     response.headers().get(HomeGroups.HEADER),
-                    ByteBufUtil.getBytes(response.content())));
+                    response.headers().contains(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP, true),
+                    ByteBufUtil.getBytes(response.content()),
+                    waitedNanos));
             if (HttpUtil.isKeepAlive(response)) {
                 idle.push(this);
                 dispatch();
@@ -147,7 +162,7 @@ final class Lane {
         public void channelInactive(ChannelHandlerContext context) {
             connections--;
             idle.remove(this);
-            finish(Reply.LOST);
+            finish(Reply.lost(waitedNanos));
             dispatch();
         }
 

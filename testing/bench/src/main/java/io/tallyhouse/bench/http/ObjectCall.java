@@ -29,8 +29,8 @@ public record ObjectCall(URI front, ByteBuf request) {
         return signed(anyFront(keys), keys, "GET", location, Map.of(), new byte[0]);
     }
 
-    public CompletableFuture<Reply> send(Driver driver) {
-        return driver.send(front, () -> request);
+    public CompletableFuture<Reply> send(Driver driver, String tenant) {
+        return driver.send(front, tenant, () -> request);
     }
 
     private static URI anyFront(StorageKeys keys) {

@@ -2,27 +2,58 @@ package io.tallyhouse.bench.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** What came of one request. The two statuses below 100 are ours. */
+/**
+ * What came of one request. The two statuses below 100 are ours.
+ *
+ * @param waitedNanos for a connection, in the generator
+ */
 @SuppressWarnings("ArrayRecordComponent")
 public record Reply(
         int status,
         @Nullable String leader,
         @Nullable String receipt,
         @Nullable String homeGroups,
-        byte[] body) {
+        boolean gzipped,
+        byte[] body,
+        long waitedNanos) {
+    private static final int NOT_SENT = 1;
+    private static final int LOST = 2;
+
     /** It certainly did not reach the server. */
-    public static final Reply NOT_SENT = new Reply(1, null, null, null, new byte[0]);
+    public static Reply notSent(long waitedNanos) {
+        return new Reply(NOT_SENT, null, null, null, false, new byte[0], waitedNanos);
+    }
+
     /** It was sent, and the connection broke or stayed silent. */
-    public static final Reply LOST = new Reply(2, null, null, null, new byte[0]);
+    static Reply lost(long waitedNanos) {
+        return new Reply(LOST, null, null, null, false, new byte[0], waitedNanos);
+    }
+
+    /** The body, decompressed if need be. */
+    public byte[] content() {
+        if (!gzipped) {
+            return body;
+        }
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(body), Math.max(1, body.length))) {
+            return in.readAllBytes();
+        } catch (IOException damaged) {
+            throw new UncheckedIOException(damaged);
+        }
+    }
 
     public boolean isSuccess() {
         return status == 200;
     }
 
     public boolean isUnknown() {
-        return status == LOST.status || status >= 500;
+        return status == LOST || status >= 500;
     }
 
     public boolean isFromServer() {
@@ -30,7 +61,7 @@ public record Reply(
     }
 
     public String text() {
-        return new String(body, UTF_8);
+        return new String(content(), UTF_8);
     }
 
     public String kind() {

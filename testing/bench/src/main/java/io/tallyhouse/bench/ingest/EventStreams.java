@@ -154,7 +154,7 @@ public final class EventStreams {
                 .to(node, to.tenant().token())
                 .header("Idempotency-Key", key);
         return CompletableFuture.supplyAsync(() -> body(number))
-                .thenCompose(body -> target.driver().send(node, () -> request.body(body)))
+                .thenCompose(body -> target.driver().send(node, to.tenant().name(), () -> request.body(body)))
                 .thenApply(reply -> new Post(number, table, key, dueNanos, System.nanoTime() - startNanos, reply));
     }
 

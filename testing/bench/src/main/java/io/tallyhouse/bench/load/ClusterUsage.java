@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
  *
  * @param nodes those that are counted: they answered both scrapes, and did not restart
  * @param cpuMicros of the nodes and their children, living and exited
+ * @param stolenMicros CPU time that the nodes' virtual machines wanted and their hosts gave to others
  * @param packets sent by the nodes' machines. Like flushes and bytes, they include other programs' there
  */
 public record ClusterUsage(
@@ -28,6 +29,8 @@ public record ClusterUsage(
         int nodesAsked,
         long cpuMicros,
         long childrenCpuMicros,
+        long stolenMicros,
+        long elapsedMicros,
         long packets,
         long flushes,
         long writtenBytes,
@@ -88,6 +91,8 @@ public record ClusterUsage(
                 nodesAsked,
                 ofNodes.in(metrics -> metrics.cpuNanos() / 1e3),
                 ofNodes.in(metrics -> metrics.childrenCpuNanos() / 1e3),
+                ofMachines.in(metrics -> 1e6 * metrics.sum("machine_cpu_stolen_seconds_total")),
+                ofNodes.in(metrics -> 1e6 * metrics.sum("process_uptime_seconds")) / Math.max(1, nodes.size()),
                 ofMachines.in("machine_sent_packets_total"),
                 ofMachines.in("machine_disk_flushes_total"),
                 ofMachines.in("machine_disk_written_bytes_total"),
@@ -117,6 +122,13 @@ public record ClusterUsage(
                 nodes,
                 nodesAsked);
         line(out, "", "%.2f files compacted, %.2f objects collected", compactedFiles / each, collectedObjects / each);
+        double elapsed = Math.max(1, elapsedMicros);
+        line(
+                out,
+                "cores",
+                "%.2f used by the nodes, %.2f stolen by their hosts",
+                cpuMicros / elapsed,
+                stolenMicros / elapsed);
         atStart.due.forEach(
                 (chore, due) -> line(out, chore, "%s, then %s", due, Objects.requireNonNull(atEnd.due.get(chore))));
         line(out, "live files", "%,d, then %,d", atStart.liveFiles, atEnd.liveFiles);

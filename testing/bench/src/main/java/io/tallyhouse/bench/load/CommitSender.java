@@ -41,7 +41,8 @@ final class CommitSender {
         UUID key = key(keyTimeMs, index);
         return driver.send(
                         node,
-                        style.inOneCall()
+                        member.tenant().name(),
+                        style.inOneCall() && !commit.isHistory()
                                 ? post(node, member, plan.file(commit, 0).parquet(), key)
                                 : () -> request(node, member, commit, key))
                 .thenApply(reply -> {

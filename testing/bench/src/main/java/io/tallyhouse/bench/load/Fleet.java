@@ -38,7 +38,7 @@ public record Fleet(List<Tenant> tenants, List<Member> tables) {
             Target target, Workload workload, Map<String, String> tableProperties, IntUnaryOperator columnsOf) {
         List<Tenant> tenants =
                 Parallel.map("Creating tenants", workload.tenants(), Parallel.callers(), target.progress(), _ -> {
-                    Tenant tenant = target.createTenant();
+                    Tenant tenant = target.takeTenant();
                     tenant.createNamespace(NAMESPACE);
                     return tenant;
                 });

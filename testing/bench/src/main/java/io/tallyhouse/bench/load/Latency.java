@@ -5,6 +5,8 @@ import io.tallyhouse.bench.http.Driver;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
@@ -36,11 +38,14 @@ public record Latency(
         return of(micros, misses.sum());
     }
 
-    public Latency plus(Latency other) {
+    public static Latency sum(Collection<Latency> parts) {
         Histogram micros = new Histogram(3);
-        micros.add(decoded());
-        micros.add(other.decoded());
-        return of(micros, misses + other.misses);
+        parts.forEach(part -> micros.add(part.decoded()));
+        return of(micros, parts.stream().mapToLong(Latency::misses).sum());
+    }
+
+    public Latency plus(Latency other) {
+        return sum(List.of(this, other));
     }
 
     private Histogram decoded() {

@@ -2,15 +2,10 @@ package io.tallyhouse.bench.load;
 
 import io.tallyhouse.bench.data.EventFile;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /** Every commit of a run, fixed before it starts, so that nothing the server does can change when one is due. */
 public final class Plan {
@@ -18,14 +13,20 @@ public final class Plan {
     private static final double FIRST_RATE_SHARE = 0.05;
 
     /** Its files have the serials from {@code firstFile}. One that is due before 0 is history, landed beforehand. */
-    public record Entry(long dueNanos, int table, int firstFile, int files) {}
+    public record Entry(long dueNanos, int table, int firstFile, int files) {
+        public boolean isHistory() {
+            return dueNanos < 0;
+        }
+
+        public boolean isOfPastDays() {
+            return dueNanos <= -TimeUnit.DAYS.toNanos(1);
+        }
+    }
 
     /** Always gives the same file for the same arguments. */
     public interface Contents {
         EventFile file(Entry commit, int ordinal);
     }
-
-    private record CatchUp(double nanos, int table) {}
 
     private final Workload workload;
     private final List<Entry> commits = new ArrayList<>();
@@ -41,16 +42,16 @@ public final class Plan {
     /**
      * One generator's commits, which with the other parts' make up exactly the whole load.
      *
-     * @param staggerSeconds if not 0, the warm-up climbs by starting tables over that long, as {@link Stagger} says
+     * @param staggerSeconds if not 0, tables first get the files of a {@link Stagger}, over that long
      */
     public Plan(Workload whole, Part part, int staggerSeconds) {
         this(whole, part, staggerSeconds, 0, 0);
     }
 
-    /** Commits of the caller's own making, in the order in which they are due, with files numbered from 0. */
+    /** Commits of the caller's own making, in the order in which they are due, with files numbered consecutively. */
     public Plan(Workload workload, List<Entry> entries, Contents contents) {
         this.workload = workload;
-        this.firstFile = 0;
+        this.firstFile = entries.isEmpty() ? 0 : entries.getFirst().firstFile();
         this.firstDay = 0;
         this.contents = contents;
         commits.addAll(entries);
@@ -63,40 +64,24 @@ public final class Plan {
         this.firstDay = firstDay;
         this.contents = this::uniformFile;
         Zipf tables = new Zipf(whole.tables(), whole.skew());
-        double[] startNanos = new double[whole.tables()];
-        Queue<CatchUp> catchUps =
-                staggerSeconds == 0 ? new ArrayDeque<>() : stagger(whole, tables, staggerSeconds, startNanos);
+        if (staggerSeconds > 0) {
+            Stagger.batches(whole, staggerSeconds)
+                    .forEach(batch -> add(part, batch.dueNanos(), batch.table(), batch.files()));
+        }
         SplittableRandom random = new SplittableRandom(whole.seed());
         for (double nanos = 0; nanos < whole.endNanos(); ) {
-            while (!catchUps.isEmpty() && catchUps.element().nanos() <= nanos) {
-                CatchUp owed = catchUps.remove();
-                add(part, owed.nanos(), owed.table(), whole.filesPerCommit());
-            }
+
             int count = random.nextDouble() < whole.largeShare() ? Workload.LARGE_COMMIT_FILES : whole.filesPerCommit();
-            int table = tables.draw(random);
-            if (nanos >= startNanos[table]) {
-                add(part, nanos, table, count);
-            }
-            nanos += 1e9 * random.nextExponential() / (staggerSeconds == 0 ? rateAt(whole, nanos) : whole.rate());
+            add(part, (long) nanos, tables.draw(random), count);
+            nanos += 1e9 * random.nextExponential() / rateAt(whole, nanos);
         }
     }
 
-    /** Fills in when each table starts, and returns the commits to be made up. */
-    private static Queue<CatchUp> stagger(Workload whole, Zipf tables, int seconds, double[] startNanos) {
-        SplittableRandom random = new SplittableRandom(whole.seed()).split();
-        Queue<CatchUp> catchUps = new PriorityQueue<>(Comparator.comparingDouble(CatchUp::nanos));
-        IntStream.range(0, whole.tables()).forEach(table -> {
-            Stagger stagger = new Stagger(seconds, whole.rate() * tables.share(table), whole.filesPerCommit(), random);
-            startNanos[table] = stagger.startNanos();
-            stagger.catchUpNanos(random).forEach(nanos -> catchUps.add(new CatchUp(nanos, table)));
-        });
-        return catchUps;
-    }
-
-    private void add(Part part, double nanos, int table, int count) {
+    private void add(Part part, long nanos, int table, int count) {
         if (part.has(table)) {
             long tickNanos = Math.max(1, TimeUnit.MILLISECONDS.toNanos(workload.tickMs()));
-            commits.add(new Entry((long) nanos / tickNanos * tickNanos, part.local(table), firstFile + files, count));
+            commits.add(new Entry(
+                    Math.floorDiv(nanos, tickNanos) * tickNanos, part.local(table), firstFile + files, count));
             files += count;
         }
     }
@@ -130,7 +115,7 @@ public final class Plan {
 
     /** How many commits, at the start, are history. */
     public int history() {
-        return (int) commits.stream().takeWhile(commit -> commit.dueNanos() < 0).count();
+        return (int) commits.stream().takeWhile(Entry::isHistory).count();
     }
 
     public int files() {
@@ -147,7 +132,7 @@ public final class Plan {
 
     private EventFile uniformFile(Entry commit, int ordinal) {
         long dayMicros = TimeUnit.DAYS.toMicros(1);
-        double days = commit.dueNanos() / 1e9 / workload.daySeconds();
+        double days = Math.max(0, commit.dueNanos()) / 1e9 / workload.daySeconds();
         return new EventFile(
                 commit.firstFile() + ordinal,
                 startMicros() + (long) (days * dayMicros),

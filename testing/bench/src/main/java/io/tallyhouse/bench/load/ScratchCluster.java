@@ -24,13 +24,25 @@ public final class ScratchCluster implements AutoCloseable {
         this.directory = directory;
     }
 
+    /** Puts a stopped cluster's files in the new directory. */
+    public interface Template {
+        void copyTo(Path directory) throws IOException;
+    }
+
     public static ScratchCluster start(
             Path parent, int nodeCount, Map<String, String> settings, List<String> jvmOptions)
+            throws IOException, InterruptedException {
+        return start(parent, nodeCount, settings, jvmOptions, _ -> {});
+    }
+
+    public static ScratchCluster start(
+            Path parent, int nodeCount, Map<String, String> settings, List<String> jvmOptions, Template template)
             throws IOException, InterruptedException {
         ScratchCluster scratch =
                 new ScratchCluster(Files.createTempDirectory(Files.createDirectories(parent), "tallyhouse-"));
         Runtime.getRuntime().addShutdownHook(scratch.onInterrupt);
         try {
+            template.copyTo(scratch.directory);
             scratch.nodes = LocalCluster.startTemporary(scratch.directory, nodeCount, settings, jvmOptions);
             return scratch;
         } catch (IOException | InterruptedException | RuntimeException failed) {
@@ -41,6 +53,10 @@ public final class ScratchCluster implements AutoCloseable {
 
     public LocalCluster nodes() {
         return Objects.requireNonNull(nodes);
+    }
+
+    public Path directory() {
+        return directory;
     }
 
     public List<URI> urls() {

@@ -1,45 +1,56 @@
 package io.tallyhouse.bench.load;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.DoubleStream;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
- * Starts each table at a time of its own, so that when the stagger ends they are spread evenly over the stages between
- * two compactions. Tables that started together would take several cycles to get there.
+ * Gives each table the small files that it would have at a random moment between two compactions. Tables that started
+ * empty together would take several cycles to spread out so.
  */
 public final class Stagger {
+    /** Few enough that a commit to a typical table is not limited as a large one. */
+    public static final int FILES_PER_COMMIT = 16;
+
     // When a table gets its turn, as docs/guides/maintenance.md gives it.
-    private static final double ENOUGH_FILES = 64;
-    private static final double CROWD_FILES = 128;
+    private static final int ENOUGH_FILES = 64;
+    private static final int CROWD_FILES = 128;
     private static final double SHORTEST_WAIT_SECONDS = 600;
     private static final double LONGEST_WAIT_SECONDS = 900;
 
-    private final double seconds;
-    private final double commitsPerSecond;
-    private final double ageSeconds;
+    /** A commit before the run. */
+    record Batch(long dueNanos, int table, int files) {}
 
-    /** For one table. */
-    public Stagger(int seconds, double commitsPerSecond, double filesPerCommit, SplittableRandom random) {
-        this.seconds = seconds;
-        this.commitsPerSecond = commitsPerSecond;
-        double files = commitsPerSecond * filesPerCommit;
-        double shortest = Math.min(SHORTEST_WAIT_SECONDS, ENOUGH_FILES / files);
-        double longest = Math.min(LONGEST_WAIT_SECONDS, CROWD_FILES / files);
-        // It starts when a table in the steady state would next have a turn. That one is likelier to be in a long
-        // cycle.
-        double cycle = Math.sqrt(random.nextDouble(shortest * shortest, longest * longest));
-        // Busy tables are spread further, so that they too come in gradually.
-        ageSeconds = longest - random.nextDouble() * cycle + random.nextDouble() * Math.max(0, seconds - longest);
+    private Stagger() {}
+
+    /**
+     * In the order in which they are due. They take some seconds, since a table that fills at once is compacted at once.
+     */
+    static List<Batch> batches(Workload workload, int seconds) {
+        SplittableRandom random = new SplittableRandom(workload.seed()).split();
+        Zipf tables = new Zipf(workload.tables(), workload.skew());
+        int[] files = IntStream.range(0, workload.tables())
+                .map(table -> drawFiles(tables.share(table) * workload.rate() * workload.filesPerCommit(), random))
+                .toArray();
+        List<Batch> batches = new ArrayList<>();
+        for (int given = 0; given < CROWD_FILES; given += FILES_PER_COMMIT) {
+            long dueNanos = TimeUnit.SECONDS.toNanos(seconds) / CROWD_FILES * (given - CROWD_FILES);
+            for (int table = 0; table < files.length; table++) {
+                if (files[table] > given) {
+                    batches.add(new Batch(dueNanos, table, Math.min(FILES_PER_COMMIT, files[table] - given)));
+                }
+            }
+        }
+        return batches;
     }
 
-    /** Its commits before this moment of the run are left out. */
-    public double startNanos() {
-        return (seconds - ageSeconds) * 1e9;
-    }
-
-    /** For a table that should have started before the run: when it makes up those commits, mostly early on. */
-    public DoubleStream catchUpNanos(SplittableRandom random) {
-        long owed = Math.round(Math.max(0, ageSeconds - seconds) * commitsPerSecond);
-        return random.doubles(owed).map(draw -> (1 - Math.sqrt(draw)) * seconds * 1e9);
+    private static int drawFiles(double filesPerSecond, SplittableRandom random) {
+        double fewest = Math.min(ENOUGH_FILES, SHORTEST_WAIT_SECONDS * filesPerSecond);
+        double most = Math.min(CROWD_FILES, LONGEST_WAIT_SECONDS * filesPerSecond);
+        // A random moment is likelier to fall in a long cycle.
+        double cycle = Math.sqrt(fewest * fewest + random.nextDouble() * (most * most - fewest * fewest));
+        return (int) Math.round(most - random.nextDouble() * cycle);
     }
 }

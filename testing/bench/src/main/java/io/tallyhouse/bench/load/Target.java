@@ -22,8 +22,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,8 @@ public final class Target implements AutoCloseable {
     private final String tenantPrefix = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
     private final AtomicInteger tenantsNamed = new AtomicInteger();
     private final List<TenantCredentials> tenants = Collections.synchronizedList(new ArrayList<>());
+
+    private final Queue<TenantCredentials> seededTenants = new ConcurrentLinkedQueue<>();
 
     private Target(
             List<URI> urls,
@@ -118,6 +122,17 @@ public final class Target implements AutoCloseable {
         return signIn(credentials);
     }
 
+    /** Tenants that were there before the run, with the largest first. */
+    public void adopt(List<TenantCredentials> seeded) {
+        seededTenants.addAll(seeded);
+    }
+
+    /** A seeded one while there are any, so that busy tables' rows lie among the seeded rows. */
+    Tenant takeTenant() {
+        TenantCredentials seeded = seededTenants.poll();
+        return seeded == null ? createTenant() : signIn(seeded);
+    }
+
     public Tenant signIn(TenantCredentials credentials) {
         return house.tenant(credentials);
     }
@@ -151,6 +166,7 @@ public final class Target implements AutoCloseable {
                 urls,
                 node -> scraper.send(
                         node,
+                        "",
                         () -> new RawRequest("GET", "/metrics")
                                 .to(node, adminToken)
                                 .body(new byte[0])));

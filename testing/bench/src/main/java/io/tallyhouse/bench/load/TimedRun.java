@@ -62,10 +62,12 @@ public record TimedRun(
                         before.nodes(), after.nodes(), target.urls().size()),
                 (after.generatorNanos() - before.generatorNanos()) / 1000,
                 writers.lateness().timed(),
+                writers.connectionWaits().timed(),
                 writers.commitTimes().between(0, workload.warmUpNanos()),
                 upload(),
                 writers.ledger().troubles(),
-                writers.commitTimes().windows());
+                writers.commitTimes().windows(),
+                writers.writeTimes().windows());
     }
 
     public Verdict check(long keptFromMicros) {

@@ -3,15 +3,19 @@ package io.tallyhouse.bench.load;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** One time for each commit of a plan. They are kept singly, so a report can slice them by time, tenant or table. */
 public final class Timings {
+    static final int STRETCH_SECONDS = 10;
+
     private static final long MISS = -1;
     private static final int WORST_WINDOWS = 5;
 
@@ -24,6 +28,20 @@ public final class Timings {
                             window -> -window.latency().p99Ms()))
                     .limit(WORST_WINDOWS)
                     .toList();
+        }
+
+        /** The ten consecutive seconds with the highest p99, under the first one's number. A shorter run is taken whole. */
+        static Window worstStretch(List<Window> windows) {
+            NavigableMap<Long, Latency> bySecond = new TreeMap<>();
+            windows.forEach(window -> bySecond.put(window.second(), window.latency()));
+            long lastStart = bySecond.isEmpty() ? 0 : Math.max(0, bySecond.lastKey() + 1 - STRETCH_SECONDS);
+            return LongStream.rangeClosed(0, lastStart)
+                    .mapToObj(start -> new Window(
+                            start,
+                            Latency.sum(bySecond.subMap(start, start + STRETCH_SECONDS)
+                                    .values())))
+                    .max(Comparator.comparingDouble(window -> window.latency().p99Ms()))
+                    .orElseThrow();
         }
 
         static List<Window> plus(List<Window> some, List<Window> others) {
@@ -46,6 +64,10 @@ public final class Timings {
 
     void record(int commit, boolean succeeded, long intendedNanos) {
         nanos[commit] = succeeded ? System.nanoTime() - intendedNanos : MISS;
+    }
+
+    void add(int commit, long moreNanos) {
+        nanos[commit] += moreNanos;
     }
 
     public Latency of(Predicate<Plan.Entry> which) {

@@ -52,13 +52,14 @@ final class Uploads {
     }
 
     /** Builds and signs on the calling thread. What it returns makes one attempt. */
-    Supplier<CompletableFuture<Reply>> prepare(Table table, EventFile file) {
+    Supplier<CompletableFuture<Reply>> prepare(Fleet.Member member, EventFile file) {
+        Table table = member.table();
         byte[] content = file.parquet();
         sizeBytes[file.serial() - firstFile] = content.length;
         StorageKeys keys = table.storage().keys();
         String location = file.location(table.location());
         ObjectCall put = ObjectCall.put(routes.frontFor(keys.endpoints(), location), keys, location, content);
-        return () -> put.send(driver).thenApply(reply -> {
+        return () -> put.send(driver, member.tenant().name()).thenApply(reply -> {
             if (reply.homeGroups() != null) {
                 routes.learn(put.front(), reply.homeGroups());
             }
@@ -69,9 +70,9 @@ final class Uploads {
         });
     }
 
-    void putOrFail(Table table, EventFile file) {
+    void putOrFail(Fleet.Member member, EventFile file) {
         for (int attempt = 1; ; attempt++) {
-            Reply reply = Futures.await(prepare(table, file).get());
+            Reply reply = Futures.await(prepare(member, file).get());
             if (reply.isSuccess()) {
                 return;
             }

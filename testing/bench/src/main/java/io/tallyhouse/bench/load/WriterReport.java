@@ -12,6 +12,7 @@ import java.util.TreeMap;
  *
  * @param write the whole wait from when a write was due, with its upload if that is live
  * @param acknowledgedMeanwhile between the two scrapes of {@code usage}, at the ends of the timed part
+ * @param connectionWait the part of {@code write} that was spent in the generator, waiting for a connection
  * @param windows of the commits
  */
 public record WriterReport(
@@ -22,10 +23,12 @@ public record WriterReport(
         ClusterUsage usage,
         long generatorCpuMicros,
         Latency generatorLateness,
+        Latency connectionWait,
         Latency warmUp,
         Upload upload,
         Map<String, Ledger.Trouble> misses,
-        List<Timings.Window> windows) {
+        List<Timings.Window> windows,
+        List<Timings.Window> writeWindows) {
 
     /** Unless they were live, files went up before the clock started, in a closed loop that kept the store saturated. */
     public record Upload(boolean live, long files, long filesPerSecond, Latency latency, List<Timings.Window> windows) {
@@ -47,6 +50,16 @@ public record WriterReport(
     @JsonProperty(access = JsonProperty.Access.READ_ONLY)
     public List<Timings.Window> worstWindows() {
         return Timings.Window.worst(windows);
+    }
+
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public Timings.Window worstTenSecondsOfCommits() {
+        return Timings.Window.worstStretch(windows);
+    }
+
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public Timings.Window worstTenSecondsOfWrites() {
+        return Timings.Window.worstStretch(writeWindows);
     }
 
     /** All that the nodes and their children did meanwhile, maintenance and live uploads included. */
@@ -72,10 +85,12 @@ public record WriterReport(
                 usage.or(other.usage),
                 generatorCpuMicros + other.generatorCpuMicros,
                 generatorLateness.plus(other.generatorLateness),
+                connectionWait.plus(other.connectionWait),
                 warmUp.plus(other.warmUp),
                 upload.plus(other.upload),
                 allMisses,
-                Timings.Window.plus(windows, other.windows));
+                Timings.Window.plus(windows, other.windows),
+                Timings.Window.plus(writeWindows, other.writeWindows));
     }
 
     public void print(PrintWriter out) {
@@ -85,6 +100,10 @@ public record WriterReport(
         }
         line(out, "rate", String.format(Locale.ROOT, "%,d acknowledged a second", acknowledgedPerSecond));
         worstWindows().stream().limit(3).forEach(window -> line(out, "second " + window.second(), window.latency()));
+        printWorst(out, "commits", worstTenSecondsOfCommits());
+        if (upload.live()) {
+            printWorst(out, "writes", worstTenSecondsOfWrites());
+        }
         line(out, "warm-up", warmUp);
         if (upload.latency().count() > 0) {
             printUploads(out);
@@ -96,8 +115,16 @@ public record WriterReport(
                         .formatted(serverCpuMicrosPerCommit(), generatorCpuMicrosPerCommit()));
         usage.print(out, acknowledgedMeanwhile);
         line(out, "sent late by", generatorLateness);
+        line(out, "no connection", connectionWait);
         misses.forEach((kind, trouble) ->
                 line(out, "missed", "%d x %s %s".formatted(trouble.count(), kind, trouble.example())));
+    }
+
+    private static void printWorst(PrintWriter out, String what, Timings.Window worst) {
+        line(
+                out,
+                "worst " + Timings.STRETCH_SECONDS + " s",
+                "of %s %s from second %d".formatted(what, worst.latency(), worst.second()));
     }
 
     private void printUploads(PrintWriter out) {

@@ -2,7 +2,6 @@ package io.tallyhouse.bench.load;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.http.Reply;
-import io.tallyhouse.client.Table;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import java.time.Duration;
@@ -44,6 +43,7 @@ public final class Writers {
     private final Timings uploadTimes;
     private final Timings writeTimes;
     private final Timings lateness;
+    private final Timings connectionWaits;
     private final CountDownLatch unfinished;
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
 
@@ -60,18 +60,37 @@ public final class Writers {
         this.uploadTimes = new Timings(plan);
         this.writeTimes = new Timings(plan);
         this.lateness = new Timings(plan);
+        this.connectionWaits = new Timings(plan);
         this.unfinished = new CountDownLatch(plan.commits() - plan.history());
     }
 
     /** Lands the plan's history. Unless uploads are live, it then uploads every file as fast as the store takes them. */
     public void prepare() {
         int history = plan.history();
-        if (history > 0) {
-            Parallel.forEach("Writing tables' histories", history, 2 * Parallel.callers(), target.progress(), index -> {
-                upload(index);
-                land(index);
-                uploads.forgetReceipts(plan.commit(index));
-            });
+        int old = (int) IntStream.range(0, history)
+                .filter(index -> plan.commit(index).isOfPastDays())
+                .count();
+        if (old > 0) {
+            Parallel.forEach(
+                    "Writing tables' histories",
+                    old,
+                    2 * Parallel.callers(),
+                    target.progress(),
+                    index -> write(index, index + 1));
+        }
+        if (history > old) {
+            RunClock pace = RunClock.startingAt(
+                    Instant.now().minusNanos(plan.commit(old).dueNanos()));
+            Parallel.forEach(
+                    "Writing the files that await compaction",
+                    history - old,
+                    4 * Parallel.callers(),
+                    target.progress(),
+                    at -> {
+                        Uninterruptibles.sleepUninterruptibly(
+                                Duration.ofNanos(plan.commit(old + at).dueNanos() - pace.elapsedNanos()));
+                        write(old + at, old + at + 1);
+                    });
         }
         if (style.liveUploads() || plan.files() == 0) {
             return;
@@ -82,6 +101,15 @@ public final class Writers {
                 2 * Parallel.callers(),
                 target.progress(),
                 at -> upload(history + at));
+    }
+
+    /** Untimed: uploads the files of a range of commits, and then lands each in turn. */
+    public void write(int from, int to) {
+        IntStream.range(from, to).forEach(this::upload);
+        for (int index = from; index < to; index++) {
+            land(index);
+            uploads.forgetReceipts(plan.commit(index));
+        }
     }
 
     private void upload(int index) {
@@ -152,6 +180,11 @@ public final class Writers {
         return lateness;
     }
 
+    /** How long each write waited in the generator for connections: its slowest upload, and then its commit. */
+    public Timings connectionWaits() {
+        return connectionWaits;
+    }
+
     private void start(int index, long dueNanos, RunClock clock) {
         CompletableFuture<?> done = style.liveUploads()
                 ? CompletableFuture.runAsync(() -> uploadAndCommit(index, dueNanos, clock), Thread::startVirtualThread)
@@ -178,10 +211,11 @@ public final class Writers {
         }
         List<CompletableFuture<Reply>> started =
                 readyUploads.take(index).stream().map(Supplier::get).toList();
-        Optional<Reply> failed = started.stream()
-                .map(Futures::await)
-                .filter(reply -> !reply.isSuccess())
-                .findFirst();
+        List<Reply> replies = started.stream().map(Futures::await).toList();
+        connectionWaits.add(
+                index, replies.stream().mapToLong(Reply::waitedNanos).max().orElse(0));
+        Optional<Reply> failed =
+                replies.stream().filter(reply -> !reply.isSuccess()).findFirst();
         uploadTimes.record(index, failed.isEmpty(), dueNanos);
         if (failed.isPresent()) {
             ledger.countMiss("upload", failed.get());
@@ -196,6 +230,7 @@ public final class Writers {
         return commits.send(index, keyTimeMs(index, clock)).thenAccept(reply -> {
             commitTimes.record(index, reply.isSuccess(), intendedNanos);
             writeTimes.record(index, reply.isSuccess(), dueNanos);
+            connectionWaits.add(index, reply.waitedNanos());
             uploads.forgetReceipts(plan.commit(index));
             ledger.record(index, reply);
             if (!reply.isSuccess()) {
@@ -235,7 +270,7 @@ public final class Writers {
         return clock.start().plusNanos(plan.commit(index).dueNanos()).toEpochMilli();
     }
 
-    private Table table(Plan.Entry commit) {
-        return fleet.tables().get(commit.table()).table();
+    private Fleet.Member table(Plan.Entry commit) {
+        return fleet.tables().get(commit.table());
     }
 }

@@ -70,6 +70,7 @@ final class EngineTable implements TableOperations {
             return new InMemoryInputFile(
                     manifestList,
                     errand.send(RequestKind.MANIFEST_LIST, ObjectCall.get(keys, manifestList))
+                            .reply()
                             .body());
         }
 

@@ -42,7 +42,9 @@ final class Engines {
         try {
             append(errand, index, inBurst ? RequestKind.ENGINE_LOAD_IN_A_BURST : RequestKind.ENGINE_LOAD);
         } finally {
-            errand.recordWhole(RequestKind.ENGINE_WHOLE_APPEND, ledger.snapshotId(index) > 0);
+            boolean landed = ledger.snapshotId(index) > 0;
+            errand.recordWhole(RequestKind.ENGINE_WHOLE_APPEND, landed);
+            errand.recordWhole(inBurst ? RequestKind.APPEND_IN_A_BURST : RequestKind.APPEND_OUTSIDE_A_BURST, landed);
         }
     }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * was due, and each later one from when it is sent. A miss ends the errand.
  */
 final class Errand {
-    private static final long MISS = -1;
+    static final long MISS = -1;
     /** Overload, and what a retention or a compaction may cause. Any other refusal of an honest request is wrong. */
     private static final Set<Integer> FAIR_REFUSALS = Set.of(410, 429);
 
@@ -51,9 +51,11 @@ final class Errand {
     private final RunClock clock;
     private final long dueNanos;
     private final int shard;
+    private final String tenantName;
     private boolean started;
 
-    Errand(Driver driver, Tally tally, RunClock clock, long dueNanos, int shard) {
+    Errand(Driver driver, Tally tally, RunClock clock, long dueNanos, int shard, String tenantName) {
+        this.tenantName = tenantName;
         this.driver = driver;
         this.tally = tally;
         this.clock = clock;
@@ -75,7 +77,7 @@ final class Errand {
         RawRequest request = new RawRequest("GET", route.toString()).to(node, tenant.token());
         headers.forEach(request::header);
         long fromNanos = begin();
-        return await(kind, fromNanos, driver.send(node, () -> request.body(new byte[0])));
+        return await(kind, fromNanos, driver.send(node, tenantName, () -> request.body(new byte[0])));
     }
 
     Reply change(RequestKind kind, URI node, Tenant tenant, String method, RoutePath route, @Nullable Object json) {
@@ -85,12 +87,14 @@ final class Errand {
                 .header("Idempotency-Key", UUIDUtil.generateUuidV7());
         byte[] body = json == null ? new byte[0] : RestJson.write(json);
         long fromNanos = begin();
-        return recorded(kind, await(kind, fromNanos, driver.send(node, () -> request.body(body))));
+        return recorded(kind, await(kind, fromNanos, driver.send(node, tenantName, () -> request.body(body))));
     }
 
-    Reply send(RequestKind kind, ObjectCall call) {
+    Answer send(RequestKind kind, ObjectCall call) {
         long fromNanos = begin();
-        return recorded(kind, await(kind, fromNanos, call.send(driver)));
+        Answer answer = await(kind, fromNanos, call.send(driver, tenantName));
+        record(kind, answer.nanos());
+        return answer;
     }
 
     void record(RequestKind kind, long nanos) {
@@ -99,6 +103,10 @@ final class Errand {
 
     void recordWhole(RequestKind kind, boolean succeeded) {
         record(kind, succeeded ? now() - dueNanos : MISS);
+    }
+
+    void sawLoad(LoadSizes size) {
+        tally.sawLoad(size);
     }
 
     void wrong(String problem) {
@@ -123,6 +131,7 @@ final class Errand {
     private Answer await(RequestKind kind, long fromNanos, CompletableFuture<Reply> sent) {
         Answer answer = Futures.await(sent.thenApply(reply -> new Answer(reply, now() - fromNanos)));
         Reply reply = answer.reply();
+        record(RequestKind.OTHERS_WITH_NO_CONNECTION, reply.waitedNanos());
         if (reply.status() / 100 == 2) {
             return answer;
         }

@@ -3,23 +3,26 @@ package io.tallyhouse.bench.mixed;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.bench.http.ObjectCall;
 import io.tallyhouse.bench.load.Fleet;
-import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.client.storage.StorageKeys;
 import java.net.URI;
 import java.util.Map;
 import java.util.Optional;
 
 /** The reply to a load as stock clients send it: for all snapshots, with credentials, and with no ETag. */
-record Loaded(JsonNode reply) {
+record Loaded(JsonNode reply, long nanos) {
     static Loaded from(Errand errand, RequestKind kind, URI node, Fleet.Member member) {
         Errand.Answer answer = errand.getPart(
                 kind,
                 node,
                 member.tenant(),
                 member.tenant().route(member.table().name()).with("snapshots", "all"),
-                Map.of("X-Iceberg-Access-Delegation", "vended-credentials"));
+                Map.of("X-Iceberg-Access-Delegation", "vended-credentials", "Accept-Encoding", "gzip"));
         errand.record(kind, answer.nanos());
-        return new Loaded(RestJson.read(answer.reply().body()));
+        byte[] json = answer.reply().content();
+        SkimmedLoad skimmed = SkimmedLoad.of(json);
+        errand.sawLoad(new LoadSizes(
+                1, skimmed.snapshots(), json.length, answer.reply().body().length));
+        return new Loaded(skimmed.reply(), answer.nanos());
     }
 
     JsonNode metadata() {
@@ -37,13 +40,16 @@ record Loaded(JsonNode reply) {
                 .orElse(0L);
     }
 
-    /** A load may answer before the list is rendered, and this read then waits for it. */
-    void readManifestList(Errand errand) {
-        current()
-                .ifPresent(snapshot -> errand.send(
-                        RequestKind.MANIFEST_LIST,
-                        ObjectCall.get(
-                                keys(), snapshot.required("manifest-list").asText())));
+    /** A load may answer before the list is rendered, and this read then waits for it. Returns how long it took. */
+    long readManifestList(Errand errand) {
+        return current()
+                .map(snapshot -> errand.send(
+                                RequestKind.MANIFEST_LIST,
+                                ObjectCall.get(
+                                        keys(),
+                                        snapshot.required("manifest-list").asText()))
+                        .nanos())
+                .orElse(0L);
     }
 
     private Optional<JsonNode> current() {

@@ -7,12 +7,20 @@ import io.tallyhouse.bench.load.Workload;
  * The size of a mixed load. Every part of it follows from the rate.
  *
  * @param rate native commits a second, after the warm-up
- * @param staggerSeconds if not 0, tables start over that long
+ * @param staggerSeconds if not 0, tables first get their uncompacted files, over that long
  * @param historyEvery one table in this many starts with months of partitions
- * @param burstTables how many more engines' appends come at once, halfway through, each to another table
+ * @param burstTables how many more engines' appends come together once a minute, each to another table
+ * @param enginesTogether after the warm-up, the usual appends come in those bursts too
  */
 public record Mix(
-        int rate, int seconds, int warmUpSeconds, int staggerSeconds, int historyEvery, int burstTables, long seed) {
+        int rate,
+        int seconds,
+        int warmUpSeconds,
+        int staggerSeconds,
+        int historyEvery,
+        int burstTables,
+        boolean enginesTogether,
+        long seed) {
     static final int TICK_MS = 1000;
 
     private static final int FEWEST_TABLES = 32;
@@ -34,9 +42,9 @@ public record Mix(
         return Math.clamp(3L * rate, FEWEST_TABLES, Integer.MAX_VALUE / 2);
     }
 
-    /** Each takes an append about every 10 s. They have no native writers, beside which it could not land. */
+    /** Each takes an append every 10 s, or one a burst. They have no native writers, beside which it could not land. */
     int engineTables() {
-        return Math.max(FEWEST_TABLES, tables() / 10) + burstTables;
+        return Math.max(FEWEST_TABLES, enginesTogether ? tables() / 3 * 2 : tables() / 10) + burstTables;
     }
 
     Workload workload(int tableCount, int tickMs) {

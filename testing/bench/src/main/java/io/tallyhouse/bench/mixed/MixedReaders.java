@@ -47,10 +47,16 @@ record MixedReaders(Fleet fleet, Part part, Leaders leaders, Sightings sightings
             default -> RequestKind.LOAD;
         };
         long askedNanos = errand.now();
-        Loaded loaded = Loaded.from(errand, kind, leaders.any(), member);
-        long snapshotId = loaded.snapshotId();
-        sightings.sawHead(table, kind, askedNanos, snapshotId);
-        loaded.readManifestList(errand);
+        long snapshotId;
+        long bothNanos = Errand.MISS;
+        try {
+            Loaded loaded = Loaded.from(errand, kind, leaders.any(), member);
+            snapshotId = loaded.snapshotId();
+            sightings.sawHead(table, kind, askedNanos, snapshotId);
+            bothNanos = loaded.nanos() + loaded.readManifestList(errand);
+        } finally {
+            errand.record(RequestKind.LOAD_WITH_ITS_MANIFEST_LIST, bothNanos);
+        }
         list(errand, table, route(member).to("files").with("snapshot-id", snapshotId), snapshotId);
     }
 

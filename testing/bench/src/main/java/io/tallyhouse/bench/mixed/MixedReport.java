@@ -22,6 +22,7 @@ public record MixedReport(
         @JsonUnwrapped WriterReport writers,
         Map<String, Latency> kinds,
         Map<String, Ledger.Trouble> otherMisses,
+        LoadSizes loadSizes,
         long readsChecked,
         Verdict check) {
 
@@ -37,6 +38,7 @@ public record MixedReport(
                 writers.plus(other.writers),
                 allKinds,
                 allMisses,
+                loadSizes.plus(other.loadSizes),
                 readsChecked + other.readsChecked,
                 check.plus(other.check));
     }
@@ -61,6 +63,7 @@ public record MixedReport(
                     againstTarget(kind, latency));
         }
         out.println();
+        WriterReport.line(out, "a load", loadSizes);
         otherMisses.forEach((kind, trouble) ->
                 WriterReport.line(out, "missed", "%d x %s %s".formatted(trouble.count(), kind, trouble.example())));
         WriterReport.line(

@@ -1,5 +1,6 @@
 package io.tallyhouse.bench.mixed;
 
+import com.google.common.collect.ImmutableMap;
 import io.tallyhouse.bench.http.Driver;
 import io.tallyhouse.bench.load.Fleet;
 import io.tallyhouse.bench.load.Latency;
@@ -32,7 +33,12 @@ import java.util.stream.Stream;
 
 /** One generator's part of a mixed load, from its tables' creation to the check. */
 public final class MixedRun {
-    private record Due(long nanos, int shard, Consumer<Errand> work) {}
+    /** Prepares new tables for the plans that will run on them. */
+    public interface Seeding {
+        void seed(Map<Plan, Fleet> busy) throws InterruptedException;
+    }
+
+    private record Due(long nanos, int shard, String tenant, boolean isEngine, Consumer<Errand> work) {}
 
     private final Target target;
     private final Schedule schedule;
@@ -45,7 +51,8 @@ public final class MixedRun {
     private final Swaps swaps;
 
     /** Creates the tables and writes their histories. */
-    public MixedRun(Target target, Mix mix, Part part, Map<String, String> tableProperties) {
+    public MixedRun(Target target, Mix mix, Part part, Map<String, String> tableProperties, Seeding seeding)
+            throws InterruptedException {
         this.target = target;
         this.schedule = Scheduler.schedule(mix, part);
         // The engines' tables come first, since the last of a fleet are spread evenly over its tenants.
@@ -61,9 +68,10 @@ public final class MixedRun {
                         : schedule.shapes().columnsOf(table - first));
         Fleet engineFleet = new Fleet(all.tenants(), all.tables().subList(0, first));
         Fleet fleet = new Fleet(all.tenants(), all.tables().subList(first, size.tables()));
+        seeding.seed(ImmutableMap.of(schedule.appends(), engineFleet, schedule.writes(), fleet));
         Writers.Style style = new Writers.Style(true, false);
-        this.writes = TimedRun.prepare(target, fleet, schedule.writes(), style);
         this.appends = TimedRun.prepare(target, engineFleet, schedule.appends(), style);
+        this.writes = TimedRun.prepare(target, fleet, schedule.writes(), style);
         Leaders leaders = new Leaders(target.urls());
         this.queries = new MixedReaders(fleet, part, leaders, sightings);
         this.engines =
@@ -81,7 +89,14 @@ public final class MixedRun {
         Futures.await(others);
         Map<String, Latency> kinds =
                 latencies(Slice.between(schedule.writes().workload().warmUpNanos(), Long.MAX_VALUE));
-        return new MixedReport(timed, writers, kinds, tally.misses(), sightings.count() + engines.loadsSeen(), check());
+        return new MixedReport(
+                timed,
+                writers,
+                kinds,
+                tally.misses(),
+                tally.loadSizes(),
+                sightings.count() + engines.loadsSeen(),
+                check());
     }
 
     /** By kind, once the run has ended. */
@@ -99,29 +114,45 @@ public final class MixedRun {
         List<Due> errands = new ArrayList<>();
         schedule.queries()
                 .forEach(query -> errands.add(new Due(
-                        query.dueNanos(), shardOf(writes, query.table()), errand -> queries.run(errand, query))));
+                        query.dueNanos(),
+                        shardOf(writes, query.table()),
+                        tenantOf(writes, query.table()),
+                        false,
+                        errand -> queries.run(errand, query))));
         Plan plan = schedule.appends();
         IntStream.range(plan.history(), plan.commits()).forEach(index -> {
             long nanos = plan.commit(index).dueNanos();
             errands.add(new Due(
                     nanos,
                     shardOf(appends, plan.commit(index).table()),
+                    tenantOf(appends, plan.commit(index).table()),
+                    true,
                     errand -> engines.run(errand, index, schedule.burstTimes().contains(nanos))));
         });
         IntStream.range(0, schedule.swaps().size()).forEach(index -> {
             Schedule.Swap swap = schedule.swaps().get(index);
-            errands.add(new Due(swap.dueNanos(), Slice.UNKNOWN_SHARD, errand -> swaps.run(errand, index, swap)));
+            errands.add(new Due(
+                    swap.dueNanos(),
+                    Slice.UNKNOWN_SHARD,
+                    tenantOf(writes, swap.table()),
+                    false,
+                    errand -> swaps.run(errand, index, swap)));
         });
         errands.sort(Comparator.comparingLong(Due::nanos));
         return errands;
     }
 
     private void runAll(List<Due> errands, RunClock clock) {
-        try (Driver driver = Driver.secondary(target.trust(), Target.nodesReached(target.urls(), target.admin()));
+        int nodes = Target.nodesReached(target.urls(), target.admin());
+        // Engines are programs of their own, so a burst of them takes no connection from a reader.
+        try (Driver ofEngines = Driver.secondary(target.trust(), nodes);
+                Driver ofOthers = Driver.secondary(target.trust(), nodes);
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (Due due : errands) {
                 clock.awaitUnlessPast(due.nanos());
-                threads.execute(() -> run(due, new Errand(driver, tally, clock, due.nanos(), due.shard())));
+                Driver driver = due.isEngine() ? ofEngines : ofOthers;
+                threads.execute(
+                        () -> run(due, new Errand(driver, tally, clock, due.nanos(), due.shard(), due.tenant())));
             }
         } catch (InterruptedException stopped) {
             throw new IllegalStateException("the generator was interrupted", stopped);
@@ -142,6 +173,8 @@ public final class MixedRun {
         long tickNanos = TimeUnit.MILLISECONDS.toNanos(Mix.TICK_MS);
         return switch (kind) {
             case COMMIT_OF_1_FILE -> commits(slice, commit -> commit.files() == 1);
+            case WHOLE_WRITE_OF_1_FILE ->
+                writes.writers().writeTimes().of(in(slice).and(commit -> commit.files() == 1));
             case COMMIT_OF_2_TO_6_FILES ->
                 commits(slice, commit -> commit.files() > 1 && commit.files() < Shapes.FEWEST_BACKFILL_FILES);
             case COMMIT_OF_50_TO_500_FILES -> commits(slice, commit -> commit.files() >= Shapes.FEWEST_BACKFILL_FILES);
@@ -161,6 +194,10 @@ public final class MixedRun {
 
     private static int shardOf(TimedRun run, int table) {
         return run.fleet().tables().get(table).shard();
+    }
+
+    private static String tenantOf(TimedRun run, int table) {
+        return run.fleet().tables().get(table).tenant().name();
     }
 
     private Verdict check() {

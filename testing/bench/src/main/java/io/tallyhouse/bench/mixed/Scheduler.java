@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Draws the whole load, and keeps one generator's part. Every other request is a fixed share of the native commits'
@@ -29,13 +30,15 @@ final class Scheduler {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Mix.TICK_MS);
     private static final long BURST_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long LONE_BURST_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long MINUTE_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long MINUTE_BURST_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     private record Draft(long dueNanos, int table, int files) {}
 
     private final Mix mix;
     private final Part part;
     private final SplittableRandom random;
+    private final long warmUpNanos;
     private final long endNanos;
     private final List<Draft> writes = new ArrayList<>();
     private final List<Long> appendTimes = new ArrayList<>();
@@ -47,6 +50,7 @@ final class Scheduler {
         this.mix = mix;
         this.part = part;
         this.random = new SplittableRandom(mix.seed()).split().split();
+        this.warmUpNanos = mix.workload().warmUpNanos();
         this.endNanos = mix.workload().endNanos();
     }
 
@@ -59,13 +63,21 @@ final class Scheduler {
         Shapes engineShapes = new Shapes(random.nextLong(), part, mix.engineTables());
         HotSet hot = new HotSet(random.nextLong(), mix.tables());
         Plan arrivals = new Plan(mix.workload(mix.tables(), 0), Part.WHOLE, mix.staggerSeconds());
-        for (int index = 0; index < arrivals.commits(); index++) {
+        int staggered = arrivals.history();
+        IntStream.range(0, staggered)
+                .mapToObj(arrivals::commit)
+                .forEach(batch -> keep(writes, batch.dueNanos(), batch.table(), batch.files()));
+        for (int index = staggered; index < arrivals.commits(); index++) {
             long nanos = arrivals.commit(index).dueNanos();
             int table = hot.tableAt(arrivals.commit(index).table(), nanos);
             drawWrite(nanos, table);
             drawOthers(nanos, table);
         }
-        drawLoneBurst();
+        for (long nanos = warmUpNanos; nanos < endNanos; nanos += MINUTE_NANOS) {
+            for (int table = 0; table < mix.burstTables(); table++) {
+                drawInBurstOfMinute(nanos);
+            }
+        }
         addHistories(writes, HotSet.BACKFILLED_TABLE, mix.tables());
         addLargestTablesHistory();
         return new Schedule(
@@ -87,13 +99,12 @@ final class Scheduler {
         double kind = random.nextDouble();
         // At another moment of its second, so that it does not always meet that commit.
         long nanos = arrivalNanos / TICK_NANOS * TICK_NANOS + random.nextLong(TICK_NANOS);
-        if (kind < APPEND_SHARE / 2) {
+        if (kind < APPEND_SHARE && mix.enginesTogether() && nanos >= warmUpNanos) {
+            drawInBurstOfMinute(nanos);
+        } else if (kind < APPEND_SHARE / 2) {
             appendTimes.add(nanos);
         } else if (kind < APPEND_SHARE) {
-            long startNanos = nanos / BURST_PERIOD_NANOS * BURST_PERIOD_NANOS;
-            long burstNanos = startNanos + random.nextLong(Math.min(BURST_NANOS, endNanos - startNanos));
-            appendTimes.add(burstNanos);
-            burstTimes.add(burstNanos);
+            drawInBurst(nanos / BURST_PERIOD_NANOS * BURST_PERIOD_NANOS, BURST_NANOS);
         } else if (kind < APPEND_SHARE + QUERY_SHARE) {
             // A tenth each go to the two tables that are reported apart.
             int choice = random.nextInt(10);
@@ -107,13 +118,16 @@ final class Scheduler {
         }
     }
 
-    private void drawLoneBurst() {
-        long startNanos = (mix.workload().warmUpNanos() + endNanos) / 2;
-        random.longs(mix.burstTables(), startNanos, Math.min(endNanos, startNanos + LONE_BURST_NANOS))
-                .forEach(nanos -> {
-                    appendTimes.add(nanos);
-                    burstTimes.add(nanos);
-                });
+    /** A burst starts halfway through each timed minute, or through what the run has of its last. */
+    private void drawInBurstOfMinute(long nanos) {
+        long minuteNanos = nanos - (nanos - warmUpNanos) % MINUTE_NANOS;
+        drawInBurst(minuteNanos + Math.min(MINUTE_NANOS, endNanos - minuteNanos) / 2, MINUTE_BURST_NANOS);
+    }
+
+    private void drawInBurst(long startNanos, long lengthNanos) {
+        long nanos = startNanos + random.nextLong(Math.min(lengthNanos, endNanos - startNanos));
+        appendTimes.add(nanos);
+        burstTimes.add(nanos);
     }
 
     /** The tables take turns, so that two appends to one are seconds apart. */

@@ -53,12 +53,13 @@ final class Shapes implements Plan.Contents {
         int serial = commit.firstFile() + ordinal;
         SplittableRandom random = new SplittableRandom(seed + serial);
         long days = 0;
-        if (commit.dueNanos() < 0) {
-            days = ordinal;
+        if (commit.isOfPastDays()) {
+            days = TimeUnit.NANOSECONDS.toDays(commit.dueNanos()) + ordinal;
         } else if (commit.files() >= FEWEST_BACKFILL_FILES) {
             days = -random.nextInt(1, BACKFILL_DAYS + 1);
         }
-        long timeMicros = Plan.startOfDayMicros(0) + commit.dueNanos() / 1000 + TimeUnit.DAYS.toMicros(days);
+        long timeMicros =
+                Plan.startOfDayMicros(0) + Math.max(0, commit.dueNanos()) / 1000 + TimeUnit.DAYS.toMicros(days);
         return new EventFile(
                 serial, timeMicros, columnsOf(commit.table()), drawRows(random, columnsOf(commit.table())));
     }

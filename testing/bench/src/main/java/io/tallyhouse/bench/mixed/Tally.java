@@ -5,10 +5,12 @@ import io.tallyhouse.bench.load.Latency;
 import io.tallyhouse.bench.load.Ledger;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The times, misses and wrong answers of all requests but the native writers'. */
 final class Tally {
@@ -18,6 +20,8 @@ final class Tally {
     private final Map<String, Ledger.Trouble> misses = new ConcurrentHashMap<>();
     private final Queue<String> problems = new ConcurrentLinkedQueue<>();
 
+    private final AtomicReference<LoadSizes> loadSizes = new AtomicReference<>(new LoadSizes(0, 0, 0, 0));
+
     /** A negative time is a miss. */
     void record(RequestKind kind, long dueNanos, int shard, long timeNanos) {
         timesOf(kind).add(new Time(dueNanos, shard, timeNanos));
@@ -25,6 +29,14 @@ final class Tally {
 
     void countMiss(RequestKind kind, Reply reply) {
         misses.merge(kind.key() + ": " + reply.kind(), new Ledger.Trouble(1, reply.text()), Ledger.Trouble::plus);
+    }
+
+    void sawLoad(LoadSizes size) {
+        loadSizes.accumulateAndGet(size, LoadSizes::plus);
+    }
+
+    LoadSizes loadSizes() {
+        return Objects.requireNonNull(loadSizes.get());
     }
 
     void wrong(String problem) {

@@ -74,7 +74,7 @@ record Offender(Tenant tenant, List<URI> nodes, AtomicLong tablesNamed) {
 
     private Reply send(Driver driver, URI node, String method, String path, byte[] body) {
         RawRequest request = new RawRequest(method, tablesPath() + path).to(node, tenant.token());
-        return Futures.await(driver.send(node, () -> request.body(body)));
+        return Futures.await(driver.send(node, tenant.name(), () -> request.body(body)));
     }
 
     String tablesPath() {

@@ -3,6 +3,7 @@ package io.tallyhouse.bench.scale;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.cli.local.LocalCluster;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The benchmark as one more peer of a cluster whose secret it holds. It has no replicas, and sends the shards
@@ -61,6 +63,14 @@ public final class CatalogPeer implements AutoCloseable {
         catalog = tables.catalog();
         home = Home.start(
                 replication.groups(), tables.lifecycle(), shards::size, _ -> Long.MAX_VALUE, config.settings());
+    }
+
+    /** @param nodeConfig any node's, unless the cluster is the benchmark's own */
+    public static CatalogPeer join(Target target, @Nullable Path nodeConfig, Path scratch) throws IOException {
+        List<ClusterStatus.Shard> shards = target.admin().cluster().shards();
+        return nodeConfig == null
+                ? new CatalogPeer(target.ownCluster(), shards)
+                : new CatalogPeer(NodeConfig.read(nodeConfig), scratch, shards);
     }
 
     public Catalog catalog() {

@@ -1,9 +1,11 @@
 package io.tallyhouse.bench.scale;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Streams;
 import com.google.common.io.Files;
 import io.tallyhouse.bench.load.Metrics;
 import io.tallyhouse.bench.load.Target;
+import io.tallyhouse.bench.load.WriterReport;
 import io.tallyhouse.cli.local.LocalCluster;
 import java.io.File;
 import java.time.Duration;
@@ -40,6 +42,13 @@ public record Census(
                 return census;
             }
         }
+    }
+
+    /** Fails unless the nodes soon count at least that much. */
+    public static void require(Target target, Size seeded) throws InterruptedException {
+        Census census = settled(target, found -> found.includes(seeded));
+        Preconditions.checkState(census.includes(seeded), "more was seeded than the nodes count: %s", census);
+        WriterReport.line(target.progress(), "Catalog", census);
     }
 
     public static Census of(Target target, Metrics metrics) {

@@ -59,6 +59,13 @@ public final class Growth {
         });
     }
 
+    public static void seed(Target target, CatalogPeer peer, Size size) throws InterruptedException {
+        Growth growth = new Growth(target, peer, size.tenants());
+        growth.addTablesUpTo(size.tables());
+        growth.addDroppedTablesUpTo(size.droppedTables());
+        Census.require(target, size);
+    }
+
     /** What has been seeded so far. */
     public Size size() {
         return new Size(owners.size(), tables, droppedTables);

@@ -2,6 +2,7 @@ package io.tallyhouse.bench.scale;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
@@ -20,6 +21,14 @@ record ImaginedStore(InstantSource clock) implements ObjectStore {
 
     static long sizeBytes(String path) {
         return SMALLEST_BYTES + Math.floorMod(path.hashCode(), SIZES);
+    }
+
+    static KnownUpload upload(String path) {
+        return KnownUpload.newBuilder()
+                .setPath(path)
+                .setWriteId(writeId(path))
+                .setWrittenAtMs(System.currentTimeMillis())
+                .build();
     }
 
     @Override

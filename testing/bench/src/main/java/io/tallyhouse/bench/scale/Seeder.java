@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.data.EventEntries;
 import io.tallyhouse.bench.data.EventFile;
+import io.tallyhouse.bench.load.Parallel;
 import io.tallyhouse.bench.load.Plan;
 import io.tallyhouse.catalog.names.Names.Kind;
 import io.tallyhouse.catalog.tenants.TenantAccount;
@@ -19,9 +20,11 @@ import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -36,7 +39,12 @@ final class Seeder {
     /** Few enough that the shard lands a commit in one step. */
     private static final int FILES_PER_COMMIT = 500;
 
+    private static final int SNAPSHOTS_PER_COMMIT = 1000;
     private static final int MAX_ROWS = 100_000;
+
+    /** A dropped table's rows outlast its write credentials, which keeps them however short request keys are. */
+    private static final Duration TOMBSTONE_LIFE = Duration.ofDays(1);
+
     private static final Duration RESEND_LIMIT = Duration.ofMinutes(2);
     private static final Duration RESEND_PAUSE = Duration.ofMillis(250);
     private static final Schema SCHEMA = EventFile.schema(COLUMNS);
@@ -58,6 +66,9 @@ final class Seeder {
 
     private final CatalogPeer peer;
 
+    /** Each such commit holds its shard for milliseconds, and the callers' other requests wait behind them. */
+    private final Semaphore repeating = new Semaphore(Parallel.callers(), true);
+
     Seeder(CatalogPeer peer) {
         this.peer = peer;
     }
@@ -70,13 +81,36 @@ final class Seeder {
             for (int index = base; index < Math.min(history.snapshots(), base + snapshotsPerCommit); index++) {
                 builder.addSnapshots(snapshot(history, index)).addKeys(newKey());
             }
+            // Without these, each file would be looked up and have its footer read.
+            builder.addAllKnownUploads(builder.getSnapshotsList().stream()
+                    .flatMap(snapshot -> snapshot.getAddList().stream())
+                    .map(file -> ImaginedStore.upload(file.getPath()))
+                    .toList());
             Commit commit = builder.build();
             insist(_ -> peer.catalog().commits().commit(table, commit));
         }
     }
 
+    /** Commits that snapshot again and again, until the head has the last id. */
+    void repeat(TableId table, SnapshotDraft snapshot, long headId, long lastId) {
+        for (long base = headId; base < lastId; base += SNAPSHOTS_PER_COMMIT) {
+            Commit commit = Commit.newBuilder()
+                    .setBaseSnapshotId(base)
+                    .addAllSnapshots(Collections.nCopies((int) Math.min(SNAPSHOTS_PER_COMMIT, lastId - base), snapshot))
+                    .addKeys(newKey())
+                    .build();
+            repeating.acquireUninterruptibly();
+            try {
+                insist(_ -> peer.catalog().commits().commit(TableRef.byId(table), commit));
+            } finally {
+                repeating.release();
+            }
+        }
+    }
+
     void addDroppedTable(TenantAccount tenant, String name) {
-        create(tenant, name);
+        TableRef table = TableRef.byId(create(tenant, name));
+        insist(_ -> peer.catalog().commits().allowWrites(table, TOMBSTONE_LIFE));
         insist(key -> {
             peer.home().names().drop(tenant, Kind.TABLE, named(name), key);
             return name;

@@ -11,8 +11,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class PlanTest {
     @Test
@@ -80,21 +78,16 @@ class PlanTest {
                 .isEqualTo(whenAndWhere(whole, Part.WHOLE).sorted().toList());
     }
 
-    /**
-     * Turns come after 65 to 128 files, so they are steady if tables started at a level rate for 64 files' time, and at one
-     * that fell to nothing over the next 64. A short stagger must make up for lost time.
-     */
-    @ParameterizedTest
-    @ValueSource(ints = {225, 60})
-    void aStaggerLeavesTablesAtEveryStageBetweenCompactions(int seconds) {
-        Plan plan = new Plan(
-                new Workload(1000, 10, seconds, 10, 3000, 0, 10, 10, 1, 0, 4, 0, 86_400, 1), Part.WHOLE, seconds);
+    /** Turns come after 65 to 128 files, so they are steady if ever more tables have up to 64, and as many each number above. */
+    @Test
+    void aStaggerLeavesTablesAtEveryStageBetweenCompactions() {
+        Plan plan = new Plan(new Workload(1000, 10, 0, 10, 3000, 0, 10, 10, 1, 0, 4, 0, 86_400, 1), Part.WHOLE, 16);
         List<Plan.Entry> commits =
                 IntStream.range(0, plan.commits()).mapToObj(plan::commit).toList();
         int[] files = new int[3000];
         commits.stream()
                 .filter(commit -> commit.dueNanos() < plan.workload().warmUpNanos())
-                .forEach(commit -> files[commit.table()]++);
+                .forEach(commit -> files[commit.table()] += commit.files());
 
         Map<Integer, Long> byStage = IntStream.of(files)
                 .boxed()
@@ -102,8 +95,26 @@ class PlanTest {
 
         Map.of(0, 250L, 1, 750L, 2, 1000L, 3, 1000L)
                 .forEach((stage, tables) -> assertThat(byStage.get(stage)).isBetween(tables - 85, tables + 85));
-        assertThat(commits.size() - IntStream.of(files).sum()).isBetween(9_600, 10_400);
+        assertThat(commits.size() - plan.history()).isBetween(9_600, 10_400);
         assertThat(commits).isSortedAccordingTo(Comparator.comparingLong(Plan.Entry::dueNanos));
+    }
+
+    @Test
+    void theWorstTenSecondsMayStartAtAnySecond() {
+        // Neither second is slow enough by itself to move the p99 of ten.
+        List<Timings.Window> seconds = LongStream.range(0, 30)
+                .mapToObj(second -> new Timings.Window(
+                        second,
+                        Latency.of(LongStream.range(0, 100)
+                                .map(at -> (second == 7 || second == 16) && at < 8 ? 2_000_000 : 1_000_000))))
+                .toList();
+
+        Timings.Window worst = Timings.Window.worstStretch(seconds);
+
+        assertThat(worst.second()).isEqualTo(7);
+        assertThat(worst.latency().p99Ms()).isEqualTo(2.0);
+        assertThat(Timings.Window.worstStretch(seconds.subList(0, 3)).latency().count())
+                .isEqualTo(300);
     }
 
     @Test

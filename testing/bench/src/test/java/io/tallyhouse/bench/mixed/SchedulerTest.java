@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class SchedulerTest {
     private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
-    private static final Mix MIX = new Mix(2000, 100, 0, 0, 1, 0, 5);
+    private static final Mix MIX = new Mix(2000, 100, 0, 0, 1, 0, false, 5);
     private static final Schedule WHOLE = Scheduler.schedule(MIX, Part.WHOLE);
     private static final List<Plan.Entry> WRITES = live(WHOLE.writes());
 
@@ -40,13 +40,28 @@ class SchedulerTest {
 
     @Test
     void aLoneBurstAddsOneAppendToEachOfThatManyTablesWithinFourSeconds() {
-        Schedule burst = Scheduler.schedule(new Mix(1, 20, 0, 0, 1, 1000, 5), Part.WHOLE);
+        Schedule burst = Scheduler.schedule(new Mix(1, 20, 0, 0, 1, 1000, false, 5), Part.WHOLE);
 
         assertThat(live(burst.appends()).stream()
                         .filter(append -> append.dueNanos() >= 10 * SECOND && append.dueNanos() < 14 * SECOND)
                         .map(Plan.Entry::table)
                         .distinct())
                 .hasSizeBetween(1000, 1005);
+    }
+
+    @Test
+    void enginesThatFireTogetherDoSoOnceAMinuteEachOnItsOwnTable() {
+        Schedule together = Scheduler.schedule(new Mix(1000, 120, 10, 0, 1, 0, true, 5), Part.WHOLE);
+
+        List<Plan.Entry> timed = live(together.appends()).stream()
+                .filter(append -> append.dueNanos() >= 10 * SECOND)
+                .toList();
+
+        assertThat(timed.size()).isCloseTo(3600, withinPercentage(5));
+        assertThat(timed.stream().map(append -> append.dueNanos() / SECOND).distinct())
+                .containsExactly(40L, 41L, 42L, 43L, 100L, 101L, 102L, 103L);
+        assertThat(timed.stream().map(append -> append.dueNanos() / (60 * SECOND) + " " + append.table()))
+                .doesNotHaveDuplicates();
     }
 
     @Test

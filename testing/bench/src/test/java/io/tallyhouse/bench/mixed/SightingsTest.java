@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /** Three commits of 10 rows, answered at 100, 200 and 300. The first is of last month, and the last is not yet heard of. */
 class SightingsTest {
     private final Plan plan = new Plan(
-            new Mix(10, 1, 0, 0, 1, 0, 1).workload(),
+            new Mix(10, 1, 0, 0, 1, 0, false, 1).workload(),
             List.of(new Plan.Entry(1, 0, 0, 1), new Plan.Entry(2, 0, 1, 1), new Plan.Entry(3, 0, 2, 1)),
             (commit, _) ->
                     new EventFile(commit.firstFile(), Plan.startOfDayMicros(commit.firstFile() == 0 ? -30 : 0), 2, 10));

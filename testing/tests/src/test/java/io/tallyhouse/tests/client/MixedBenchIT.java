@@ -43,6 +43,31 @@ class MixedBenchIT {
     }
 
     @Test
+    void aSteadyRunsLoadsListAThousandSnapshots(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("report.json");
+        String mixed =
+                "bench mixed --steady --stagger 1 --catalog 0.0001 --engines-together --rate 30 --seconds 8 --warm-up 0 --history-every 50 --seed 1 --dir";
+        CommandRun.of(mixed, CLUSTER.directory()).failsWith(1, "--node-config");
+
+        CommandRun.of(
+                        mixed,
+                        CLUSTER.directory(),
+                        "--node-config",
+                        CLUSTER.local().nodes().getFirst().dir() + ".properties",
+                        "--json",
+                        file)
+                .lines();
+
+        JsonNode report = RestJson.read(Files.readAllBytes(file));
+        assertThat(report.at("/check/passed").asBoolean()).isTrue();
+        assertThat(report.at("/load-sizes/snapshots").asLong())
+                .isPositive()
+                .isEqualTo(1000 * report.at("/load-sizes/loads").asLong());
+        assertThat(report.at("/kinds/append-in-a-burst/count").asLong()).isPositive();
+        assertThat(report.at("/kinds/append-outside-a-burst/count").asLong()).isZero();
+    }
+
+    @Test
     void judgesEachKindBesideHeavyNeighbours(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("report.json");
 

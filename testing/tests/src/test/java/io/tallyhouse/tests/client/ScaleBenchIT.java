@@ -39,6 +39,21 @@ class ScaleBenchIT {
     }
 
     @Test
+    void aSavedCatalogIsSeededOnceAndEachRunStartsFromIt(@TempDir Path directory) {
+        String commit =
+                "bench commit --nodes 1 --steady --stagger 1 --rate 20 --seconds 1 --warm-up 0 --tables 4 --catalog-cache";
+        Path cache = directory.resolve("cache");
+        CommandRun.of(commit, directory, "--catalog", 0.0001).failsWith(1, "holds no saved catalog");
+        CommandRun.of(commit, cache, "--catalog", 0.0001).lines();
+
+        CommandRun second = CommandRun.of(commit, cache, "--catalog", 0.0001);
+
+        assertThat(second.lines()).anyMatch(line -> line.contains("exactly once"));
+        assertThat(second.err()).contains("100 dropped").doesNotContain("Creating and dropping");
+        CommandRun.of(commit, cache, "--catalog", 0.0002).failsWith(1, "holds another catalog");
+    }
+
+    @Test
     void theCatalogGrowsAsSeededAndEveryRunIsChecked(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("report.json");
 
