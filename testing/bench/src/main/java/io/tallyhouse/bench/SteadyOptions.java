@@ -22,7 +22,9 @@ import picocli.CommandLine.Option;
 
 /** The state in which a run finds the cluster: how large the catalog is, and whether maintenance is under way. */
 final class SteadyOptions {
-    private static final int SHORT_RETENTION_SECONDS = 30;
+    static final int SHORT_RETENTION_SECONDS = 30;
+    static final int STAGGER_SECONDS = 16;
+
     private static final int LONGEST_STAGGER_SECONDS = 3600;
 
     @Option(
@@ -35,7 +37,7 @@ final class SteadyOptions {
             names = "--stagger",
             paramLabel = "S",
             description = "With --steady: the least time over which tables get their uncompacted files (default: 16).")
-    int staggerSeconds = 16;
+    int staggerSeconds = STAGGER_SECONDS;
 
     @Option(
             names = "--retention",
@@ -104,7 +106,11 @@ final class SteadyOptions {
 
     /** An expired snapshot's row lasts as long as its key, so with an hour's keys a run would delete none. */
     Map<String, String> settings() {
-        return wanted ? Map.of("request-key.seconds", Integer.toString(keySeconds())) : Map.of();
+        return wanted ? withKeysOf(keySeconds()) : Map.of();
+    }
+
+    static Map<String, String> withKeysOf(int seconds) {
+        return Map.of("request-key.seconds", Integer.toString(seconds));
     }
 
     Optional<SavedCatalog> savedCatalog(int nodes) {

@@ -91,7 +91,7 @@ public record ClusterUsage(
                 nodesAsked,
                 ofNodes.in(metrics -> metrics.cpuNanos() / 1e3),
                 ofNodes.in(metrics -> metrics.childrenCpuNanos() / 1e3),
-                ofMachines.in(metrics -> 1e6 * metrics.sum("machine_cpu_stolen_seconds_total")),
+                ofMachines.in(metrics -> 1e6 * metrics.sum(Metrics.STOLEN_SECONDS)),
                 ofNodes.in(metrics -> 1e6 * metrics.sum("process_uptime_seconds")) / Math.max(1, nodes.size()),
                 ofMachines.in("machine_sent_packets_total"),
                 ofMachines.in("machine_disk_flushes_total"),

@@ -9,6 +9,8 @@ import java.util.stream.DoubleStream;
 
 /** One scrape of each node, as Prometheus text. */
 public record Metrics(List<String> nodes) {
+    static final String STOLEN_SECONDS = "machine_cpu_stolen_seconds_total";
+
     static Metrics of(Map<URI, Metrics> byNode, Collection<URI> which) {
         return new Metrics(byNode.entrySet().stream()
                 .filter(node -> which.contains(node.getKey()))
@@ -37,6 +39,11 @@ public record Metrics(List<String> nodes) {
     /** Of the nodes and their children. */
     public double cpuNanos() {
         return sum("process_cpu_time_ns_total") + childrenCpuNanos();
+    }
+
+    /** Of one machine, which all these nodes share. */
+    public double stolenNanos() {
+        return 1e9 * max(STOLEN_SECONDS);
     }
 
     double childrenCpuNanos() {

@@ -42,9 +42,8 @@ public record TimedRun(
                         workload.seconds());
         // The first scrape is slow, and should not fall in the timed part.
         var _ = CompletableFuture.runAsync(target::metrics, Thread::startVirtualThread);
-        // Nor should the work of the scrape that opens it. The load is at its full rate by then.
-        long openingNanos = workload.warmUpNanos() - Math.min(SCRAPE_LEAD.toNanos(), workload.warmUpNanos() / 4);
-        CompletableFuture<Spent> atStart = CompletableFuture.supplyAsync(this::spent, clock.at(openingNanos));
+
+        CompletableFuture<Spent> atStart = CompletableFuture.supplyAsync(this::spent, clock.at(openingNanos(workload)));
         CompletableFuture<Spent> atEnd = CompletableFuture.supplyAsync(this::spent, clock.at(workload.endNanos()));
         writers.run(clock);
         Spent before = Futures.await(atStart);
@@ -68,6 +67,11 @@ public record TimedRun(
                 writers.ledger().troubles(),
                 writers.commitTimes().windows(),
                 writers.writeTimes().windows());
+    }
+
+    /** When counting starts: at the full rate, but before the timed part, so that the scrape delays no timed write. */
+    public static long openingNanos(Workload workload) {
+        return workload.warmUpNanos() - Math.min(SCRAPE_LEAD.toNanos(), workload.warmUpNanos() / 4);
     }
 
     public Verdict check(long keptFromMicros) {

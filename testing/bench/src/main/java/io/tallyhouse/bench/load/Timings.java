@@ -40,7 +40,9 @@ public final class Timings {
                             start,
                             Latency.sum(bySecond.subMap(start, start + STRETCH_SECONDS)
                                     .values())))
-                    .max(Comparator.comparingDouble(window -> window.latency().p99Ms()))
+                    .max(Comparator.comparing(
+                            Window::latency,
+                            Comparator.comparingDouble(Latency::p99Ms).thenComparingLong(Latency::misses)))
                     .orElseThrow();
         }
 
@@ -57,12 +59,12 @@ public final class Timings {
     private final Plan plan;
     private final long[] nanos;
 
-    Timings(Plan plan) {
+    public Timings(Plan plan) {
         this.plan = plan;
         this.nanos = new long[plan.commits()];
     }
 
-    void record(int commit, boolean succeeded, long intendedNanos) {
+    public void record(int commit, boolean succeeded, long intendedNanos) {
         nanos[commit] = succeeded ? System.nanoTime() - intendedNanos : MISS;
     }
 
@@ -89,6 +91,15 @@ public final class Timings {
                 .mapToLong(index -> plan.commit(index).dueNanos() + nanos[index])
                 .max()
                 .orElse(0);
+    }
+
+    /** How many were acknowledged between those moments of the run, if the times count from when they were due. */
+    public long successesBetween(long fromNanos, long toNanos) {
+        return IntStream.range(plan.history(), nanos.length)
+                .filter(index -> nanos[index] != MISS)
+                .mapToLong(index -> plan.commit(index).dueNanos() + nanos[index])
+                .filter(at -> at >= fromNanos && at < toNanos)
+                .count();
     }
 
     /** After the warm-up. */

@@ -67,10 +67,16 @@ public final class CatalogPeer implements AutoCloseable {
 
     /** @param nodeConfig any node's, unless the cluster is the benchmark's own */
     public static CatalogPeer join(Target target, @Nullable Path nodeConfig, Path scratch) throws IOException {
-        List<ClusterStatus.Shard> shards = target.admin().cluster().shards();
         return nodeConfig == null
-                ? new CatalogPeer(target.ownCluster(), shards)
-                : new CatalogPeer(NodeConfig.read(nodeConfig), scratch, shards);
+                ? joinOwn(target)
+                : new CatalogPeer(
+                        NodeConfig.read(nodeConfig),
+                        scratch,
+                        target.admin().cluster().shards());
+    }
+
+    public static CatalogPeer joinOwn(Target target) throws IOException {
+        return new CatalogPeer(target.ownCluster(), target.admin().cluster().shards());
     }
 
     public Catalog catalog() {

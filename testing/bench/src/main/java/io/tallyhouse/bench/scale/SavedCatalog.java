@@ -46,7 +46,7 @@ public final class SavedCatalog {
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         ScratchCluster cluster = starter.start(_ -> {});
         try (Target target = Target.own(cluster, progress)) {
-            try (CatalogPeer peer = CatalogPeer.join(target, null, cluster.directory())) {
+            try (CatalogPeer peer = CatalogPeer.joinOwn(target)) {
                 Growth.seed(target, peer, size);
             }
             cluster.nodes().close();

@@ -29,6 +29,22 @@ class IcebergBenchIT {
     }
 
     @Test
+    void aQuorumOfPostgresTakesTheSameWritesInTurn(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("report.json");
+
+        CommandRun run = CommandRun.of(
+                "bench postgres --nodes 1 --connections 4 --rounds 2 --rehearsals 0 --rate 20 --seconds 1 --warm-up 0 --json",
+                file);
+
+        assumeFalse(run.err().contains("apt install postgresql"), "PostgreSQL is not installed");
+        assertThat(run.lines()).anyMatch(line -> line.contains("tallyhouse over postgres"));
+        JsonNode turns = RestJson.read(Files.readAllBytes(file)).get("turns");
+        assertThat(turns.findValuesAsText("side")).containsExactly("postgres", "tallyhouse", "postgres", "tallyhouse");
+        assertThat(turns.findValuesAsText("count"))
+                .containsOnly(turns.at("/0/check/acknowledged").asText());
+    }
+
+    @Test
     void aMissingPostgresIsExplained(@TempDir Path empty) {
         CommandRun run = CommandRun.of("bench iceberg --postgres", empty);
 

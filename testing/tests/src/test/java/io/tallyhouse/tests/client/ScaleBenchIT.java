@@ -46,9 +46,11 @@ class ScaleBenchIT {
         CommandRun.of(commit, directory, "--catalog", 0.0001).failsWith(1, "holds no saved catalog");
         CommandRun.of(commit, cache, "--catalog", 0.0001).lines();
 
-        CommandRun second = CommandRun.of(commit, cache, "--catalog", 0.0001);
+        String flat =
+                "bench flat --nodes 1 --rounds 1 --rehearsals 0 --rate 20 --seconds 1 --warm-up 0 --tables 4 --catalog-cache";
+        CommandRun second = CommandRun.of(flat, cache, "--catalog", 0.0001);
 
-        assertThat(second.lines()).anyMatch(line -> line.contains("exactly once"));
+        assertThat(second.lines()).anyMatch(line -> line.contains("full over empty"));
         assertThat(second.err()).contains("100 dropped").doesNotContain("Creating and dropping");
         CommandRun.of(commit, cache, "--catalog", 0.0002).failsWith(1, "holds another catalog");
     }
