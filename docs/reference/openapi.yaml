@@ -137,6 +137,7 @@ paths:
       tags: [iceberg]
       summary: Create a table, or stage one
       parameters:
+        - $ref: '#/components/parameters/Tallyhouse-Spark-Guards'
         - $ref: '#/components/parameters/Idempotency-Key'
       requestBody:
         content:
@@ -156,6 +157,7 @@ paths:
       tags: [iceberg]
       summary: Load a table, and hold its current snapshot
       parameters:
+        - $ref: '#/components/parameters/Tallyhouse-Spark-Guards'
         - $ref: '#/components/parameters/expected-uuid'
       responses:
         '200':
@@ -167,6 +169,7 @@ paths:
       tags: [iceberg]
       summary: Commit an engine's changes to a table
       parameters:
+        - $ref: '#/components/parameters/Tallyhouse-Spark-Guards'
         - $ref: '#/components/parameters/Idempotency-Key'
         - $ref: '#/components/parameters/expected-uuid'
       requestBody:
@@ -1472,6 +1475,11 @@ components:
       content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
   parameters:
     node: {name: node, in: path, required: true, schema: {type: string}}
+    Tallyhouse-Spark-Guards:
+      name: Tallyhouse-Spark-Guards
+      in: header
+      description: Which guards against Spark's faults the metadata has. Without it, only Iceberg's Java library gets any. Send the same value with a load and its commit
+      schema: {type: string, enum: [all, selects, none]}
     prefix:
       name: prefix
       in: path

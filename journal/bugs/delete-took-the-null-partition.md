@@ -16,7 +16,7 @@ So when an engine's commit removes data files, adds no deletes and is no rewrite
 
 NaN stays with the numbers. Spark and Iceberg both take it for the greatest, so it is not deleted wrongly. Its deletes [needed a fix of their own](nan-partition-revived-deleted-rows.md).
 
-**What is still open.** The commit does not carry its condition, so the server cannot tell these from a delete that asked for the nulls:
+**What that left open.** The commit does not carry its condition, so the server cannot tell these from a delete that asked for the nulls:
 
 - `a <> 7` removes the null partition of `a`, whatever the manifests are. Iceberg skips no manifest that has a null for that test.
 - `a < 5 OR b = 1` opens a manifest for the sake of `b`, and then removes all its files whose `a` is null. We took a manifest for each such partition to be the remedy, at the price of
@@ -30,9 +30,9 @@ NaN stays with the numbers. Spark and Iceberg both take it for the greatest, so 
 **A setting of Spark's that avoids them all.** Spark drops whole files only by its optimizer's rule `OptimizeMetadataOnlyDeleteFromTable`. The manual's settings for Spark now exclude it.
 We ran ten conditions in Spark 4.1, on tables with and without partitions. With the rule, 12 of those 20 deletes lost rows, and without it none did.
 With `write.delete.mode=merge-on-read`, 2 of 20 still did: `a <> 7 OR b = 1` and `NOT (a = 7 AND b = 2)` on partition columns, which [Spark's scan misjudges](spark-select-misjudges-partitions.md).
-The price is that a delete of whole partitions reads their files, which we did not time. The server cannot set this for a session, so the bug stays open for a Spark that lacks the line.
+The price is that a delete of whole partitions reads their files, which we did not time. The server cannot set this for a session, so the bug stayed open for a Spark that lacked the line.
 
-**Why the server cannot fix the inequality.** We ran Spark 4.1 on tables with and without partitions, and read `SparkTable` in Iceberg 1.12.
+**Why we thought that the server could not fix the inequality.** We ran Spark 4.1 on tables with and without partitions, and read `SparkTable` in Iceberg 1.12.
 
 | remedy | why it fails |
 |---|---|
@@ -46,8 +46,10 @@ The price is that a delete of whole partitions reads their files, which we did n
 
 The fix belongs in `SparkV2Filters`, which adds a test for null to `NOT IN` but not to `<>`. Our runs of `a NOT IN (7, 8)` kept the nulls.
 
+**The second fix.** Each remedy above fails alone, but three work together: spare specs, hidden bounds, and null partitions listed under those specs. [Guards for Spark](../design/spark-guards.md) has the design and its price.
+
 **Cost.** A table has a series of manifests for each mixture of null fields that it holds. That was not measured.
 
 **Tests.** `SparkIT#aDeleteOfOldPartitionsKeepsTheNullOne` failed without the fix. So did `#norDoesItBringBackThatPartitionsDeletedRows` without the rule for delete files. `NullPartitionsTest` covers merged manifests, delete files and 600 mixtures.
-`SparkIT#aDeleteByAnyConditionKeepsTheNullPartition` is expected to fail, and shows the first two open cases. So is `#andTheNullsOfAFileWhoseOtherRowsAllMatch`, which shows the last.
+`SparkIT#aDeleteByAnyConditionKeepsTheNullPartition` and `#andTheNullsOfAFileWhoseOtherRowsAllMatch` cover the second fix, as does `#generatedStatementsDoWhatTheyDoWithoutIceberg`.
 `#withTheManualsSettingEachOfThemKeepsTheNulls` covers the setting.

@@ -1,6 +1,6 @@
 # Spark's SELECT misjudges a partition of NULL or of -0.0
 
-This bug is open.
+It is fixed for NULL. `p = 0` and `p >= 0` can still miss `-0.0`.
 
 **Found by** an independent tester (a model), on the engines.
 
@@ -12,9 +12,9 @@ It made no difference whether the server planned the scan.
 We ran Spark 4.1 on Iceberg's own Hadoop catalog, with no Tallyhouse, and got the same wrong rows. There, `NOT (a = 7 AND b = 2)`, `p >= 0`, `p < 0` and `p <> 0` were wrong too.
 `p = 0` and `p >= 0` also missed a file of `-0.0` in a table with no partitions. A plain `a <> 7` was right.
 
-**Why the server does not fix it.** A client that plans for itself sends no condition, and readers take the column's value from the partition that we show. Showing `-0.0` as `0.0` would so change the stored value.
-A plan from the server could go by SQL's rules, but Iceberg's filters mean something else to its other clients. We did not try that.
+**Fix.** Spark leaves a condition to Iceberg only if it selects whole partitions in every spec of the table. Java clients are now shown a spec with no real fields, so Spark always tests the rows.
+[Guards for Spark](../design/spark-guards.md) has the design. We had first judged the bug unfixable, because a client that plans for itself sends no condition. An independent tester (a model) found the spare spec.
 
-**Workaround.** `(a <> 7 AND a IS NOT NULL) OR b = 1`, and `p + 0 = 0`. `docs/guides/engines.md` says so.
+**What is left.** Iceberg still prunes a partition of `-0.0` for `p = 0`, before Spark sees its rows. Readers take the column's value from the partition, so showing it as `0.0` would change the stored value. `p + 0 = 0` finds the rows.
 
-**Test.** `SparkIT#aSelectJudgesAPartitionAsItWouldItsRows` is expected to fail for both conditions, and checks both workarounds.
+**Tests.** `SparkIT#aSelectJudgesAPartitionAsItWouldItsRows` covers the fix, for writers and readers. `#aSelectOfZeroFindsNegativeZero` is expected to fail.

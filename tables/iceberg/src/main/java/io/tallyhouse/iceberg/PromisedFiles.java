@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallyhouse.iceberg.compat.NullPartitionLists;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableListings;
@@ -50,7 +51,8 @@ final class PromisedFiles implements RenderedObjects {
     }
 
     @Override
-    public Optional<FoundObject> resolve(TableId table, String path) {
+    public Optional<FoundObject> resolve(TableId table, String shownPath) {
+        String path = NullPartitionLists.original(shownPath);
         try {
             return PromisedNames.parseList(path)
                     .map(name -> manifestList(table, name))
@@ -69,7 +71,7 @@ final class PromisedFiles implements RenderedObjects {
     private Optional<StoredObject> stored(TableId table, String path) {
         return TableVersion.ofPath(path)
                 .map(version -> metadataFile(table, version))
-                .or(() -> path.equals(PromisedNames.EMPTY_LIST) ? Optional.of(emptyList(table)) : Optional.empty())
+                .or(() -> PromisedNames.isEmptyList(path) ? Optional.of(emptyList(table)) : Optional.empty())
                 .or(() -> renderings.store().find(TablePaths.key(table, ConflictMarks.storedPath(path))));
     }
 
@@ -78,7 +80,7 @@ final class PromisedFiles implements RenderedObjects {
         if (name.edition() > Definitions.edition(now.getDefinition())) {
             throw Failure.NOT_FOUND.because("the table has had no edition " + name.edition());
         }
-        return lists.ofAnyAge(table, now, name.snapshotId(), name.edition()).file();
+        return lists.file(table, now, name);
     }
 
     private TableDescription hold(TableId table, PromisedNames.ListName name) {

@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
+import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.EncodedListings;
 import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableListing;
@@ -52,12 +53,18 @@ public final class TableLoader {
 
     /** Holds the current snapshot. Its manifest list is rendered only if it is read. */
     public TableListing load(TableRef table) {
-        Pins.Loaded loaded =
-                catalog.pins().load(table, Objects.requireNonNullElse(listed.getIfPresent(table.id()), UNKNOWN));
+        return load(table, SparkGuards.NONE);
+    }
+
+    public TableListing load(TableRef table, SparkGuards guards) {
+        KnownTable known = Objects.requireNonNullElse(listed.getIfPresent(table.id()), UNKNOWN);
+        String noteName = ManifestLists.noteName(known.getRenderingName(), guards.coverManifests());
+        Pins.Loaded loaded = catalog.pins()
+                .load(table, known.toBuilder().setRenderingName(noteName).build());
         holds.remember(table.id(), loaded.table());
-        loaded.rendering()
-                .ifPresent(note -> lists.expect(table.id(), loaded.table().getDefinition(), note));
-        return noted(listings.of(table.id(), loaded));
+        TableListing listing = listings.of(table.id(), loaded).with(guards);
+        loaded.rendering().ifPresent(note -> lists.expect(listing, note));
+        return noted(listing);
     }
 
     private TableListing noted(TableListing listing) {
@@ -66,7 +73,7 @@ public final class TableLoader {
                 KnownTable.newBuilder()
                         .setDefinitionVersion(listing.definition().getVersion())
                         .setSnapshotId(listing.snapshotId())
-                        .setRenderingName(ManifestLists.noteName(listing.table(), listing.definition()))
+                        .setRenderingName(ManifestLists.plainNoteName(listing))
                         .build());
         return listing;
     }

@@ -52,22 +52,29 @@ public final class CoreInternals {
     /** A newly written manifest, as the list of the snapshot that added it describes it. */
     public static ManifestFile committed(
             ManifestFile written, long sequenceNumber, @Nullable List<ManifestFile.PartitionFieldSummary> partitions) {
-        return described(written, written.path(), sequenceNumber, partitions);
+        return described(written, written.path(), written.partitionSpecId(), sequenceNumber, partitions);
     }
 
     public static ManifestFile movedTo(ManifestFile committed, String location) {
-        return described(committed, location, committed.sequenceNumber(), committed.partitions());
+        return described(
+                committed, location, committed.partitionSpecId(), committed.sequenceNumber(), committed.partitions());
+    }
+
+    /** The same file, to be read by another spec with the same fields. It has no ranges. */
+    public static ManifestFile underSpec(ManifestFile committed, String location, int specId) {
+        return described(committed, location, specId, committed.sequenceNumber(), null);
     }
 
     private static ManifestFile described(
             ManifestFile written,
             String location,
+            int specId,
             long sequenceNumber,
             @Nullable List<ManifestFile.PartitionFieldSummary> partitions) {
         return new GenericManifestFile(
                 location,
                 written.length(),
-                written.partitionSpecId(),
+                specId,
                 written.content(),
                 sequenceNumber,
                 written.minSequenceNumber() == ManifestWriter.UNASSIGNED_SEQ

@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg;
 
 import io.tallyhouse.iceberg.commit.CommitRequest;
+import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -35,10 +36,16 @@ final class EngineOperations implements TableOperations {
     private final IcebergService node;
     private final TableRef table;
     private final FileIO io;
+    private final SparkGuards guards;
     private TableMetadata current;
     private CommitRequest lastRequest;
 
     EngineOperations(IcebergService node, ObjectStore store, TableRef table) {
+        this(node, store, table, SparkGuards.NONE);
+    }
+
+    EngineOperations(IcebergService node, ObjectStore store, TableRef table, SparkGuards guards) {
+        this.guards = guards;
         this.node = node;
         this.table = table;
         this.io = new EngineFileIO(node.renderedObjects(), store, table.id());
@@ -60,8 +67,11 @@ final class EngineOperations implements TableOperations {
     /** Refusals come through as they are. */
     void send(List<UpdateRequirement> requirements, List<MetadataUpdate> updates) {
         String json = UpdateTableRequestParser.toJson(new UpdateTableRequest(requirements, updates));
-        lastRequest = CommitRequest.of(UpdateTableRequestParser.fromJson(json), Optional.empty());
-        current = parse(node.loader().afterCommit(node.committer().commit(table, lastRequest), List.of()));
+        lastRequest = CommitRequest.of(UpdateTableRequestParser.fromJson(json), Optional.empty())
+                .with(guards);
+        current = parse(node.loader()
+                .afterCommit(node.committer().commit(table, lastRequest), List.of())
+                .with(guards));
     }
 
     @Override
@@ -71,7 +81,7 @@ final class EngineOperations implements TableOperations {
 
     @Override
     public TableMetadata refresh() {
-        TableListing listing = node.loader().load(table);
+        TableListing listing = node.loader().load(table, guards);
         if (current == null || !current.metadataFileLocation().equals(listing.metadataLocation())) {
             current = parse(listing);
         }

@@ -19,10 +19,12 @@ import io.tallyhouse.iceberg.commit.CommitRequest;
 import io.tallyhouse.iceberg.commit.NewTables;
 import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
 import io.tallyhouse.iceberg.compat.PyIceberg;
+import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.TableName;
@@ -47,6 +49,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     private static final byte[] METADATA_FIELD = "\"metadata\":".getBytes(UTF_8);
 
     Response create(Request request) {
+        SparkGuards guards = guards(request);
         ObjectNode body = Bodies.creation(request);
         TableName name = Bodies.newName(request, body);
         boolean staged = body.path("stage-create").asBoolean(false);
@@ -55,7 +58,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         TableId table = staged
                 ? names().stage(request.tenant(), name, definition, request.requestKey())
                 : names().create(request.tenant(), Kind.TABLE, name, definition, request.requestKey());
-        TableListing listing = iceberg.loader().afterCreate(table);
+        TableListing listing = iceberg.loader().afterCreate(table).with(guards);
         return reply(iceberg.loader().metadataJson(listing), access(request.client(), listing, !staged, now));
     }
 
@@ -65,12 +68,13 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         if (!snapshots.equals("all") && !snapshots.equals("refs")) {
             throw Failure.INVALID.because("snapshots is 'all' or 'refs'");
         }
-        TableListing listing = backend.onTable(request, iceberg.loader()::load);
+        TableListing listing = SparkGuards.raisedIfNeeded(
+                backend.onTable(request, table -> iceberg.loader().load(table, guards(request))), request::header);
         long period = now.toEpochMilli() / Math.max(1, holdDuration().toMillis() / TAGS_PER_HOLD);
         String tag = "\"%s\""
                 .formatted(Hashing.murmur3_128()
                         .hashString(
-                                listing.metadataLocation() + " " + snapshots + period + " "
+                                listing.metadataLocation() + " " + snapshots + listing.guards() + period + " "
                                         + request.client().secretSerial(),
                                 UTF_8));
         Response response = request.header("If-None-Match")
@@ -88,6 +92,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     Response commit(Request request) {
         ReplacementCookie cookie = new ReplacementCookie(request);
         CommitRequest commit = CommitRequest.of(Bodies.update(request), request.requestKey())
+                .with(guards(request))
                 .afterLoading(cookie.loadedSnapshotId())
                 .byPyIceberg(PyIceberg.namedIn(request::header));
         if (!commit.replacesAnyHead() && !commit.createsTable()) {
@@ -107,7 +112,8 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         Optional<TableId> meant = commit.tableUuid().flatMap(request.tenant()::tableWithUuid);
         Applied applied =
                 commit.createsTable() ? completeStaged(request, commit, meant) : auditedChange(request, commit, meant);
-        TableListing listing = iceberg.loader().afterCommit(applied, commit.keys());
+        TableListing listing =
+                iceberg.loader().afterCommit(applied, commit.keys()).with(commit.guards());
         return reply(
                 iceberg.loader().metadataJson(listing),
                 Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
@@ -193,6 +199,10 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         byte[] end = {'}'};
         others[others.length - 1] = ',';
         return Response.json(Bytes.concat(others, METADATA_FIELD, metadata, end));
+    }
+
+    private static SparkGuards guards(Request request) {
+        return SparkGuards.of(request::header, request.client().role().includes(TenantRole.WRITE));
     }
 
     private Duration holdDuration() {

@@ -41,10 +41,7 @@ record BlindAppend(List<ManifestFile> parent) {
                                     snapshot.schemaId(), head.definition().getCurrentSchemaId())
                             || !new LaterSnapshots(tables, head).mayHaveReplacedTable(id))
                     .map(id -> new BlindAppend(
-                            id == 0
-                                    ? List.of()
-                                    : lists.of(head.table(), head.definition(), id)
-                                            .manifests()));
+                            id == 0 ? List.of() : lists.of(head, id).manifests()));
         } catch (RequestException failure) {
             if (IcebergRefusals.isGone(failure)) {
                 return Optional.empty();

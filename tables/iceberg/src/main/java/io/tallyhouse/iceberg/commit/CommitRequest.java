@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.tallyhouse.iceberg.compat.PyIceberg;
+import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.Summaries;
@@ -36,12 +37,13 @@ public record CommitRequest(
         List<MetadataUpdate> updates,
         List<RequestKey> keys,
         Optional<Long> loadedId,
+        SparkGuards guards,
         Optional<PyIceberg> pyIceberg) {
     private static final int MAX_UPDATES = 100_000;
     private static final int MAX_SNAPSHOTS = 100;
 
     public CommitRequest(List<UpdateRequirement> requirements, List<MetadataUpdate> updates, List<RequestKey> keys) {
-        this(requirements, updates, keys, Optional.empty(), Optional.empty());
+        this(requirements, updates, keys, Optional.empty(), SparkGuards.NONE, Optional.empty());
     }
 
     /**
@@ -66,11 +68,15 @@ public record CommitRequest(
     }
 
     public CommitRequest afterLoading(Optional<Long> snapshotId) {
-        return new CommitRequest(requirements, updates, keys, snapshotId, pyIceberg);
+        return new CommitRequest(requirements, updates, keys, snapshotId, guards, pyIceberg);
     }
 
     public CommitRequest byPyIceberg(Optional<PyIceberg> release) {
-        return new CommitRequest(requirements, updates, keys, loadedId, release);
+        return new CommitRequest(requirements, updates, keys, loadedId, guards, release);
+    }
+
+    public CommitRequest with(SparkGuards sendersGuards) {
+        return new CommitRequest(requirements, updates, keys, loadedId, sendersGuards, pyIceberg);
     }
 
     public boolean createsTable() {

@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.commit;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.iceberg.compat.NullPartitionLists;
 import io.tallyhouse.iceberg.render.ConflictMarks;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
@@ -86,7 +87,8 @@ final class ManifestDiff {
                         ? 0
                         : manifest.partitions().size();
                 memory.take(MANIFEST_BYTES + (long) summaries * OBJECT_BYTES);
-                if (byPath.put(manifest.path(), manifest) != null) {
+                ManifestFile original = NullPartitionLists.original(manifest);
+                if (byPath.put(original.path(), original) != null) {
                     throw Failure.INVALID.because("manifest '%s' is listed twice".formatted(manifest.path()));
                 }
             }

@@ -89,7 +89,7 @@ public final class TableCommitter {
             }
             boolean isProposed = false;
             try (ImportMemory.Share share = memory.new Share(table.id().tenant())) {
-                TableListing head = listings.of(table.id(), now);
+                TableListing head = listings.of(table.id(), now).with(request.guards());
                 Translation.Result result = translate(head, now, request, share);
                 isProposed = true;
                 return new Applied(table.id(), propose(table, head, result));

@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg.commit;
 import com.google.common.base.Suppliers;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.compat.DoubledZeros;
+import io.tallyhouse.iceberg.compat.GuardedCommits;
 import io.tallyhouse.iceberg.compat.MisjudgedDeletes;
 import io.tallyhouse.iceberg.compat.UnappliedDeletes;
 import io.tallyhouse.iceberg.compat.UnreadDrops;
@@ -74,7 +75,7 @@ final class Translation {
         DefinitionChange.Builder change = DefinitionChange.newBuilder().setNext(present);
         Optional<DefinitionEdit> edit = editDefinition(change, snapshots);
         Definition.Builder next = change.getNextBuilder();
-        Unlisting.applyTo(next, request, this::currentManifests);
+        Unlisting.applyTo(next, request, base, this::currentManifests);
         RefEdit refs = new RefEdit(listing, request, snapshots);
         refs.applyTo(next);
         commit.addAllRenderings(new StatisticsEdit(listing, snapshots, store).apply(request, next));
@@ -91,14 +92,19 @@ final class Translation {
             TableLayout layout = edit.isPresent() ? layouts.after(table, change.build()) : layouts.of(table, present);
             commit.setHoldsHead(true);
             UnreadDrops drops = new UnreadDrops(request.pyIceberg(), layout.schema());
+            GuardedCommits guarded = new GuardedCommits(tables, listing, layout);
             ManifestDiff diff = new ManifestDiff(
-                    table, layout, store, path -> lists.tailManifest(table, present, path), memory, drops::note);
+                    table, layout, store, path -> lists.tailManifest(table, present, path), memory, file -> {
+                        drops.note(file);
+                        guarded.note(file);
+                    });
             commit.addAllSnapshots(snapshots.read(
                     diff,
                     blind.map(BlindAppend::parent).orElseGet(this::currentManifests),
                     clientsId -> knownSchema(
                             edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change)));
             if (!snapshots.replacesTable()) {
+                guarded.complete(commit.getSnapshotsBuilderList());
                 MisjudgedDeletes misjudged = new MisjudgedDeletes(tables, listing);
                 commit.getSnapshotsBuilderList()
                         .forEach(draft -> misjudged.keepThoseThatApply(draft, diff.formerDeletes()));
@@ -170,8 +176,7 @@ final class Translation {
     private List<ManifestFile> currentManifests() {
         return listing.snapshotId() == 0
                 ? List.of()
-                : lists.of(listing.table(), listing.definition(), listing.snapshotId())
-                        .manifests();
+                : lists.of(listing, listing.snapshotId()).manifests();
     }
 
     private void require(UpdateRequirement requirement) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.model.TableId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,21 +30,24 @@ public final class EncodedListings {
         }
     }
 
-    private final Cache<TableId, Encoded> cache;
+    private record Key(TableId table, SparkGuards guards) {}
+
+    private final Cache<Key, Encoded> cache;
 
     public EncodedListings(long cacheBytes) {
         cache = Caffeine.newBuilder()
                 .maximumWeight(cacheBytes)
-                .weigher((TableId _, Encoded encoded) -> OVERHEAD_BYTES + encoded.json.length)
+                .weigher((Key _, Encoded encoded) -> OVERHEAD_BYTES + encoded.json.length)
                 .build();
     }
 
     /** The bytes are shared, and must not be changed. */
     public byte[] of(TableListing listing) {
-        Encoded encoded = cache.getIfPresent(listing.table());
+        Key key = new Key(listing.table(), listing.guards());
+        Encoded encoded = cache.getIfPresent(key);
         if (encoded == null || !encoded.version.equals(listing.version())) {
             encoded = new Encoded(listing);
-            cache.put(listing.table(), encoded);
+            cache.put(key, encoded);
         }
         return encoded.json;
     }

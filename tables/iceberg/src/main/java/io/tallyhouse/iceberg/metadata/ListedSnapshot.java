@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * A snapshot as Iceberg lists it, encoded once.
  *
  * @param id ours, and Iceberg's sequence number
- * @param fields its JSON from a leading comma on, without the ids, which the {@link Ancestry} may change
+ * @param fields its JSON from a leading comma on, without the ids, which the {@link Ancestry} may change. It breaks off before
+ *     the suffix of its manifest list, which depends on the client
  */
 public record ListedSnapshot(
         long id,
@@ -25,8 +26,11 @@ public record ListedSnapshot(
         long timestampMs,
         int schemaId,
         Lineage lineage,
+        boolean hasEqualityDeletes,
         SerializedString fields) {
     private static final int OVERHEAD_BYTES = 192;
+    private static final String END = PromisedNames.SUFFIX + "\"";
+    private static final String GUARDED_END = PromisedNames.GUARDED_SUFFIX + "\"";
 
     public static ListedSnapshot of(TableId table, Snapshot snapshot, int edition) {
         return of(table, snapshot, PromisedNames.list(snapshot.getId(), edition));
@@ -41,8 +45,8 @@ public record ListedSnapshot(
                     json.writeNumberField("sequence-number", snapshot.getId());
                     json.writeNumberField("timestamp-ms", snapshot.getTimestampMs());
                     JsonUtil.writeStringMap("summary", summary, json);
-                    json.writeStringField("manifest-list", TablePaths.uri(table, listPath));
                     json.writeNumberField("schema-id", snapshot.getSchemaId());
+                    json.writeStringField("manifest-list", TablePaths.uri(table, listPath));
                     json.writeEndObject();
                 },
                 false);
@@ -53,11 +57,13 @@ public record ListedSnapshot(
                 snapshot.getTimestampMs(),
                 snapshot.getSchemaId(),
                 Lineage.of(snapshot),
+                snapshot.getTotals().getEqualityDeletes() > 0,
                 fieldsOf(object));
     }
 
     ListedSnapshot withIds(long newShownId, @Nullable Long newParentId) {
-        return new ListedSnapshot(id, newShownId, newParentId, timestampMs, schemaId, lineage, fields);
+        return new ListedSnapshot(
+                id, newShownId, newParentId, timestampMs, schemaId, lineage, hasEqualityDeletes, fields);
     }
 
     ListedSnapshot withParent(@Nullable Long newParentId) {
@@ -69,14 +75,21 @@ public record ListedSnapshot(
         if (!lineage.hasWriterMarker()) {
             return this;
         }
-        JsonNode object = JsonUtil.parse("{" + fields.getValue().substring(1) + "}", node -> node);
+        JsonNode object = JsonUtil.parse("{" + fields.getValue().substring(1) + END + "}", node -> node);
         object.required("summary").properties().removeIf(property -> WriterKeys.isOne(property.getKey()));
         return new ListedSnapshot(
-                id, shownId, shownParentId, timestampMs, schemaId, lineage, fieldsOf(object.toString()));
+                id,
+                shownId,
+                shownParentId,
+                timestampMs,
+                schemaId,
+                lineage,
+                hasEqualityDeletes,
+                fieldsOf(object.toString()));
     }
 
     private static SerializedString fieldsOf(String object) {
-        return new SerializedString("," + object.substring(1, object.length() - 1));
+        return new SerializedString("," + object.substring(1, object.length() - END.length() - 1));
     }
 
     /** The text is kept both as characters and as UTF-8. */
@@ -84,13 +97,14 @@ public record ListedSnapshot(
         return OVERHEAD_BYTES + 2 * fields.charLength();
     }
 
-    void writeTo(JsonGenerator json) throws IOException {
+    void writeTo(JsonGenerator json, boolean isGuarded) throws IOException {
         json.writeStartObject();
         json.writeNumberField("snapshot-id", shownId);
         if (shownParentId != null) {
             json.writeNumberField("parent-snapshot-id", shownParentId);
         }
         json.writeRaw(fields);
+        json.writeRaw(isGuarded ? GUARDED_END : END);
         json.writeEndObject();
     }
 }

@@ -2,6 +2,8 @@ package io.tallyhouse.iceberg.metadata;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterables;
+import io.tallyhouse.iceberg.compat.SparkGuards;
+import io.tallyhouse.iceberg.compat.VoidSpecs;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.ListedStatistics;
 import io.tallyhouse.model.catalog.RefRetention;
@@ -54,7 +56,8 @@ record MetadataWriter(TableListing listing, JsonGenerator json) {
         json.writeNumberField("current-schema-id", definition.getCurrentSchemaId());
         writeEncoded("schemas", listing.schemas().values());
         json.writeNumberField("default-spec-id", definition.getDefaultSpecId());
-        writeEncoded("partition-specs", listing.specs().values());
+        Collection<String> specs = listing.specs().values();
+        writeEncoded("partition-specs", listing.guards() == SparkGuards.NONE ? specs : VoidSpecs.addedTo(specs));
         json.writeNumberField("last-partition-id", definition.getLastPartitionId());
         json.writeNumberField("default-sort-order-id", definition.getDefaultSortOrderId());
         writeEncoded("sort-orders", listing.sortOrders().values());
@@ -109,7 +112,7 @@ record MetadataWriter(TableListing listing, JsonGenerator json) {
     private void writeSnapshots(Iterable<ListedSnapshot> snapshots) throws IOException {
         json.writeArrayFieldStart("snapshots");
         for (ListedSnapshot snapshot : snapshots) {
-            snapshot.writeTo(json);
+            snapshot.writeTo(json, listing.guards().coverManifests());
         }
         json.writeEndArray();
     }

@@ -10,24 +10,43 @@ public final class PromisedNames {
     /** The manifest list of every stand-in for an expired snapshot. */
     public static final String EMPTY_LIST = RenderedObjects.DIRECTORY + "snap-empty.avro";
 
-    private static final Pattern LIST =
-            Pattern.compile(RenderedObjects.DIRECTORY + "snap-([1-9][0-9]{0,17})(?:-([1-9][0-9]{0,8}))?\\.avro");
+    static final String SUFFIX = ".avro";
+    static final String GUARDED_SUFFIX = ".guarded.avro";
 
-    private static final Pattern TAIL = Pattern.compile(
-            RenderedObjects.DIRECTORY + "tail-([1-9][0-9]{0,17})-(0|[1-9][0-9]{0,8})-[0-9a-f]{16}\\.avro");
+    private static final String EITHER_SUFFIX = "(\\.guarded)?\\.avro";
+
+    private static final Pattern LIST = Pattern.compile(
+            RenderedObjects.DIRECTORY + "snap-([1-9][0-9]{0,17})(?:-([1-9][0-9]{0,8}))?" + EITHER_SUFFIX);
+
+    private static final Pattern TAIL = Pattern.compile(RenderedObjects.DIRECTORY
+            + "tail-([1-9][0-9]{0,17})-(0|[1-9][0-9]{0,8})(?:-n[0-9a-f]{1,16})?-[0-9a-f]{16}" + EITHER_SUFFIX);
 
     /** Engines cache by path, so each edition of a list has its own. */
-    public record ListName(long snapshotId, int edition) {}
+    public record ListName(long snapshotId, int edition, boolean isGuarded) {
+        public String path() {
+            return RenderedObjects.DIRECTORY + "snap-" + snapshotId + (edition == 0 ? "" : "-" + edition)
+                    + (isGuarded ? GUARDED_SUFFIX : SUFFIX);
+        }
+
+        /**
+         * A manifest that is rendered with this list. Another release may render other bytes, which then have another name.
+         *
+         * @param shelf the part of a name that tells its null fields, which only a guarded list needs
+         */
+        public String tail(String shelf, String hash) {
+            String stem = RenderedObjects.DIRECTORY + "tail-" + snapshotId + "-" + edition;
+            return isGuarded ? stem + shelf + "-" + hash + GUARDED_SUFFIX : stem + "-" + hash + SUFFIX;
+        }
+    }
 
     private PromisedNames() {}
 
     public static String list(long snapshotId, int edition) {
-        return RenderedObjects.DIRECTORY + "snap-" + snapshotId + (edition == 0 ? "" : "-" + edition) + ".avro";
+        return new ListName(snapshotId, edition, false).path();
     }
 
-    /** A manifest that is rendered with its list. Another release may render other bytes, which then have another name. */
-    public static String tail(long snapshotId, int edition, String hash) {
-        return RenderedObjects.DIRECTORY + "tail-" + snapshotId + "-" + edition + "-" + hash + ".avro";
+    public static boolean isEmptyList(String path) {
+        return path.replace(GUARDED_SUFFIX, SUFFIX).equals(EMPTY_LIST);
     }
 
     public static Optional<ListName> parseList(String path) {
@@ -42,7 +61,9 @@ public final class PromisedNames {
     private static Optional<ListName> parse(Matcher name) {
         return name.matches()
                 ? Optional.of(new ListName(
-                        Long.parseLong(name.group(1)), name.group(2) == null ? 0 : Integer.parseInt(name.group(2))))
+                        Long.parseLong(name.group(1)),
+                        name.group(2) == null ? 0 : Integer.parseInt(name.group(2)),
+                        name.group(3) != null))
                 : Optional.empty();
     }
 }

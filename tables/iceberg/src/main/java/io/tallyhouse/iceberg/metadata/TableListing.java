@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.metadata;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.IdLine;
@@ -32,7 +33,12 @@ public record TableListing(
         Map<Integer, String> schemas,
         Map<Integer, String> specs,
         Map<Integer, String> sortOrders,
-        Optional<String> nameMapping) {
+        Optional<String> nameMapping,
+        SparkGuards guards) {
+    public TableListing with(SparkGuards others) {
+        return new TableListing(
+                table, definition, line, tagged, writerMarkers, schemas, specs, sortOrders, nameMapping, others);
+    }
 
     public TableVersion version() {
         return new TableVersion(
@@ -87,7 +93,16 @@ public record TableListing(
     /** The definition alone, for Iceberg's own checks and builder. */
     public TableMetadata parseDefinition() {
         TableListing bare = new TableListing(
-                table, definition, List.of(), List.of(), List.of(), schemas, specs, sortOrders, Optional.empty());
+                table,
+                definition,
+                List.of(),
+                List.of(),
+                List.of(),
+                schemas,
+                specs,
+                sortOrders,
+                Optional.empty(),
+                SparkGuards.NONE);
         return TableMetadataParser.fromJson(JsonUtil.generate(bare::writeMetadata, false));
     }
 }

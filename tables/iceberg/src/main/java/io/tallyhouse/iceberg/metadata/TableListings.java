@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.metadata;
 
+import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionPart;
@@ -74,7 +75,8 @@ public final class TableListings {
                 schemas,
                 parts.get(era, DefinitionPart.Kind.SPEC, definition.getSpecIdsList()),
                 parts.get(era, DefinitionPart.Kind.SORT_ORDER, definition.getSortOrderIdsList()),
-                mapping.json());
+                mapping.json(),
+                SparkGuards.NONE);
     }
 
     /** Goes from the newest snapshot back, and returns how many are left when the bytes run out. */

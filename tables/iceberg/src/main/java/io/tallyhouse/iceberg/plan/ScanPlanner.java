@@ -13,6 +13,7 @@ import io.tallyhouse.data.deletes.KeyBounds;
 import io.tallyhouse.data.pruning.TrustedMetrics;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.SnapshotHolds;
+import io.tallyhouse.iceberg.compat.UncachedDeletes;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.TableListing;
@@ -300,7 +301,9 @@ public final class ScanPlanner {
             FilePage page = catalog.tables().files(TableRef.byId(table), scan.build());
             for (FileEntry entry : page.getFilesList()) {
                 if (entry.getKind() != FileKind.DATA) {
-                    index.add(new Delete(entry, FileEntries.toDeleteFile(table, layout, entry)));
+                    FileEntry shown =
+                            UncachedDeletes.of(entry, Definitions.edition(layout.definition()), layout.schema());
+                    index.add(new Delete(entry, FileEntries.toDeleteFile(table, layout, shown)));
                     shared += entry.getReferencedPath().isEmpty() ? 1 : 0;
                     bytes += (long) OBJECT_BYTES * (1 + entry.getColumnsCount()) + entry.getSerializedSize();
                 }

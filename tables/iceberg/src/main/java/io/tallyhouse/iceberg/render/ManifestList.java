@@ -4,6 +4,8 @@ import io.tallyhouse.model.store.FoundObject;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.iceberg.ManifestFile;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ public record ManifestList(
         @Nullable Tail tail) {
     private static final int MANIFEST_BYTES = 500;
     private static final int FIELD_SUMMARY_BYTES = 200;
+    private static final Pattern NULL_FIELDS = Pattern.compile("-n([0-9a-f]+)-[^/]*$");
 
     /**
      * The files that the snapshot has beyond those of a stored list.
@@ -29,6 +32,15 @@ public record ManifestList(
 
     public Optional<FoundObject> tailManifest(String path) {
         return Optional.ofNullable(tail).map(found -> found.manifests().get(path));
+    }
+
+    /** Which partition values are null in all the files of one of a guarded list's manifests. Its name says. */
+    public static long nullFields(ManifestFile manifest) {
+        Matcher name = NULL_FIELDS.matcher(manifest.path());
+        if (!name.find()) {
+            throw new IllegalStateException("not a rendered manifest: " + manifest.path());
+        }
+        return Long.parseUnsignedLong(name.group(1), 16);
     }
 
     /** Itself, or the list that its tail continues. */

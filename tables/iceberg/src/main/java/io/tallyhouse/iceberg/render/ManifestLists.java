@@ -2,8 +2,11 @@ package io.tallyhouse.iceberg.render;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.SnapshotHolds;
+import io.tallyhouse.iceberg.compat.NullPartitionLists;
+import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.Histories;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
@@ -56,6 +59,9 @@ public final class ManifestLists {
     private final TailManifests tails;
     private final Cache<Series.Key, ManifestList> cache;
 
+    /** Guarded lists as they are served. */
+    private final Cache<StoredObject, FoundObject> served;
+
     /** Those that came with a load or a commit, whose lists an engine is about to read. */
     private final Cache<Series.Key, Rendering> notes =
             Caffeine.newBuilder().maximumSize(NOTES).build();
@@ -72,22 +78,31 @@ public final class ManifestLists {
         this.histories = histories;
         this.tails = new TailManifests(catalog.tables(), layouts);
         this.cache = Caffeine.newBuilder()
-                .maximumWeight(cacheBytes)
+                .maximumWeight(cacheBytes - cacheBytes / 4)
                 .weigher((Series.Key _, ManifestList list) -> list.weightBytes())
+                .build();
+        this.served = Caffeine.newBuilder()
+                .maximumWeight(cacheBytes / 4)
+                .weigher((StoredObject _, FoundObject file) ->
+                        Ints.saturatedCast(file.object().size()))
                 .build();
     }
 
-    public ManifestList of(TableId table, Definition definition, long snapshotId) {
-        return of(new Series(table, definition), snapshotId);
+    public ManifestList of(TableListing head, long snapshotId) {
+        return of(new Series(head), snapshotId);
     }
 
-    public static String noteName(TableId table, Definition definition) {
-        return new Series(table, definition).noteName();
+    public static String plainNoteName(TableListing head) {
+        return new Series(head.with(SparkGuards.NONE)).noteName();
+    }
+
+    public static String noteName(String plainName, boolean isGuarded) {
+        return isGuarded ? "guarded-" + plainName : plainName;
     }
 
     /** Takes a note that the catalog has, so that reading its list need not ask for it. */
-    public void expect(TableId table, Definition definition, Rendering note) {
-        Series series = new Series(table, definition);
+    public void expect(TableListing head, Rendering note) {
+        Series series = new Series(head);
         if (note.getName().equals(series.noteName())) {
             notes.put(series.key(note.getSnapshotId()), note);
         }
@@ -96,7 +111,7 @@ public final class ManifestLists {
     /** Empty unless the path names a manifest of a tail. */
     public Optional<FoundObject> tailManifest(TableId table, Definition definition, String path) {
         return PromisedNames.parseTail(path).flatMap(name -> {
-            Series series = new Series(table, definition, name.edition());
+            Series series = new Series(table, definition, name.edition(), name.isGuarded());
             return cached(series, name.snapshotId())
                     .or(() -> openIfOf(series, name.snapshotId(), latest(series, name.snapshotId())))
                     .flatMap(list -> list.tailManifest(path))
@@ -104,12 +119,27 @@ public final class ManifestLists {
         });
     }
 
+    /** The file that a client gets under this name. */
+    public FoundObject file(TableId table, TableDescription now, PromisedNames.ListName name) {
+        Series series = new Series(table, now.getDefinition(), name.edition(), name.isGuarded());
+        ManifestList list = ofAnyAge(series, now, name.snapshotId());
+        FoundObject file = series.isGuarded() ? served.getIfPresent(list.file().object()) : list.file();
+        if (file == null) {
+            file = new NullPartitionLists(renderings.store(), table, layouts.of(table, series.definition()))
+                    .relisted(list)
+                    .map(manifests -> TailManifests.list(
+                            series, histories.snapshot(table, series.definition(), name.snapshotId()), manifests))
+                    .orElse(list.file());
+            served.put(list.file().object(), file);
+        }
+        return file;
+    }
+
     /**
      * Clients walk history backwards, and a rendering builds only on an earlier one. So on the way to an old snapshot
      * this renders some at halving distances, which makes a walk over n snapshots cost n log n files instead of n².
      */
-    public ManifestList ofAnyAge(TableId table, TableDescription now, long snapshotId, int edition) {
-        Series series = new Series(table, now.getDefinition(), edition);
+    private ManifestList ofAnyAge(Series series, TableDescription now, long snapshotId) {
         long floor = Math.max(IdLine.of(now.getHead()).idAt(1), now.getHead().getFloor());
         if (snapshotId < now.getHead().getSnapshotId()
                 && snapshotId > floor
@@ -131,14 +161,14 @@ public final class ManifestLists {
 
     /** Lands an engine's commit. The engine reads the new list at once, so the same log entry notes a small append's tail. */
     public CommitResult commit(TableRef table, TableListing head, Commit commit) {
-        Series series = new Series(table.id(), head.definition());
+        Series series = new Series(head);
         Optional<RenderingDraft> note = noteAhead(series, head, commit);
         Commit.Builder withNote = commit.toBuilder();
         note.ifPresent(withNote::addRenderings);
         CommitResult result = catalog.commits().commit(table, withNote.build());
         // If an earlier copy of the request landed, the snapshot has that copy's note.
         if (result.getKnownKeysCount() == 0) {
-            note.ifPresent(landed -> expect(table.id(), head.definition(), landed.getRendering()));
+            note.ifPresent(landed -> expect(head, landed.getRendering()));
         }
         return result;
     }
@@ -163,7 +193,9 @@ public final class ManifestLists {
     private void anchor(Series series, long snapshotId) {
         new SnapshotHolds(catalog)
                 .tryHold(series.table(), snapshotId)
-                .ifPresent(now -> of(new Series(series.table(), now.getDefinition(), series.edition()), snapshotId));
+                .ifPresent(now -> of(
+                        new Series(series.table(), now.getDefinition(), series.edition(), series.isGuarded()),
+                        snapshotId));
     }
 
     /** A table's renderings take turns, or every read during a long first one would start another from scratch. */
@@ -284,7 +316,7 @@ public final class ManifestLists {
 
     private Rendition rendition(Series series, Snapshot snapshot) {
         TableLayout layout = layouts.of(series.table(), series.definition());
-        return new Rendition(series.table(), layout, layouts.schema(series.table(), layout, snapshot.getSchemaId()));
+        return new Rendition(series, layout, layouts.schema(series.table(), layout, snapshot.getSchemaId()));
     }
 
     private Optional<ManifestList> cached(Series series, long snapshotId) {

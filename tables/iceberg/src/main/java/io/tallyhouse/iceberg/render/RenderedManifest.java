@@ -15,7 +15,7 @@ import org.apache.iceberg.ManifestFile;
  * @param removedPaths those of its files that the snapshot being rendered no longer has
  */
 record RenderedManifest(ManifestFile manifest, Shelf shelf, Position start, Set<String> removedPaths) {
-    private static final Pattern NAME = Pattern.compile("/m-([0-9]+)-([0-9]+)-n([0-9a-f]+)-[^/]*$");
+    private static final Pattern NAME = Pattern.compile("/m-([0-9]+)-([0-9]+)-[^/]*$");
 
     static RenderedManifest of(ManifestFile manifest) {
         Matcher name = NAME.matcher(manifest.path());
@@ -24,13 +24,13 @@ record RenderedManifest(ManifestFile manifest, Shelf shelf, Position start, Set<
         }
         return new RenderedManifest(
                 manifest,
-                new Shelf(manifest.content(), manifest.partitionSpecId(), Long.parseUnsignedLong(name.group(3), 16)),
+                new Shelf(manifest.content(), manifest.partitionSpecId(), ManifestList.nullFields(manifest)),
                 new Position(Long.parseLong(name.group(1)), Integer.parseInt(name.group(2))),
                 new HashSet<>());
     }
 
     static String namePrefix(Shelf shelf, Position start) {
-        return "m-" + start.snapshotId() + "-" + start.ordinal() + "-n" + Long.toHexString(shelf.nullFields());
+        return "m-" + start.snapshotId() + "-" + start.ordinal() + shelf.namePart();
     }
 
     /** In the table's location. */

@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg.render;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.data.pruning.TrustedMetrics;
+import io.tallyhouse.iceberg.compat.GuardedEntries;
 import io.tallyhouse.iceberg.compat.NanRanges;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Bounds;
@@ -49,7 +50,7 @@ final class Rendition {
 
     private static final Pattern LIST_NAME = Pattern.compile("/list-[0-9]+(-as[0-9]+w?)?-[^/]*$");
 
-    private final TableId table;
+    private final Series series;
     private final boolean isWide;
     private final TableLayout layout;
     private final Schema then;
@@ -58,21 +59,21 @@ final class Rendition {
     private final String mark;
 
     /** @param then the snapshot's schema */
-    Rendition(TableId table, TableLayout layout, Schema then) {
-        this(table, layout, then, false, ContentFiles::forManifests);
+    Rendition(Series series, TableLayout layout, Schema then) {
+        this(series, layout, then, false, ContentFiles::forManifests);
     }
 
     private Rendition(
-            TableId table,
+            Series series,
             TableLayout layout,
             Schema then,
             boolean isWide,
             BiFunction<TableId, IntFunction<PartitionSpec>, ContentFiles> files) {
-        this.table = table;
+        this.series = series;
         this.isWide = isWide;
         this.layout = layout;
         this.then = then;
-        this.files = files.apply(table, this::spec);
+        this.files = files.apply(series.table(), this::spec);
         boolean differs = layout.specs().values().stream().anyMatch(this::isNarrowerThen)
                 || layout.measuredColumns().keySet().stream().anyMatch(this::wasFloat);
         this.mark = differs ? "-as" + then.schemaId() + (isWide ? "w" : "") : "";
@@ -80,12 +81,12 @@ final class Rendition {
 
     /** With partition values in the present types. Java's time travel fails on them, but no reader misses a row. */
     Rendition wide() {
-        return new Rendition(table, layout, then, true, ContentFiles::forManifests);
+        return new Rendition(series, layout, then, true, ContentFiles::forManifests);
     }
 
     /** As release 0.2.0 showed files, if it showed no statistics that mislead. Unknown column sizes were null. */
     Rendition former() {
-        return new Rendition(table, layout, then, isWide, ContentFiles::new);
+        return new Rendition(series, layout, then, isWide, ContentFiles::new);
     }
 
     /** It tells whether the list's manifests keep to an earlier schema. */
@@ -116,13 +117,11 @@ final class Rendition {
                 .filter(column -> describesRows(entry, column))
                 .map(column -> shown(entry, column))
                 .toList();
-        ContentFile<?> file = files.of(
-                columns.equals(entry.getColumnsList())
-                        ? entry
-                        : entry.toBuilder()
-                                .clearColumns()
-                                .addAllColumns(columns)
-                                .build());
+        FileEntry plain = columns.equals(entry.getColumnsList())
+                ? entry
+                : entry.toBuilder().clearColumns().addAllColumns(columns).build();
+        ContentFile<?> file =
+                files.of(series.isGuarded() ? GuardedEntries.of(plain, series.edition(), layout.schema()) : plain);
         // Release 0.1.0 stored decimals that outgrow their field, and any other value in their place would hide rows.
         Partitions.requireStorable(spec(entry.getSpecId()), file.partition());
         return file;

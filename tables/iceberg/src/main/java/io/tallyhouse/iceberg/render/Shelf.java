@@ -18,4 +18,8 @@ record Shelf(ManifestContent content, int specId, long nullFields) {
                 entry.getSpecId(),
                 Partitions.nullFields(entry.getPartition()));
     }
+
+    String namePart() {
+        return "-n" + Long.toHexString(nullFields);
+    }
 }

@@ -127,7 +127,11 @@ final class SnapshotRenderer {
                 .write(
                         () -> uploads.inBackground(renderings.newFile(table, ConflictMarks.NAME, ConflictMarks.SUFFIX)),
                         data -> openFor(data).deleted(data),
-                        mark -> openFor(mark, () -> ConflictMarks.NAME).live(mark, snapshot.getId()));
+                        mark -> openFor(
+                                        mark,
+                                        () -> ConflictMarks.NAME
+                                                + Shelf.of(mark).namePart())
+                                .live(mark, snapshot.getId()));
         finishOpen();
     }
 

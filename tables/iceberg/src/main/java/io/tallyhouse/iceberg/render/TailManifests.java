@@ -3,7 +3,6 @@ package io.tallyhouse.iceberg.render;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.Lineage;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
-import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -161,20 +160,22 @@ record TailManifests(Tables tables, Layouts layouts) {
                 series.definition(),
                 snapshot.schemaId(),
                 tail.stream().map(FileEntry::getSpecId).collect(Collectors.toSet()));
-        return new Rendition(series.table(), layout, layout.schema());
+        return new Rendition(series, layout, layout.schema());
     }
 
     private static Unstored manifest(
             Series series, ListedSnapshot snapshot, Rendition rendition, List<FileEntry> entries) {
         InMemoryOutputFile output = new InMemoryOutputFile("tail.avro");
-        OpenManifest<?> open = OpenManifest.of(
-                Shelf.of(entries.getFirst()), rendition, output, snapshot.shownId(), RepeatableAvro.WRITER_PROPERTIES);
+        Shelf shelf = Shelf.of(entries.getFirst());
+        OpenManifest<?> open =
+                OpenManifest.of(shelf, rendition, output, snapshot.shownId(), RepeatableAvro.WRITER_PROPERTIES);
         entries.forEach(entry -> open.live(entry, snapshot.id()));
         ManifestFile written = open.finish(snapshot.id());
         FoundObject file = RepeatableAvro.finish(
                 output,
                 snapshot.timestampMs(),
-                hash -> TablePaths.key(series.table(), PromisedNames.tail(snapshot.id(), series.edition(), hash)));
+                hash -> TablePaths.key(
+                        series.table(), series.listName(snapshot.id()).tail(shelf.namePart(), hash)));
         return new Unstored(written, file);
     }
 
@@ -201,7 +202,7 @@ record TailManifests(Tables tables, Layouts layouts) {
                 .values();
     }
 
-    private static FoundObject list(Series series, ListedSnapshot snapshot, List<ManifestFile> manifests) {
+    static FoundObject list(Series series, ListedSnapshot snapshot, List<ManifestFile> manifests) {
         InMemoryOutputFile output = new InMemoryOutputFile("list.avro");
         CoreInternals.writeList(
                 output,
@@ -213,7 +214,8 @@ record TailManifests(Tables tables, Layouts layouts) {
         return RepeatableAvro.finish(
                 output,
                 snapshot.timestampMs(),
-                _ -> TablePaths.key(series.table(), PromisedNames.list(snapshot.id(), series.edition())));
+                _ -> TablePaths.key(
+                        series.table(), series.listName(snapshot.id()).path()));
     }
 
     /**

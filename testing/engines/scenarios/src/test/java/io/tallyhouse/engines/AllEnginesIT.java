@@ -41,7 +41,24 @@ class AllEnginesIT {
             Lake.enableCompaction(table);
             Lake.fillAndCompact(table, 8);
             assertSameEverywhere(table, engines, Lake.LAST_BEFORE_COMPACTION);
+            changeANullPartition(lake, spark, flink, trino);
         }
+    }
+
+    /** Flink and Trino would fail on what guards Spark. The first says so, and the second is recognised. */
+    private static void changeANullPartition(Lake lake, Spark spark, Flink flink, Trino trino) {
+        spark.sql("CREATE TABLE sparse (id BIGINT, name STRING) PARTITIONED BY (name)");
+        spark.sql("INSERT INTO sparse VALUES (1, NULL), (2, NULL), (3, NULL), (4, 'a'), (5, 'b')");
+        flink.sql("INSERT INTO sparse VALUES (6, CAST(NULL AS STRING))");
+        trino.sql("DELETE FROM sparse WHERE id = 1");
+        trino.sql("UPDATE sparse SET id = 7 WHERE id = 2");
+        trino.sql("DELETE FROM sparse WHERE name <> 'a'");
+
+        for (Engine engine : List.of(spark, flink, trino)) {
+            assertThat(engine.rows("sparse")).containsExactly("3|null", "4|a", "6|null", "7|null");
+        }
+        trino.sql("ALTER TABLE sparse EXECUTE optimize");
+        assertThat(Lake.rows(lake.table("sparse"))).containsExactly("3|null", "4|a", "6|null", "7|null");
     }
 
     private static void assertSameEverywhere(Table table, List<Engine> engines, long lastId) {

@@ -16,6 +16,9 @@ final class Spark implements Engine {
         settings.putAll(catalog("tallyhouse", lake, lake.credential(), "client"));
         settings.putAll(catalog("planned", lake, lake.credential(), "server"));
         settings.putAll(catalog("planned_reader", lake, lake.newReadersCredential(), "server"));
+        settings.putAll(catalog("reader", lake, lake.newReadersCredential(), "client"));
+        settings.putAll(catalog("tuned", lake, lake.credential(), "client"));
+        settings.put("spark.sql.catalog.tuned.header.Tallyhouse-Spark-Guards", "selects");
         settings.putAll(Map.of(
                 "spark.master", "local[2]",
                 "spark.driver.host", "127.0.0.1",

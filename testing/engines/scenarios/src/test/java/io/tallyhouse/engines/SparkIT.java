@@ -5,6 +5,7 @@ import static io.tallyhouse.engines.Lake.MAX_SNAPSHOTS;
 import static io.tallyhouse.engines.Lake.NO_COMPACTION;
 import static io.tallyhouse.engines.Lake.events;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SparkIT extends BatchEngineContract<Spark> {
     private static final String REWRITE =
@@ -254,8 +256,13 @@ class SparkIT extends BatchEngineContract<Spark> {
     @ParameterizedTest
     @CsvSource(
             delimiter = ';',
-            value = {"unequal; a <> 7", "either; a < 5 OR b = 1", "or_a_column; a < 5 OR id = 3"})
-    void aDeleteByAnyConditionKeepsTheNullPartition(String name, String condition) {
+            value = {
+                "unequal; a <> 7; 1 2 3",
+                "either; a < 5 OR b = 1; 2 3",
+                "or_a_column; a < 5 OR id = 3; 1 2",
+                "of_nulls; a IS NULL; 3"
+            })
+    void aDeleteByAnyConditionKeepsTheNullPartition(String name, String condition, String kept) {
         engine.sql("CREATE TABLE %s (id INT, a INT, b INT) PARTITIONED BY (a, b)", name);
         engine.sql("INSERT INTO %s VALUES (3, 7, 2)", name);
         // In a commit of their own, they share a manifest in whatever order Spark lists them.
@@ -263,11 +270,7 @@ class SparkIT extends BatchEngineContract<Spark> {
 
         engine.sql("DELETE FROM %s WHERE %s", name, condition);
 
-        KnownBug.stillFails(
-                "the null partition",
-                () -> assertThat(engine.sql("SELECT id FROM %s", name))
-                        .as("the null partition")
-                        .contains("2"));
+        assertThat(engine.sql("SELECT id FROM %s", name)).containsExactlyInAnyOrder(kept.split(" "));
     }
 
     @ParameterizedTest
@@ -278,11 +281,7 @@ class SparkIT extends BatchEngineContract<Spark> {
 
         engine.sql("DELETE FROM %s WHERE %s", name, condition);
 
-        KnownBug.stillFails(
-                "the row of nulls",
-                () -> assertThat(engine.sql("SELECT id FROM %s", name))
-                        .as("the row of nulls")
-                        .contains("1"));
+        assertThat(engine.sql("SELECT id FROM %s", name)).containsExactly("1");
     }
 
     @ParameterizedTest
@@ -294,7 +293,7 @@ class SparkIT extends BatchEngineContract<Spark> {
         try {
             for (String condition : List.of("a <> 7", "NOT flag", "a < 5 OR b = 1", "a < 5 OR id = 3")) {
                 engine.sql("INSERT INTO %s VALUES (2, 3, 2, false)", name);
-                engine.sql("DELETE FROM %s WHERE %s", name, condition);
+                engine.sql("DELETE FROM tuned.app.%s WHERE %s", name, condition);
                 assertThat(engine.sql("SELECT id FROM %s", name)).as(condition).containsExactly("1");
             }
         } finally {
@@ -302,27 +301,11 @@ class SparkIT extends BatchEngineContract<Spark> {
         }
     }
 
-    @Test
-    void anEqualityDeleteOutlastsTheWideningOfItsKey() {
-        List<String> keys = keysAfterWidening("cached_deletes");
-
-        KnownBug.stillFails(
-                "the keys of cached_deletes",
-                () -> assertThat(keys).as("the keys of cached_deletes").containsExactly("1"));
-    }
-
-    @Test
-    void withTheManualsSettingItDoes() {
-        engine.sql("SET `spark.sql.iceberg.executor-cache.enabled`=false");
-        try {
-            assertThat(keysAfterWidening("uncached_deletes")).containsExactly("1");
-        } finally {
-            engine.sql("RESET `spark.sql.iceberg.executor-cache.enabled`");
-        }
-    }
-
-    /** Of the keys 1 and 2, an equality delete removes 2. Spark reads the table before and after the widening. */
-    private List<String> keysAfterWidening(String name) {
+    @ParameterizedTest
+    @ValueSource(strings = {"tallyhouse", "reader", "planned_reader"})
+    void anEqualityDeleteOutlastsTheWideningOfItsKey(String catalog) {
+        String name = "widened_for_" + catalog;
+        String query = "SELECT k FROM " + catalog + ".app." + name;
         engine.sql("CREATE TABLE %s (k INT) TBLPROPERTIES ('compaction.enabled' = 'false')", name);
         engine.sql("INSERT INTO %s VALUES (1), (2)", name);
         Table table = lake.table(name);
@@ -335,27 +318,121 @@ class SparkIT extends BatchEngineContract<Spark> {
                 .withRecordCount(1)
                 .build();
         table.commit(Commit.delete(List.of(delete), List.of()).readAt(1));
-        assertThat(engine.sql("SELECT k FROM %s", name)).containsExactly("1");
+        assertThat(engine.sql(query)).containsExactly("1");
 
         engine.sql("ALTER TABLE %s ALTER COLUMN k TYPE BIGINT", name);
-        return engine.sql("SELECT k FROM %s", name);
+
+        assertThat(engine.sql(query)).containsExactly("1");
+        assertThat(engine.sql(query + " VERSION AS OF 2")).containsExactly("1");
+        engine.sql(REWRITE, name);
+        assertThat(engine.sql(query)).containsExactly("1");
+    }
+
+    @Test
+    void aSelectJudgesAPartitionAsItWouldItsRows() {
+        engine.sql("CREATE TABLE judged (id INT, a INT, b INT, p DOUBLE) PARTITIONED BY (a, b, p)");
+        engine.sql("INSERT INTO judged VALUES (1, NULL, 1, -5), (2, NULL, 2, double('-0.0'))");
+
+        for (String catalog : List.of("tallyhouse", "tuned", "reader")) {
+            for (String condition : List.of("a <> 7 OR b = 1", "NOT (a = 7 AND b = 2)", "p < 0", "p <> 0")) {
+                assertThat(engine.sql("SELECT id FROM %s.app.judged WHERE %s", catalog, condition))
+                        .as("%s in %s", condition, catalog)
+                        .containsExactly("1");
+            }
+        }
+    }
+
+    @Test
+    void aPrefixCanBeTestedBesideANullPartition() {
+        engine.sql("CREATE TABLE prefixed PARTITIONED BY (s) AS SELECT * FROM VALUES (1, NULL), (2, 'ab') AS t(id, s)");
+        String query = "SELECT id FROM %s.app.prefixed WHERE %s OR id = 1";
+
+        assertThat(engine.sql(query, "tallyhouse", "s LIKE 'a%'")).hasSize(2);
+        assertThat(engine.sql(query, "reader", "left(s, 1) = 'a'")).hasSize(2);
+        KnownBug.stillFails(
+                "NullPointerException",
+                () -> assertThatCode(() -> engine.sql(query, "reader", "s LIKE 'a%'"))
+                        .doesNotThrowAnyException());
+    }
+
+    @Test
+    void aSelectOfZeroFindsNegativeZero() {
+        engine.sql("CREATE TABLE zeros PARTITIONED BY (p) AS SELECT 1 AS id, double('-0.0') AS p");
+
+        assertThat(engine.sql("SELECT id FROM zeros WHERE p + 0 = 0")).containsExactly("1");
+        KnownBug.stillFails(
+                "the matching rows",
+                () -> assertThat(engine.sql("SELECT id FROM zeros WHERE p = 0"))
+                        .as("the matching rows")
+                        .containsExactly("1"));
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "null_partition, a <> 7 OR b = 1, (a <> 7 AND a IS NOT NULL) OR b = 1",
-        "zero_partition, p = 0, p + 0 = 0"
-    })
-    void aSelectJudgesAPartitionAsItWouldItsRows(String name, String condition, String workaround) {
-        engine.sql("CREATE TABLE %s (id INT, a INT, b INT, p DOUBLE) PARTITIONED BY (a, b, p)", name);
-        engine.sql("INSERT INTO %s VALUES (1, NULL, 1, double('-0.0')), (2, NULL, 2, 5)", name);
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "1; copy-on-write; ''",
+                "2; copy-on-write; PARTITIONED BY (a, flag)",
+                "3; merge-on-read; PARTITIONED BY (a, name)",
+                "4; merge-on-read; PARTITIONED BY (days(at))",
+                "5; merge-on-read; PARTITIONED BY (bucket(2, name), truncate(5, a))"
+            })
+    void generatedStatementsDoWhatTheyDoWithoutIceberg(long seed, String mode, String partitioning) {
+        new NullsWorkload(engine, lake, Long.getLong("nulls.seed", 0) * 100 + seed)
+                .run(partitioning, mode, Integer.getInteger("nulls.rounds", 6));
+    }
 
-        assertThat(engine.sql("SELECT id FROM %s WHERE %s", name, workaround)).containsExactly("1");
-        KnownBug.stillFails(
-                "the matching rows",
-                () -> assertThat(engine.sql("SELECT id FROM %s WHERE %s", name, condition))
-                        .as("the matching rows")
-                        .containsExactly("1"));
+    @Test
+    void aDynamicOverwriteReplacesANullPartitionAndNoOther() {
+        engine.sql("""
+                CREATE TABLE dynamic (id INT, a INT, b INT) PARTITIONED BY (a, b)
+                TBLPROPERTIES ('write.delete.mode' = 'merge-on-read', 'compaction.enabled' = 'false')
+                """);
+        engine.sql("INSERT INTO dynamic VALUES (1, NULL, 1), (2, NULL, 1), (3, NULL, 2), (4, NULL, NULL), (5, 1, 1)");
+        engine.sql("DELETE FROM dynamic WHERE id = 1");
+
+        engine.sql("SET spark.sql.sources.partitionOverwriteMode=dynamic");
+        try {
+            engine.sql("INSERT OVERWRITE dynamic VALUES (6, NULL, 1), (7, NULL, NULL)");
+        } finally {
+            engine.sql("RESET spark.sql.sources.partitionOverwriteMode");
+        }
+
+        assertThat(engine.sql("SELECT id FROM reader.app.dynamic")).containsExactlyInAnyOrder("3", "5", "6", "7");
+        assertThat(engine.sql("SELECT * FROM app.dynamic.delete_files")).isEmpty();
+    }
+
+    @Test
+    void aStaticOverwriteBesideANullPartitionNeedsTheManualsHeader() {
+        engine.sql("CREATE TABLE static (id INT, a INT) PARTITIONED BY (a)");
+        engine.sql("INSERT INTO static VALUES (1, NULL), (2, 1)");
+        String overwrite = "INSERT OVERWRITE %s.app.static PARTITION (a = 1) VALUES (3)";
+
+        assertThatThrownBy(() -> engine.sql(overwrite, "tallyhouse")).hasMessageContaining("some, but not all, rows");
+        engine.sql(overwrite, "tuned");
+
+        assertThat(engine.sql("SELECT id FROM static")).containsExactlyInAnyOrder("1", "3");
+    }
+
+    @Test
+    void aTableWithANullPartitionCanChangeItsPartitioning() {
+        engine.sql("CREATE TABLE evolved (id INT, a INT, b INT) PARTITIONED BY (a)");
+        engine.sql("INSERT INTO evolved VALUES (1, NULL, 1), (2, 1, 1)");
+        engine.sql("ALTER TABLE evolved DROP PARTITION FIELD a");
+        engine.sql("INSERT INTO evolved VALUES (3, NULL, 1)");
+        engine.sql("ALTER TABLE evolved ADD PARTITION FIELD b");
+        engine.sql("INSERT INTO evolved VALUES (4, 1, NULL), (5, NULL, NULL)");
+
+        engine.sql("DELETE FROM evolved WHERE a <> 7");
+        engine.sql("""
+                CALL system.expire_snapshots(table => 'app.evolved', older_than => TIMESTAMP '2100-01-01',
+                  clean_expired_metadata => true)
+                """);
+
+        assertThat(engine.sql("SELECT id FROM evolved")).containsExactlyInAnyOrder("1", "3", "5");
+        assertThat(engine.sql("SELECT sum(record_count) FROM app.evolved.partitions"))
+                .containsExactly("3");
+        assertThat(lake.table("evolved").load().specsById()).containsOnlyKeys(0, 1, 2);
     }
 
     @Test

@@ -1,0 +1,72 @@
+package io.tallyhouse.iceberg.compat;
+
+import com.google.common.base.Enums;
+import io.tallyhouse.iceberg.metadata.ListedSnapshot;
+import io.tallyhouse.iceberg.metadata.TableListing;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Definitions;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * How far what a client is shown departs from the plain metadata, so that Spark 4.1 with Iceberg 1.12 gives right
+ * answers. Spark's requests look like those of any other user of Iceberg's Java library, so all of them get guards unless
+ * they ask not to. See journal/design/spark-guards.md.
+ */
+public enum SparkGuards {
+    NONE,
+
+    /** The metadata lists {@link VoidSpecs}, so that Spark tests each row itself. */
+    SELECTS,
+
+    /** The snapshots also have guarded manifests: see {@link GuardedEntries} and {@link NullPartitionLists}. */
+    ALL;
+
+    public static final String HEADER = "Tallyhouse-Spark-Guards";
+
+    private static final Pattern UP_TO_1_10 = Pattern.compile("^Apache Iceberg 1\\.([0-9]|10)\\.");
+
+    /** Those that a request asks for, or else those that its sender needs. */
+    public static SparkGuards of(Function<String, Optional<String>> headers, boolean mayWrite) {
+        return headers.apply(HEADER).map(SparkGuards::parse).orElseGet(() -> {
+            if (!JavaLibrary.isNamedIn(headers) || mayBeOlderTrino(headers)) {
+                return NONE;
+            }
+            return mayWrite ? ALL : SELECTS;
+        });
+    }
+
+    /** Where a key may have been widened, even a reader needs the {@link UncachedDeletes} of guarded manifests. */
+    public static TableListing raisedIfNeeded(TableListing listing, Function<String, Optional<String>> headers) {
+        boolean isNeeded = listing.guards() == SELECTS
+                && headers.apply(HEADER).isEmpty()
+                && Definitions.edition(listing.definition()) > 0
+                && Stream.concat(listing.line().stream(), listing.tagged().stream())
+                        .anyMatch(ListedSnapshot::hasEqualityDeletes);
+        return isNeeded ? listing.with(ALL) : listing;
+    }
+
+    public boolean coverManifests() {
+        return this == ALL;
+    }
+
+    /**
+     * Trino 476 fails on a file of a wholly void spec, and cannot send our header before 481. It asks for vended credentials, and
+     * has an older Iceberg than any Spark 4.1.
+     */
+    private static boolean mayBeOlderTrino(Function<String, Optional<String>> headers) {
+        return headers.apply("X-Iceberg-Access-Delegation").isPresent()
+                && headers.apply("X-Client-Version")
+                        .filter(UP_TO_1_10.asPredicate())
+                        .isPresent();
+    }
+
+    private static SparkGuards parse(String value) {
+        return Enums.getIfPresent(SparkGuards.class, value.toUpperCase(Locale.ROOT))
+                .toJavaUtil()
+                .orElseThrow(() -> Failure.INVALID.because(HEADER + " is 'all', 'selects' or 'none'"));
+    }
+}
