@@ -34,8 +34,9 @@ writes its snapshot into it, and the commit brings it back to whichever node it 
 
 A cookie for every load would be overwritten by the client's later loads, and a client that lists many tables would hold one for each. So only that load sets it, and tables share a few names.
 
-The check is skipped, as before, if the cookie is missing. That happens if a proxy drops it, or if an hour passes.
-The statement reads no rows, so its result is then that of running it at its commit, and the rows stay in the history.
+The cookie is missing if a proxy drops it, or if an hour passes. At first the check was then skipped, and rows were discarded in silence. Such a replacement now gets 409 if the table has any data file.
+We weighed refusing only for recent rows, but a cookie that has lapsed is exactly the case in which the overtaking rows may be old. A client with no cookies can assert `main`, or empty the table first.
+`EmptyReplacementIT#withoutCookiesLandsOnlyOnATableWithNoRows` failed before this change.
 
 An independent tester (a model), on the fixes, found that the cookie can also be wrong. If another thread of the client loads the table while the replacement's load is under way, both replies set the cookie, and the
 later one wins. With a proxy that held a `SELECT`'s load back, Spark's `REPLACE TABLE` discarded a post that it had not loaded, in both of two runs. Without a proxy, that happened in none of 276 tries.
@@ -57,6 +58,7 @@ One case is still open. If a replacement of the table has been refused, and the 
 `EmptyReplacementIT#andThoughASecondWasRefusedAndItsClientBeganAThird` shows it, and is expected to fail. No cookie can mend it: its requests are those of a client that abandoned the first and runs the refused one again,
 which must land, as `#isRefusedThoughItsCookieIsLost` requires. Counting refusals does not tell them apart either, since the client sends each refused commit several times.
 By reading, the mark is also missed if the second begins before the first one's load is answered, and overwritten by the answer to a commit that was sent before it. Only the token for each load would end all of these.
+The harm is bounded: the rows that go are ones that the same client's newest replacement has loaded and means to discard.
 
 `EmptyReplacementIT#isRefusedIfTheTableHadRows` failed before the fix. The cost is that such a replacement, too, needs a gap between commits, and that a client may send about 3 KB of cookies.
 

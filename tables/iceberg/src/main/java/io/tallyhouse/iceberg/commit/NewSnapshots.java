@@ -9,6 +9,7 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.SnapshotView;
+import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,6 +68,12 @@ final class NewSnapshots {
                         .isPresent()) {
             throw Failure.CONFLICT.because(
                     "Requirement failed: branch main has changed: rows were committed while the replacement was being written");
+        }
+        if (removesMain
+                && request.replacesAnyHead()
+                && request.setsWholeDefinition()
+                && request.loadedId().isEmpty()) {
+            requireNoRows(tables);
         }
         checkLine(before);
         checkSchema(request);
@@ -129,6 +136,18 @@ final class NewSnapshots {
         }
         // With no snapshot of its own it removes "main", unless the table that it loaded had none.
         return removesMain ? request.loadedId().filter(_ -> request.setsWholeDefinition()) : Optional.of(0L);
+    }
+
+    /** If nothing says what a replacement loaded, any row may have overtaken it. */
+    private void requireNoRows(Tables tables) {
+        if (tables.snapshot(TableRef.byId(listing.table()), listing.snapshotId())
+                        .getTotals()
+                        .getDataFiles()
+                > 0) {
+            throw Failure.CONFLICT.because(
+                    "Requirement failed: the replacement does not say which snapshot it loaded, so it could"
+                            + " discard newer rows. Run it again with the server's cookies passed on, assert the snapshot of 'main', or empty the table first");
+        }
     }
 
     /** A snapshot whose id is its sequence number could not keep that id. */

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.AfterEach;
@@ -123,6 +124,32 @@ class EmptyReplacementIT {
         assertThat(send("POST", "tables", cookies.header(), EMPTY_REPLACEMENT, cookies))
                 .isEqualTo(409);
         assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+    }
+
+    /** As when a proxy drops them, or they have lapsed. */
+    @Test
+    void withoutCookiesLandsOnlyOnATableWithNoRows() throws Exception {
+        table.append(Clicks.rows(1));
+
+        assertThat(send("POST", "tables", "", EMPTY_REPLACEMENT, new Cookies())).isEqualTo(409);
+        assertThat(Clicks.readIds(table)).containsExactly(1L);
+
+        catalog.loadTable(table.name())
+                .newDelete()
+                .deleteFromRowFilter(Expressions.alwaysTrue())
+                .commit();
+        assertThat(send("POST", "tables", "", EMPTY_REPLACEMENT, new Cookies())).isEqualTo(200);
+    }
+
+    @Test
+    void orIfItAssertsTheHead() throws Exception {
+        long head = table.append(Clicks.rows(1));
+        String asserting = EMPTY_REPLACEMENT.replace(
+                "[]",
+                "[{\"type\": \"assert-ref-snapshot-id\", \"ref\": \"main\", \"snapshot-id\": %d}]".formatted(head));
+
+        assertThat(send("POST", "tables", "", asserting, new Cookies())).isEqualTo(200);
+        assertThat(Clicks.readIds(table)).isEmpty();
     }
 
     @Test
