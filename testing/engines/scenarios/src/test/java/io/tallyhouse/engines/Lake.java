@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
@@ -116,6 +118,19 @@ final class Lake {
     /** What {@link #rows} gives for unchanged events. */
     static List<String> events(long first, long last) {
         return text(Clicks.rows(LongStream.rangeClosed(first, last).toArray()));
+    }
+
+    /** Commits an equality delete to a table that has one snapshot. */
+    static void deleteByFirstColumn(Table table, Object value) {
+        Record key = GenericRecord.create(table.schema()).copy(table.schema().findColumnName(1), value);
+        DataFile keys = table.write(List.of(key)).getFirst();
+        DeleteFile delete = FileMetadata.deleteFileBuilder(table.spec())
+                .ofEqualityDeletes(1)
+                .withPath(keys.location())
+                .withFileSizeInBytes(keys.fileSizeInBytes())
+                .withRecordCount(1)
+                .build();
+        table.commit(Commit.delete(List.of(delete), List.of()).readAt(1));
     }
 
     static void enableCompaction(Table table) {

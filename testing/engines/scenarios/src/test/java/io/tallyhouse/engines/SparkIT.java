@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
@@ -22,11 +21,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.data.GenericRecord;
-import org.apache.iceberg.data.Record;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -308,16 +302,7 @@ class SparkIT extends BatchEngineContract<Spark> {
         String query = "SELECT k FROM " + catalog + ".app." + name;
         engine.sql("CREATE TABLE %s (k INT) TBLPROPERTIES ('compaction.enabled' = 'false')", name);
         engine.sql("INSERT INTO %s VALUES (1), (2)", name);
-        Table table = lake.table(name);
-        Record key = GenericRecord.create(table.schema()).copy("k", 2);
-        DataFile keys = table.write(List.of(key)).getFirst();
-        DeleteFile delete = FileMetadata.deleteFileBuilder(table.spec())
-                .ofEqualityDeletes(1)
-                .withPath(keys.location())
-                .withFileSizeInBytes(keys.fileSizeInBytes())
-                .withRecordCount(1)
-                .build();
-        table.commit(Commit.delete(List.of(delete), List.of()).readAt(1));
+        Lake.deleteByFirstColumn(lake.table(name), 2);
         assertThat(engine.sql(query)).containsExactly("1");
 
         engine.sql("ALTER TABLE %s ALTER COLUMN k TYPE BIGINT", name);
