@@ -1,5 +1,7 @@
 # Making CI pass, and pass sooner
 
+The arrangement chosen here was later replaced by [one queue for all tests](test-queue.md).
+
 ## The problem
 
 CI took 39 minutes on 32 cores, and failed on a different cluster test each time.

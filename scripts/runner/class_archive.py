@@ -1,6 +1,6 @@
 """Archives the classes that a cluster test loads, so that its JVMs map them and need not parse and verify them.
 
-That saves a third of the CPU time of a node's start, and leaves the compilers alone: journal/design/ci-time.md.
+That saves about 30% of the CPU time of a start, and leaves the compilers alone: journal/design/test-queue.md.
 """
 
 import re
