@@ -5,7 +5,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.opentest4j.AssertionFailedError;
 import org.opentest4j.TestAbortedException;
 
-/** Marks the step of a test that an open bug makes fail. The README's known issues list each such test. */
+/** Marks the step of a test that an open bug makes fail. docs/reference/known-issues.md lists each such test. */
 public final class KnownBug {
     private KnownBug() {}
 
@@ -23,6 +23,6 @@ public final class KnownBug {
             }
             throw new AssertionFailedError("the step failed, but not with '%s'".formatted(symptom), failure);
         }
-        throw new AssertionFailedError("the known bug is gone: remove its mark, and its line in the README");
+        throw new AssertionFailedError("the known bug is gone: remove its mark, and its line in the known issues");
     }
 }

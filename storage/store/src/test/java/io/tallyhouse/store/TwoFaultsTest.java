@@ -56,7 +56,7 @@ class TwoFaultsTest {
     }
 
     private record Case(Fault a, Fault b, Third third) {
-        /** The README's exception: a majority rolled back and rebooted, beside a node that missed the writes. */
+        /** The fault model's exception: a majority rolled back and rebooted, beside a node that missed the writes. */
         boolean leavesNoEvidence() {
             return a == Fault.OLD_AND_REBOOTED && (third == Third.NOTHING || third == Third.NOTHING_AND_IS_OUT);
         }

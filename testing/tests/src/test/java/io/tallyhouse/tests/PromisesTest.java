@@ -22,7 +22,7 @@ class PromisesTest {
                 .allMatch(row -> TEST.matcher(row).find());
 
         Map<String, String> sources = testSources();
-        assertThat(TEST.matcher(page + Files.readString(SourceTree.ROOT.resolve("README.md")))
+        assertThat(TEST.matcher(page + Files.readString(SourceTree.ROOT.resolve("docs/reference/known-issues.md")))
                         .results()
                         .filter(named -> !exists(named, sources))
                         .map(MatchResult::group))

@@ -74,7 +74,7 @@ record Case(List<Fate> fates, Third third, Struck struck) {
         return "%s %s, third %s".formatted(struck, fates, third).toLowerCase(Locale.ROOT);
     }
 
-    /** The README's one exception. */
+    /** The fault model's one exception. */
     private boolean leavesNoEvidence() {
         return third.missedWrites() && Collections.frequency(fates, Fate.OLD_AND_REBOOTED) == 2;
     }
