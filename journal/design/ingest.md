@@ -102,15 +102,32 @@ Parquet as JSON, so it would have started to cut too; it sets `exact=true`, whic
 | **refuse only if every other cell is a known word for no value, or a number with a format** | one typing mistake among numbers still makes text |
 
 `\N` is null with no option, since nobody means it as text. JSON strings get less suspicion than cells, because their sender chose the
-type: `"1.10"` alone stays text, and `"n/a"` beside numbers still makes a column of any value, so that a stream is not blocked. Quoted
-numbers and blanks beside real numbers make a number column, as they would have in a later post.
+type: `"1.10"` alone stays text, and `"n/a"` beside numbers still makes a column of any value, so that a stream is not blocked. Blanks
+beside real numbers make a number column, as they would have in a later post.
+
+**The first rules guessed too much.** They were tuned on files that had been misread, and nobody had tried posts that only resemble
+those. An independent tester (a model) did, and compared the answers with release 0.3.0.
+
+| guess | what it broke | now |
+|---|---|---|
+| A quoted number beside a real one is a number | Versions `2`, `"1.10"` and `"1.1"` became two values, and `"anon-7"` could never follow `17` and `"18"` | deleted |
+| A JSON string may be a date in any spelling | `"10.0.1904"` was refused, and a search for `"March 3, 2027"` made a date column that refused every later search | only with the year first, with `date-order`, or as the event's time |
+| Letters after a number are a unit | The network `4g` and the interval `5m` were refused | only after a space, so `5kg` makes text again |
+| `SUM` and then cells that start with a digit are totals | An event with a time was refused | a line with a date is an event |
+| A semicolon under a header of one cell shows a title | A column of user agents was refused | not if the cell is quoted or the header is an identifier |
+
+The costs are not equal. A person uploads a file, reads the refusal and sets an option. Nobody watches a stream of JSON, and text that
+is kept as it was sent can still be cast.
 
 **Quotes.** Reading all TSV without quoting would be right for database dumps and silently wrong for pandas and Excel. So the default
 stays, and a record that both kinds of writer could have produced is refused. For commas, the first idea was to refuse any quoted cell
 whose lines each have the header's width. An address of two lines in a file of three columns does that, so it takes four delimiters.
+That let stray quotes merge the rows of narrow files. Records differ from an address in that their lines resemble each other, so fewer
+delimiters now suffice if the first and last lines have a cell in the same place that differs only in its numbers. Prose has no pipes, so
+between those one is enough. Two or three narrow lines of unlike words between commas are still read as RFC 4180 says.
 
-**Figures.** We wrote three samples again in 208 ways, and made a table from each. Before, 30 gave another result with no warning. Now 4
-do, and are right: three have an extra column, and one has all of its JSON numbers in quotes. An independent tester (a model) had
+**Figures.** We wrote three samples again in 208 ways, and made a table from each. Before, 30 gave another result with no warning. With the first rules (we did not repeat this after relaxing them) 4
+did, and were right: three had an extra column, and one had all of its JSON numbers in quotes. An independent tester (a model) had
 counted 26 of 188 with other samples.
 
 Reading an event of five or six fields into a row costs about 0.4 µs more. In three alternating runs on a busy machine, by the thread's CPU time, JSON

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NewColumnsTest {
     private static final NestedField ID = StockTable.EVENTS.findField("id");
@@ -97,6 +98,24 @@ class NewColumnsTest {
     void everySpellingOfANumberIsOneBesideOthers(String cell, String value) {
         sender.send(table, "id,n\n1,%s\n2,9\n3,10".formatted(cell));
         assertThat(Sender.rows(table)).containsExactly("1|null|" + value, "2|null|9.0", "3|null|10.0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "exact=true"})
+    void aNumberDoesNotMakeNumbersOfTheStringsBesideIt(String options) {
+        sender.send(table, Sender.bytes("{'id':1,'v':2}{'id':2,'v':'1.10'}{'id':3,'v':'1234e56'}"), options);
+        sender.send(table, "{'id':4,'v':'beta'}");
+
+        assertThat(Sender.rows(table)).containsExactly("1|null|2", "2|null|1.10", "3|null|1234e56", "4|null|beta");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"10.0.1904", "1.2.2027", "1/5/27", "March 3, 2027", "5 kg", "$9.99", "NULL"})
+    void aStringThatResemblesAnotherTypeStopsNoStream(String text) {
+        sender.send(table, "{'id':1,'search':'%s'}".formatted(text));
+        sender.send(table, "{'id':2,'search':'shoes'}");
+
+        assertThat(Sender.rows(table)).containsExactly("1|null|" + text, "2|null|shoes");
     }
 
     @Test
@@ -211,6 +230,13 @@ class NewColumnsTest {
             ts         | '05/01/2027 12:00'        | date-order
             time       | 1799150400                | epoch-unit
             created_at | 1799150400000             | [created_at, born]
+            ts_ms      | 1799150400000             | epoch-unit
+            timeMicros | 1799150400000000          | epoch-unit
+            sent_at_ms | 1799150400000             | [sent_at_ms, born]
+            t          | 1799150400.5              | [t, born]
+            event_date | '20270105'                | [event_date, born]
+            logged     | '05/Jan/2027:12:00:00'    | [logged, born]
+            timestamp  | null                      | [born, timestamp]
             """)
     void noOtherDateTakesThePlaceOfAnEventTimeThatCannotBeRead(String name, String json, String cause) {
         EventPost post = Sender.post(Sender.bytes("{'%s': %s, 'born': '1990-01-01'}".formatted(name, json)), "", "");
@@ -227,6 +253,13 @@ class NewColumnsTest {
         assertThat(firstSpec("{'born':'1990-01-01','time':1799150400}", Optional.empty()))
                 .contains("time_day");
         assertThat(firstSpec("{'seen':'2027-01-05','time':1999.5,'load_time':2027}", Optional.empty()))
+                .contains("seen_day");
+        assertThat(firstSpec("{'born':'1990-01-01','timestamp_s':1799150400}", Optional.empty()))
+                .contains("timestamp_s_day");
+        assertThat(firstSpec("{'born':'1990-01-01','at':'5 Jan 2027 12:00'}", Optional.empty()))
+                .contains("at_day");
+        assertThat(firstSpec(
+                        "{'seen':'2027-01-05T12:00:00Z','modified':'Tue, 05 Jan 2027 12:00:00 GMT'}", Optional.empty()))
                 .contains("seen_day");
     }
 

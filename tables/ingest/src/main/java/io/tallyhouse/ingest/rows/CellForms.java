@@ -8,15 +8,17 @@ final class CellForms {
 
     private static final String CURRENCY =
             "(?:[A-Z]{0,2}\\p{Sc}|USD|EUR|GBP|CHF|JPY|CNY|CAD|AUD|INR|BRL|SEK|NOK|DKK|PLN|kr|zł|円|元)";
+    private static final String SYMBOL = "(?:" + CURRENCY + "|[%‰]|°[CF]?)";
+    /** With no space before them, such letters make a label, as in {@code 4g} or {@code 5m}. */
     private static final String UNIT =
-            "(?:" + CURRENCY + "|[%‰]|°[CF]?|[mk]?g|lbs?|oz|[mck]?m|mi|ft|[mµn]?s|sec|min|h|[kKMGT]i?B|ml|kWh?|px|pcs)";
+            "(?:" + SYMBOL + "|[mk]?g|lbs?|oz|[mck]?m|mi|ft|[mµn]?s|sec|min|h|[kKMGT]i?B|ml|kWh?|px|pcs)";
     /** An IP address is not a number in groups. */
     private static final String DIGITS =
             "(?:(?!(?:\\d+\\.){3})[1-9]\\d{0,2}(?<group>[,.'’\\h])\\d{3}(?:\\k<group>\\d{3})*(?:(?!\\k<group>)[.,]\\d+)?|\\d*[.,]?\\d+)";
 
     private static final Pattern FORMATTED_NUMBER =
             Pattern.compile("(?:(?:about|approx\\.?|ca\\.|[~≈<>≤≥])\\h?)?[-–(]?(?:" + CURRENCY + "\\h*)?[-(]?" + DIGITS
-                    + "\\)?(?:\\h?" + UNIT + ")?[-)]?");
+                    + "\\)?(?:" + SYMBOL + "|\\h" + UNIT + ")?[-)]?");
     private static final Pattern PLACEHOLDER =
             Pattern.compile("[(<\\[]?(?:(?i:null|none|nil|n[/.]?a\\.?|nat|undefined|unknown|missing|blank|empty|tbd)|"
                     + UNIT + ")[)>\\]]?" + "|#[A-Z/0]+[!?]|#N/A|#+|[-–—?.]{1,3}|0000-00-00[ 0:.]*");

@@ -31,6 +31,7 @@ public final class EventRows {
     private final LongConsumer memory;
     private final PartitionedRows lot;
     private final ValueChanges changes;
+    private List<String> emptyFields = List.of();
     private boolean wantsRows = true;
     private long lotBytes;
     private long heldBytes;
@@ -71,9 +72,10 @@ public final class EventRows {
      */
     public static Schema guess(EventPost post, Optional<String> partitionBy, LongConsumer memory) {
         Columns none = new Columns(new Schema(), 0, List.of(), Map::of);
-        Collection<Guess> guesses = new EventRows(post, none, PartitionSpec.unpartitioned(), memory).check();
+        EventRows rows = new EventRows(post, none, PartitionSpec.unpartitioned(), memory);
+        Collection<Guess> guesses = rows.check();
         Optional<String> eventTime = partitionBy.isEmpty()
-                ? EventTime.among(guesses)
+                ? EventTime.among(guesses, rows.emptyFields)
                 : partitionBy.filter(name -> !name.equals(EventTime.NONE));
         return none.with(guesses, eventTime).schema();
     }
@@ -151,6 +153,7 @@ public final class EventRows {
                 throw Failure.INVALID.because("there are no events");
             }
             countFiles();
+            emptyFields = reading.emptyFields();
             return reading.guesses();
         }
     }

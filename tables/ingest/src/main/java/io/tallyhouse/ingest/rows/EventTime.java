@@ -1,7 +1,6 @@
 package io.tallyhouse.ingest.rows;
 
 import com.google.common.base.CharMatcher;
-import io.tallyhouse.ingest.text.Value;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.util.Collection;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -26,10 +26,15 @@ public final class EventTime {
     private static final List<String> NAMES =
             List.of("eventtime", "eventtimestamp", "timestamp", "ts", "time", "occurredat", "at");
 
+    private static final Pattern UNIT_SUFFIX = Pattern.compile(
+            "(?:[-_ ]|(?<=[a-z])(?=[A-Z]))(?i:[mun]?s(ec)?|(milli|micro|nano)(second)?s|secs|seconds|unix|epoch|utc)$");
     private static final Pattern TIME_NAME = Pattern.compile(
-            "(?i:(.*[^a-z])?(time|timestamp|datetime|date|at|ts|created))|.*[a-z](Time|Timestamp|Date|At)");
-    /** Seconds or a finer unit since 1970, or a text with a year in it. */
-    private static final Pattern TIME_VALUE = Pattern.compile("\\d{9,}+(\\.\\d++)?|(?![-\\d.]*+$).*(19|20)\\d\\d.*");
+            "(?i:t|when|(.*[^a-z])?(time|timestamp|datetime|unixtime|epoch|date|dt|at|ts|created))|.*[a-z](Time|Timestamp|Date|At)");
+    /** Seconds or a finer unit since 1970, a date such as 20270105, or a text with a year in it. */
+    private static final Pattern TIME_VALUE =
+            Pattern.compile("\\d{9,}+(\\.\\d++)?|20\\d\\d[01]\\d[0-3]\\d|(?![-\\d.]*+$).*(19|20)\\d\\d.*");
+
+    private static final Pattern YEAR_AND_CLOCK = Pattern.compile("(?=.{0,60}$)(?=.*\\b20\\d\\d).*\\d:\\d\\d.*");
 
     private EventTime() {}
 
@@ -47,20 +52,32 @@ public final class EventTime {
         return found.orElseThrow(() -> undecided(times));
     }
 
-    /** A time that cannot be read is a candidate too, or some other date would take its place unnoticed. */
-    static Optional<String> among(Collection<Guess> fields) {
-        List<String> all = names(fields, field -> field.isTime() || field.isUnreadTime());
-        return byName(names(fields, Guess::isTime)).or(() -> byName(all)).or(() -> only(all));
+    /**
+     * A time that is not read as one is a candidate too, or some other date would take its place unnoticed.
+     *
+     * @param empty the fields that had only nulls
+     */
+    static Optional<String> among(Collection<Guess> fields, Collection<String> empty) {
+        boolean onlyDates = fields.stream().filter(Guess::isTime).noneMatch(Guess::hasTimeOfDay);
+        List<String> all = names(
+                fields,
+                field -> field.isTime()
+                        || field.isOtherWith(text -> isMeant(field.name, text)
+                                || (onlyDates && YEAR_AND_CLOCK.matcher(text).matches())));
+        Stream<String> missing = empty.stream().filter(name -> !all.isEmpty() && SURE_NAMES.contains(bare(name)));
+        return byName(names(fields, Guess::isTime))
+                .or(() -> byName(all))
+                .or(() -> only(Stream.concat(all.stream(), missing).toList()));
     }
 
     static boolean isTime(Type type) {
         return type instanceof Types.TimestampType || type instanceof Types.DateType;
     }
 
-    static boolean isMeant(String name, Value value) {
+    private static boolean isMeant(String name, String text) {
         return SURE_NAMES.contains(bare(name))
-                || (TIME_NAME.matcher(name).matches()
-                        && TIME_VALUE.matcher(value.text()).matches());
+                || (TIME_NAME.matcher(withoutUnit(name)).matches()
+                        && (TIME_VALUE.matcher(text).matches() || Moment.isAmbiguous(text)));
     }
 
     private static List<String> names(Collection<Guess> fields, Predicate<Guess> wanted) {
@@ -80,9 +97,13 @@ public final class EventTime {
         return times.stream().findFirst();
     }
 
-    /** The same for {@code event_time} and {@code eventTime}, or {@code timestamp} with and without an at sign. */
+    /** The same for {@code event_time} and {@code eventTime}, or {@code timestamp} with and without an at sign or a unit. */
     private static String bare(String name) {
-        return CharMatcher.anyOf("_-@$").removeFrom(Columns.fold(name));
+        return CharMatcher.anyOf("_-@$").removeFrom(Columns.fold(withoutUnit(name)));
+    }
+
+    private static String withoutUnit(String name) {
+        return UNIT_SUFFIX.matcher(name).replaceFirst("");
     }
 
     private static RequestException undecided(List<String> times) {

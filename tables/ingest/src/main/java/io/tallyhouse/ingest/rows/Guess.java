@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a new column's type from all the values that one post has for it. Text takes anything and a type is for good,
- * so numbers or times of which some cannot be read refuse the post, and do not become text.
+ * so cells of numbers or times of which some cannot be read refuse the post, and do not become text. A string of JSON
+ * is text by its sender's choice, unless it is a time in the usual spelling, for which JSON has no type.
  */
 final class Guess {
     private static final Pattern ID_NAME = Pattern.compile("(?i:(.*[^a-z])?id)|.*[a-z](Id|ID)");
@@ -55,6 +57,7 @@ final class Guess {
 
     private long timesLessOthers;
     private boolean countsDays;
+    private boolean hasTextString;
 
     Guess(String name, long firstLine, Scalars scalars) {
         this.name = name;
@@ -90,6 +93,7 @@ final class Guess {
         }
         shapes.add(shape);
         timesLessOthers += TIMES.contains(shape) ? 1 : -1;
+        hasTextString = hasTextString || (value.kind() == Value.Kind.STRING && !isUsualTime(value, shape));
         countsDays = countsDays
                 && value.kind() == Value.Kind.CELL
                 && DAY_COUNT.matcher(value.text()).matches();
@@ -109,15 +113,15 @@ final class Guess {
     }
 
     boolean isTime() {
-        return declared.map(EventTime::isTime)
-                .orElseGet(() -> timesLessOthers > 0 && (isCsv() || TIMES.containsAll(shapes)));
+        return declared.map(EventTime::isTime).orElseGet(() -> looksLikeTimes() && !hasTextString);
     }
 
-    /** Whether it is surely meant as a time, though it does not read as one. */
-    boolean isUnreadTime() {
+    /** Whether it was given no type and is no time, yet the first value of some shape has such a text. */
+    boolean isOtherWith(Predicate<String> text) {
         return declared.isEmpty()
                 && !isTime()
-                && samples.values().stream().anyMatch(sample -> EventTime.isMeant(name, sample.value()));
+                && samples.values().stream()
+                        .anyMatch(sample -> text.test(sample.value().text()));
     }
 
     /** @param isEventTime this field is to partition the table */
@@ -133,6 +137,14 @@ final class Guess {
                     "%s looks like a spreadsheet's count of days; save the column as dates such as 2027-01-05, or to keep the numbers, set types=%s:double"
                             .formatted(days.value(), name));
         }
+        Sample word = shapes.isEmpty() ? samples.get(ValueShape.PLACEHOLDER) : null;
+        if (word != null && word.value().text().equalsIgnoreCase("null")) {
+            throw Event.refusal(
+                    word.line(),
+                    name,
+                    "the column would be text for good; set null=%s if that word means no value, or else types=%s:string"
+                            .formatted(word.value().text(), name));
+        }
         Type type = isEventTime || isTime() ? timeType() : otherType();
         NestedField column =
                 NestedField.optional(id, name, type, type instanceof Types.StringType ? textComment() : null);
@@ -146,6 +158,20 @@ final class Guess {
             }
         }
         return column;
+    }
+
+    private boolean isUsualTime(Value value, ValueShape shape) {
+        return TIMES.contains(shape)
+                && shape != ValueShape.UNREADABLE_TIME
+                && (scalars.options().dayFirst().isPresent() || Moment.startsWithYear(value.text()));
+    }
+
+    private boolean looksLikeTimes() {
+        return timesLessOthers > 0 && (isCsv() || TIMES.containsAll(shapes));
+    }
+
+    boolean hasTimeOfDay() {
+        return declared.orElseGet(this::timeType) instanceof Types.TimestampType;
     }
 
     private boolean isCsv() {
@@ -174,7 +200,7 @@ final class Guess {
         if (shapes.equals(Set.of(ValueShape.DATE)) || shapes.equals(Set.of(ValueShape.UNREADABLE_TIME))) {
             return Types.DateType.get();
         }
-        return !isTime()
+        return !looksLikeTimes()
                         || shapes.contains(ValueShape.INSTANT)
                         || shapes.contains(ValueShape.NUMBER)
                         || scalars.options().timezone().isPresent()

@@ -49,8 +49,12 @@ record Moment(
     private static final Pattern DAY_FIRST = spelling("(?<day>\\d\\d?)[-/.](?<month>\\d\\d?)[-/.](?<year>\\d{4})");
     private static final Pattern MONTH_FIRST = spelling("(?<month>\\d\\d?)[-/.](?<day>\\d\\d?)[-/.](?<year>\\d{4})");
 
-    private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-/.]\\d\\d?[-/.](19|20)\\d\\d(,? \\d.*)?");
-    private static final Pattern SHORT_YEAR = spelling("\\d\\d?(?:/\\d\\d?/|-" + MONTH_NAME + "-)\\d\\d");
+    private static final String DAY_AND_MONTH =
+            "(?:%1$s[-/.]%2$s|%2$s[-/.]%1$s)".formatted("(?:0?[1-9]|[12]\\d|3[01])", "(?:0?[1-9]|1[0-2])");
+    private static final Pattern YEAR_FIRST = Pattern.compile("[-+]?\\d{4}");
+    private static final Pattern YEAR_LAST = Pattern.compile(DAY_AND_MONTH + "[-/.](19|20)\\d\\d(,? \\d.*)?");
+    private static final Pattern SHORT_YEAR =
+            spelling("(?:(?=\\d++/)" + DAY_AND_MONTH + "/|\\d\\d?-" + MONTH_NAME + "-)\\d\\d");
 
     /** Empty if it is not spelt as a date; throws if it is, but there is no such date. */
     static Optional<Moment> find(String text, Optional<Boolean> dayFirst) {
@@ -72,6 +76,10 @@ record Moment(
     /** Whether it is a date whose text does not say which. */
     static boolean isAmbiguous(String text) {
         return YEAR_LAST.matcher(text).matches() || SHORT_YEAR.matcher(text).matches();
+    }
+
+    static boolean startsWithYear(String text) {
+        return YEAR_FIRST.matcher(text).lookingAt();
     }
 
     int days() {

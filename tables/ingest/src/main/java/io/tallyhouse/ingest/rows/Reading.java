@@ -50,6 +50,16 @@ final class Reading {
         return guesses.values().stream().filter(Guess::hasValue).toList();
     }
 
+    /** The fields that have no column, and get none because they had no value. */
+    List<String> emptyFields() {
+        Set<String> guessed =
+                guesses().stream().map(guess -> Columns.fold(guess.name)).collect(Collectors.toSet());
+        return positions.entrySet().stream()
+                .filter(field -> field.getValue() == Columns.ABSENT && !guessed.contains(Columns.fold(field.getKey())))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** A file with no header, or one meant for another table, would otherwise add a column for each of its cells. */
     void checkHeader(Event first) {
         if (!fields.isEmpty() && first.fields().stream().allMatch(field -> position(first, field.name()) < 0)) {

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 enum ValueShape {
     BOOLEAN,
     NUMBER,
-    /** Such as {@code +49}, {@code nan} or JSON's {@code "18"}: a number only beside others. */
+    /** Such as {@code +49} or {@code nan}: a number only beside others. */
     NUMBER_OR_TEXT,
     /** Such as {@code $9.99} or {@code 1,200}. */
     UNREADABLE_NUMBER,
@@ -29,10 +29,7 @@ enum ValueShape {
             case BOOLEAN -> BOOLEAN;
             case NUMBER -> NUMBER;
             case OBJECT, ARRAY -> TEXT;
-            case STRING ->
-                isNumeral(value.text()) || Scalars.notFinite(value).isPresent()
-                        ? NUMBER_OR_TEXT
-                        : timeOrText(value.text(), scalars);
+            case STRING -> Scalars.notFinite(value).isPresent() ? NUMBER_OR_TEXT : timeOrText(value.text(), scalars);
             case CELL -> ofCell(value, scalars);
         };
     }

@@ -8,14 +8,17 @@ import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.events.EventOptions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Reader;
-import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +36,14 @@ final class CsvRecords implements Closeable {
     /** An address or a note may have fewer in just the places where records would. */
     private static final int TELLING_DELIMITERS = 4;
 
+    private static final int SAMPLE_LINES = 1000;
+    private static final Pattern NUMBER = Pattern.compile("\\d[\\d.]*+");
+
     private final Parser parser;
     private final char delimiter;
     private final EventOptions options;
     private boolean headerHasQuotes;
+    private boolean lastHadQuotes;
     private long nextLine = 1;
 
     CsvRecords(Reader text, char delimiter, EventOptions options) throws IOException {
@@ -74,6 +81,10 @@ final class CsvRecords implements Closeable {
         return nextLine;
     }
 
+    boolean lastHadQuotes() {
+        return lastHadQuotes;
+    }
+
     void trimSpaces() {
         int trim = CsvParser.Feature.TRIM_SPACES.getMask();
         parser.overrideFormatFeatures(trim, trim);
@@ -88,6 +99,7 @@ final class CsvRecords implements Closeable {
     private boolean fill(Event record, List<String> header) throws IOException {
         boolean hasText = false;
         boolean spansLines = false;
+        lastHadQuotes = false;
         for (JsonToken token = parser.nextToken(); token != JsonToken.END_ARRAY; token = parser.nextToken()) {
             int position = record.fields().size();
             String name = position < header.size() ? header.get(position) : "";
@@ -100,6 +112,7 @@ final class CsvRecords implements Closeable {
             String cell = parser.getText();
             record.add(name, new Value(Value.Kind.CELL, cell));
             if (parser.isQuoted()) {
+                lastHadQuotes = true;
                 headerHasQuotes |= header.isEmpty();
                 spansLines |= LINE_BREAK.matchesAnyOf(cell);
                 nextLine += CharMatcher.is('\n').countIn(cell);
@@ -128,17 +141,31 @@ final class CsvRecords implements Closeable {
     }
 
     private boolean isRecordOnEachLine(Event record) {
-        int delimiters = record.fields().size() - 1;
-        IntSummaryStatistics perLine = record.fields().stream()
+        int width = record.fields().size();
+        List<String> lines = record.fields().stream()
                 .map(cell -> cell.value() == null ? "" : cell.value().text())
                 .collect(Collectors.joining(String.valueOf(delimiter)))
                 .lines()
                 .filter(line -> !line.isEmpty())
-                .mapToInt(CharMatcher.is(delimiter)::countIn)
-                .summaryStatistics();
-        return perLine.getMin() == delimiters
-                && perLine.getMax() == delimiters
-                && perLine.getSum() - delimiters >= TELLING_DELIMITERS;
+                .limit(SAMPLE_LINES)
+                .toList();
+        if (width == 1
+                || lines.stream().anyMatch(line -> CharMatcher.is(delimiter).countIn(line) != width - 1)) {
+            return false;
+        }
+        return delimiter == '|'
+                || (lines.size() - 1) * (width - 1) >= TELLING_DELIMITERS
+                || haveLikeCells(lines.getFirst(), lines.getLast());
+    }
+
+    /** Whether two cells in the same place differ at most in their numbers, as the ids or times of records do. */
+    private boolean haveLikeCells(String one, String other) {
+        return Streams.zip(forms(one), forms(other), (left, right) -> !left.isBlank() && left.equals(right))
+                .anyMatch(Boolean::booleanValue);
+    }
+
+    private Stream<String> forms(String line) {
+        return Splitter.on(delimiter).splitToStream(NUMBER.matcher(line).replaceAll("0"));
     }
 
     /** Jackson tells only a subclass whether a cell was quoted. */

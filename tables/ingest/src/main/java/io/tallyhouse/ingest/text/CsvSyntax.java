@@ -18,6 +18,11 @@ final class CsvSyntax implements EventReader.Syntax {
 
     private static final Pattern COMMENT = Pattern.compile("#\\s|//|--|```");
     private static final Pattern TOTAL = Pattern.compile("(?i)((grand |sub)?totals?|sum|summe|gesamt):?");
+    private static final Pattern WORD_OR_DATE =
+            Pattern.compile("^\\p{L}|\\d[-/.]\\d\\d?[-/.]\\d|\\d[-/ ]\\p{L}{3,9}[-/ ]\\d");
+    /** No title is written so. */
+    private static final Pattern IDENTIFIER = Pattern.compile("[a-z]\\w*+");
+
     private static final CharMatcher OTHER_DELIMITERS = CharMatcher.anyOf("\t;|");
     private static final String TITLE_ADVICE = "if other lines come before the header, set skip-lines to their number";
 
@@ -129,7 +134,9 @@ final class CsvSyntax implements EventReader.Syntax {
             throw Failure.INVALID.because("line %d repeats the header".formatted(record.line()));
         }
         if (!delimiterIsKnown
-                && OTHER_DELIMITERS.matchesAnyOf(text(record.fields().getFirst()))) {
+                && !records.lastHadQuotes()
+                && OTHER_DELIMITERS.matchesAnyOf(text(record.fields().getFirst()))
+                && !IDENTIFIER.matcher(header.getFirst()).matches()) {
             throw notAHeader(record, "has a possible delimiter, and the first line has none");
         }
     }
@@ -149,7 +156,7 @@ final class CsvSyntax implements EventReader.Syntax {
                 continue;
             }
             if (isLabelled
-                    ? Character.isLetter(text.charAt(0))
+                    ? WORD_OR_DATE.matcher(text).find()
                     : !(Character.isUpperCase(text.charAt(0))
                             && TOTAL.matcher(text).matches())) {
                 return false;
