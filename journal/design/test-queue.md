@@ -31,7 +31,7 @@ costs about 3.5 s of CPU, or 800 s in all. In return each class has its own figu
 
 - **The longest suite starts first,** when its recorded CPU use and memory fit. Nothing overtakes the head of the queue, since
   light suites would otherwise keep a heavy one waiting until the end.
-- **Three classes have cores of their own.** `GoneMachineIT` times a recovery. `TortureIT` and `DiskPairsIT` take all that they can
+- **Four classes have cores of their own.** `GoneMachineIT` and `NodeDeathIT` time a recovery. `TortureIT` and `DiskPairsIT` take all that they can
   get, and had the whole machine before. Torture now has 8 cores, so its clients do less in a minute. Its own minimum of work is unchanged.
 - **Each suite has a supervisor that inherits its orphans.** A process group would miss the nodes that `up` detaches, and a mark in
   the environment would miss their sandboxes, which get an empty one. The supervisor's account of CPU time then covers them all too.
@@ -66,6 +66,8 @@ Making it takes 36 s on a busy machine, and the runner does so only for five clu
 ## Mistakes
 
 The first runner failed three classes for running no test. Each had only tests of known bugs, which run and then report themselves as skipped.
+
+We first left `NodeDeathIT` on the shared cores. In the overloaded run its commits resumed after 2.9 s, against a limit of 2 s. The limit stays.
 
 The Python tests chose their ports by probing, which was safe only while one cluster started at a time. They now hold a reservation, as the Java ones do.
 
