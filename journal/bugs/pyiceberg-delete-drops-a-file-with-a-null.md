@@ -57,5 +57,5 @@ It takes the counts from the manifests that the commit replaces. Those are read 
 
 **Cost.** Right deletes and partition overwrites of older releases are refused too, until the program is upgraded or passes `tallyhouse.null-safe-filter`. Other clients' commits do no more work.
 
-**What is left.** An `overwrite` by `!=` that drops every file still loses the equal rows, as `test_so_does_an_overwrite` shows. And every release, 0.12.0 included, drops the null rows of a file whose statistics rule out the constant,
+**What is left.** An `overwrite` by `!=` that drops every file still loses the equal rows, as `test_so_does_an_overwrite` shows. An independent tester (a model) lost them also by a `delete` and an `append` in one transaction (`test_and_a_delete_that_an_append_follows`). PyIceberg's `overwrite` consists of those two steps, so the commit is the same. And every release, 0.12.0 included, drops the null rows of a file whose statistics rule out the constant,
 as `test_a_delete_by_inequality_keeps_a_file_of_nulls` shows. That follows Iceberg's rule that a null differs from any value, though PyIceberg keeps such rows when it reads the file. We ran 0.12.0 once by hand: it kept the equal rows, and was not refused.

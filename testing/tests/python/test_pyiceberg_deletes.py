@@ -147,6 +147,17 @@ def test_so_does_an_overwrite(table: NativeTable, spares_a_file: bool) -> None:
     assert 1 in table.ids()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an unfiltered overwrite")
+def test_and_a_delete_that_an_append_follows(table: NativeTable) -> None:
+    table.load().append(WITH_A_NULL)
+
+    with suppress(BadRequestError), table.load().transaction() as transaction:
+        transaction.delete("kind != 'keep'")
+        transaction.append(rows(7))
+
+    assert 1 in table.ids()
+
+
 def test_an_overwrite_of_everything_drops_a_file_with_a_null(table: NativeTable) -> None:
     table.load().append(WITH_A_NULL)
 
