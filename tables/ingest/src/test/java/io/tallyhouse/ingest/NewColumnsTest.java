@@ -258,6 +258,8 @@ class NewColumnsTest {
                 .contains("timestamp_s_day");
         assertThat(firstSpec("{'born':'1990-01-01','at':'5 Jan 2027 12:00'}", Optional.empty()))
                 .contains("at_day");
+        assertThat(firstSpec("{'seen':'2027-01-05','title':'Backup 2027-01-05 12:00'}", Optional.empty()))
+                .contains("seen_day");
         assertThat(firstSpec(
                         "{'seen':'2027-01-05T12:00:00Z','modified':'Tue, 05 Jan 2027 12:00:00 GMT'}", Optional.empty()))
                 .contains("seen_day");

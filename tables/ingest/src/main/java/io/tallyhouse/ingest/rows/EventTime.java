@@ -34,7 +34,9 @@ public final class EventTime {
     private static final Pattern TIME_VALUE =
             Pattern.compile("\\d{9,}+(\\.\\d++)?|20\\d\\d[01]\\d[0-3]\\d|(?![-\\d.]*+$).*(19|20)\\d\\d.*");
 
-    private static final Pattern YEAR_AND_CLOCK = Pattern.compile("(?=.{0,60}$)(?=.*\\b20\\d\\d).*\\d:\\d\\d.*");
+    /** A year and a time of day, with no word that a sentence would have. */
+    private static final Pattern YEAR_AND_CLOCK =
+            Pattern.compile("(?=.{0,60}$)(?!.*(\\p{Ll}{3}|\\b\\p{Ll}))(?=.*\\b20\\d\\d).*\\d:\\d\\d.*");
 
     private EventTime() {}
 
