@@ -58,6 +58,23 @@ Instead a seeded cluster can be saved, and each run starts from a copy that shar
 a tombstone lasts only as long as request keys do, so with the steady state's 30 s the million dropped tables would have vanished before the run. Each is now
 allowed a day of writes before its drop, and every run first checks the nodes' own counts.
 
+At full size on 32 quiet cores, the 300,000 tables took 204 s and the million dropped ones 276 s. One copy was 8.1 GB.
+
+## Empty beside full
+
+Two runs taken one after another had disagreed on whether p99 grows with the catalog, so `bench flat` keeps both clusters up and alternates them.
+One short run, `bench flat --catalog-cache D --seconds 12 --warm-up 8 --skew 0`, took 15 minutes with its seeding:
+
+| whole writes, 4,000 a second | empty | full | ratio of medians |
+|---|---|---|---|
+| p99, ms | 21.4, 18.0, 17.5 | 27.7, 18.0, 18.2 | 1.01 |
+| p99.9, ms | 26.4, 22.6, 21.0 | 66.5, 23.5, 23.7 | 1.05 |
+| CPU a write, ms | 2.65, 2.45, 2.56 | 3.48, 2.99, 2.99 | 1.17 |
+| cores used while the other side ran | 1.7, 0.6, 0.8 | 4.3, 3.3, 3.2 | |
+
+Without any writes, the full cluster used about 2.5 cores more than the empty one, which is more than the whole difference in CPU. We have not profiled that.
+Turns this short are not quite steady: each starts a new partition, and only 0.6 to 0.9 files were compacted for each write.
+
 ## The generator
 
 One queue for connections made a light tenant wait behind a heavy one's whole backlog, and charged that to the server. Tenants now take turns, engines have
