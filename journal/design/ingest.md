@@ -125,6 +125,8 @@ whose lines each have the header's width. An address of two lines in a file of t
 That let stray quotes merge the rows of narrow files. Records differ from an address in that their lines resemble each other, so fewer
 delimiters now suffice if the first and last lines have a cell in the same place that differs only in its numbers. Prose has no pipes, so
 between those one is enough. Two or three narrow lines of unlike words between commas are still read as RFC 4180 says.
+Our first try at this refused a last cell that ended in a line break, since its only line resembled itself. The tester caught that too.
+Lists such as `12, 14` also passed for records, so a space after a delimiter now marks a short cell as prose.
 
 **Figures.** We wrote three samples again in 208 ways, and made a table from each. Before, 30 gave another result with no warning. With the first rules (we did not repeat this after relaxing them) 4
 did, and were right: three had an extra column, and one had all of its JSON numbers in quotes. An independent tester (a model) had

@@ -44,6 +44,21 @@ class ExportedFilesTest {
         sender.refuses(table, "id\tregion\n1\t" + cell, "line 2", "quote=none");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,region\n1,'Thanks\n'",
+                "id|region\n1|'Thanks\r\n\r\n'",
+                "region,id\n'\nThanks',1",
+                "id,region,n\n1,'12 Main St, Apt 4\nSpringfield, IL',5",
+                "id,region,n\n1,'[[1, 2\n3, 4]]',5",
+                "id,region,n\n1,'Jan, 20\nFeb, 30',5",
+                "id,region\n1,'Rooms\n12, 14'"
+            })
+    void aCellOfSeveralLinesThatAreNoRecordsNeedsNoOption(String events) {
+        assertThat(send(events, "").rows()).isOne();
+    }
+
     @Test
     void quotesThatAProgramPutAroundCellsNeedNoOption() {
         send("id\tregion\n1\t'a\nb'\n2\t'a\tb'\n3\t'27\"\"'\n4\t'a, b'", "");

@@ -150,12 +150,14 @@ final class CsvRecords implements Closeable {
                 .limit(SAMPLE_LINES)
                 .toList();
         if (width == 1
+                || lines.size() < 2
                 || lines.stream().anyMatch(line -> CharMatcher.is(delimiter).countIn(line) != width - 1)) {
             return false;
         }
+        boolean isProse = lines.stream().anyMatch(line -> line.contains(delimiter + " "));
         return delimiter == '|'
                 || (lines.size() - 1) * (width - 1) >= TELLING_DELIMITERS
-                || haveLikeCells(lines.getFirst(), lines.getLast());
+                || (!isProse && haveLikeCells(lines.getFirst(), lines.getLast()));
     }
 
     /** Whether two cells in the same place differ at most in their numbers, as the ids or times of records do. */
