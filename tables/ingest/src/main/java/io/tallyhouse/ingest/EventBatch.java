@@ -78,18 +78,17 @@ record EventBatch(
             }
         }
         Schema schema = columns.schema();
-        SnapshotDraft.Builder append = SnapshotDraft.newBuilder();
+        Commit.Builder commit = Commit.newBuilder()
+                .addSnapshots(SnapshotDraft.getDefaultInstance())
+                .setSchemaId(layout.definition().getCurrentSchemaId());
         TableLayout next =
                 new TableLayout(layout.definition(), schema, layout.specs(), TableLayout.measuredColumns(schema));
         Consumer<Map<Partition, List<StructLike>>> write = lot -> lot.forEach(
-                (partition, rows) -> memory.step(() -> append.addAdd(writeFile(store, table, next, partition, rows))));
+                (partition, rows) -> memory.step(() -> writeFile(store, table, next, partition, rows, commit)));
         write.accept(partitions);
         if (inLots != null) {
             inLots.forEachLot(write);
         }
-        Commit.Builder commit = Commit.newBuilder()
-                .addSnapshots(append)
-                .setSchemaId(layout.definition().getCurrentSchemaId());
         receipts.keySet().forEach(post -> commit.addKeys(post.key));
         if (schema.columns().size() > layout.schema().columns().size()) {
             commit.setDefinitionVersion(layout.definition().getVersion())
@@ -98,8 +97,19 @@ record EventBatch(
         return new EventBatch(commit.build(), receipts, refusals);
     }
 
-    private static FileEntry writeFile(
-            ObjectStore store, TableId table, TableLayout layout, Partition partition, List<StructLike> rows) {
+    /** The same batch, which lands only under that version of the table's definition. */
+    EventBatch requiring(long definitionVersion) {
+        return new EventBatch(
+                commit.toBuilder().setDefinitionVersion(definitionVersion).build(), receipts, refusals);
+    }
+
+    private static void writeFile(
+            ObjectStore store,
+            TableId table,
+            TableLayout layout,
+            Partition partition,
+            List<StructLike> rows,
+            Commit.Builder commit) {
         StoreOutputFile file = new TableFileIO(store, table)
                 .newOutputFile(TablePaths.uri(table, "data/events-" + UUID.randomUUID() + ".parquet"));
         RowWriter writer = new RowWriter(
@@ -114,6 +124,9 @@ record EventBatch(
         if (layout.defaultSpec().isPartitioned()) {
             entry.withPartition(partition);
         }
-        return FileEntries.of(table, layout, entry.build());
+        FileEntry added = FileEntries.of(table, layout, entry.build());
+        commit.addKnownUploads(NewObject.known(added, file.object()))
+                .getSnapshotsBuilder(0)
+                .addAdd(added);
     }
 }

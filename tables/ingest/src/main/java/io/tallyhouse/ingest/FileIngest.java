@@ -1,7 +1,5 @@
 package io.tallyhouse.ingest;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -10,7 +8,6 @@ import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
@@ -33,7 +30,6 @@ import java.util.stream.Gatherers;
  */
 public final class FileIngest implements FileSink, AutoCloseable {
     private static final Duration LONGEST_WRITING_TIME = Duration.ofHours(1);
-    private static final int MAX_REMEMBERED_TABLES = 100_000;
     private static final int MAX_LAYOUT_CHANGES = 8;
     private static final int UPLOADS_AT_ONCE = 16;
 
@@ -48,24 +44,16 @@ public final class FileIngest implements FileSink, AutoCloseable {
     private final Catalog catalog;
     private final ObjectStore store;
     private final PostedFiles posted;
-    private final Duration writingTime;
-
-    /** The tables that allow writes, with the version of their definition when they did. */
-    private final Cache<TableRef, Long> writable;
+    private final WritableTables writable;
 
     public FileIngest(Catalog catalog, ObjectStore store, MeterRegistry metrics) {
         this.catalog = catalog;
         this.store = store;
         this.posted = new PostedFiles(store::homeGroups, metrics);
         // It keeps a dropped table's tombstone, and should not keep it longer than a load does.
-        this.writingTime =
+        Duration writingTime =
                 Collections.min(List.of(LONGEST_WRITING_TIME, catalog.pins().holdDuration()));
-        // So a write has at least half of that time left.
-        this.writable = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumSize(MAX_REMEMBERED_TABLES)
-                .expireAfterWrite(writingTime.dividedBy(2))
-                .build();
+        this.writable = new WritableTables(catalog, writingTime, "files");
     }
 
     @Override
@@ -77,7 +65,7 @@ public final class FileIngest implements FileSink, AutoCloseable {
             if (refusal.failure() == Failure.UNAVAILABLE || refusal.failure() == Failure.UNKNOWN) {
                 throw refusal;
             }
-            writable.invalidate(table);
+            writable.forget(table);
             // A post that has landed gets its first answer, whatever would be wrong with it now.
             CommitResult first = catalog.commits().firstAnswerOrRefuse(table, keys, refusal);
             return new Receipt(first.getSnapshotId(), posted.rows(table.id(), parquet));
@@ -90,8 +78,8 @@ public final class FileIngest implements FileSink, AutoCloseable {
     }
 
     private Receipt land(TableRef table, byte[] parquet, boolean trustFooter, List<RequestKey> keys) {
-        Long known = writable.getIfPresent(table);
-        long version = known == null ? allowWrites(table) : known;
+        long version =
+                writable.rememberedVersion(table).orElseGet(() -> beforeCommit(() -> writable.allowWrites(table)));
         Stored stored = null;
         for (int attempt = 0; attempt < MAX_LAYOUT_CHANGES; attempt++) {
             TableLayout layout = catalog.tables().layout(table.id(), version);
@@ -113,15 +101,6 @@ public final class FileIngest implements FileSink, AutoCloseable {
             }
         }
         throw Failure.UNAVAILABLE.because("the table's definition keeps changing");
-    }
-
-    private long allowWrites(TableRef table) {
-        Head head = beforeCommit(() -> catalog.commits().allowWrites(table, writingTime));
-        if (head.getIsView()) {
-            throw Failure.NO_SUCH_TABLE.because("a view takes no files");
-        }
-        writable.put(table, head.getDefinitionVersion());
-        return head.getDefinitionVersion();
     }
 
     private Stored store(TableId table, TableLayout layout, List<NewObject> files) {

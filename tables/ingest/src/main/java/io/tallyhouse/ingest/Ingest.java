@@ -13,7 +13,6 @@ import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
-import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.events.EventPost;
@@ -30,11 +29,12 @@ import org.apache.iceberg.Schema;
 
 /** Lands each table's posts in batches. A post is answered only by a commit that holds its key, or by a refusal. */
 public final class Ingest implements EventSink, AutoCloseable {
-    private static final Duration WRITING_TIME = Duration.ofMinutes(10);
+    private static final Duration WRITING_TIME = Duration.ofMinutes(20);
     private static final int MAX_CONFLICTS = 10;
 
     private final Catalog catalog;
     private final ObjectStore store;
+    private final WritableTables writable;
     private final Encoders encoders;
     private final Lanes lanes;
     private final Counter committedEvents;
@@ -53,6 +53,7 @@ public final class Ingest implements EventSink, AutoCloseable {
             MeterRegistry metrics) {
         this.catalog = catalog;
         this.store = store;
+        writable = new WritableTables(catalog, WRITING_TIME, "events");
         encoders = new Encoders(settings.get(IngestSettings.THREADS), inTurn);
         committedEvents = metrics.counter("tallyhouse.ingest.events");
         committedBatches = metrics.counter("tallyhouse.ingest.batches");
@@ -111,29 +112,45 @@ public final class Ingest implements EventSink, AutoCloseable {
             if (conflicts == MAX_CONFLICTS) {
                 throw Failure.UNAVAILABLE.because("the table's definition keeps changing");
             }
-            EventBatch batch = write(table, posts);
-            if (batch.receipts().isEmpty() || commit(table, batch)) {
-                // Only now, since a post may have been refused for a column that another in the batch would add.
-                batch.refusals().forEach((post, refusal) -> post.answer.completeExceptionally(refusal));
+            Optional<Long> remembered = conflicts == 0 ? writable.rememberedVersion(table) : Optional.empty();
+            try {
+                attempt(table, posts, remembered);
+            } catch (RequestException refusal) {
+                writable.forget(table);
+                if (remembered.isEmpty() || !refusal.failure().isKept()) {
+                    throw refusal;
+                }
             }
         }
     }
 
-    private EventBatch write(TableRef table, List<WaitingPost> posts) {
+    /** No post is refused by a remembered definition, unless a commit has shown that it is still the present one. */
+    private void attempt(TableRef table, List<WaitingPost> posts, Optional<Long> rememberedVersion) {
+        boolean mayBeStale = rememberedVersion.isPresent();
+        EventBatch batch = write(table, posts, rememberedVersion);
+        if (batch.receipts().isEmpty() ? !mayBeStale : commit(table, batch, mayBeStale)) {
+            // Only now, since a post may have been refused for a column that another in the batch would add.
+            batch.refusals().forEach((post, refusal) -> post.answer.completeExceptionally(refusal));
+        }
+        if (batch.commit().hasDefinitionChange()) {
+            writable.forget(table);
+        }
+    }
+
+    private EventBatch write(TableRef table, List<WaitingPost> posts, Optional<Long> rememberedVersion) {
         TableId id = table.id();
         try {
-            Head head = catalog.commits().allowWrites(table, WRITING_TIME);
-            if (head.getIsView()) {
-                throw Failure.NO_SUCH_TABLE.because("a view takes no events");
-            }
-            TableLayout layout = catalog.tables().layout(id, head.getDefinitionVersion());
+            TableLayout layout =
+                    catalog.tables().layout(id, rememberedVersion.orElseGet(() -> writable.allowWrites(table)));
             Definition definition = layout.definition();
             Columns columns = new Columns(
                     layout.schema(),
                     definition.getLastColumnId(),
                     List.copyOf(layout.specs().values()),
                     Suppliers.memoize(() -> EventDefinitions.formerIds(definition)));
-            return encoders.run(id.tenant(), memory -> EventBatch.write(store, id, layout, columns, posts, memory));
+            EventBatch batch =
+                    encoders.run(id.tenant(), memory -> EventBatch.write(store, id, layout, columns, posts, memory));
+            return rememberedVersion.isPresent() ? batch.requiring(definition.getVersion()) : batch;
         } catch (RequestException failed) {
             // What has expired is the definition that the batch began with.
             throw failed.failure() == Failure.UNKNOWN || failed.failure() == Failure.EXPIRED
@@ -143,13 +160,14 @@ public final class Ingest implements EventSink, AutoCloseable {
     }
 
     /** Whether it landed now. If not, its files are left to the sweep for orphans. */
-    private boolean commit(TableRef table, EventBatch batch) {
+    private boolean commit(TableRef table, EventBatch batch, boolean mayBeStale) {
         CommitResult result;
         try {
             result = catalog.commits().commit(table, batch.commit());
         } catch (RequestException refusal) {
             boolean mayBeOneKey = refusal.failure().isKept();
-            if (refusal.failure() == Failure.CONFLICT || (mayBeOneKey && refuseBadKeys(table.id(), batch))) {
+            if (refusal.failure() == Failure.CONFLICT
+                    || (mayBeOneKey && (refuseBadKeys(table.id(), batch) || mayBeStale))) {
                 return false;
             }
             // The files are ours. A final refusal would be false of the post, whose twin may be landing elsewhere.

@@ -38,7 +38,11 @@ final class NewObject {
     }
 
     KnownUpload store(ObjectStore store, TableId table) {
-        StoredObject object = store.put(TablePaths.key(table, entry.getPath()), new ByteArrayInputStream(content));
+        return known(entry, store.put(TablePaths.key(table, entry.getPath()), new ByteArrayInputStream(content)));
+    }
+
+    /** Spares a commit from looking up a file that this node has just stored, and from reading its footer back. */
+    static KnownUpload known(FileEntry entry, StoredObject object) {
         return KnownUpload.newBuilder()
                 .setPath(entry.getPath())
                 .setWriteId(object.writeId())

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.AutoClose;
@@ -41,6 +42,41 @@ class BatchingTest {
                 .containsExactly(new Receipt(2, 1), new Receipt(2, 1), new Receipt(2, 2));
         assertThat(table.dataFiles()).hasSize(2);
         assertThat(table.ids()).isEqualTo(StockTable.range(0, 5));
+    }
+
+    @Test
+    void aBatchReadsNeitherItsShardNorItsOwnFile() {
+        sender.send(table, "{'id':1}");
+        AtomicInteger shardReads = sender.calls.count("before allowWrites");
+        List<String> storeCalls = new CopyOnWriteArrayList<>();
+        warehouse.gatewayCalls.onAny(storeCalls::add);
+
+        sender.send(table, "{'id':2}");
+
+        // That one is answered from memory.
+        assertThat(storeCalls).allMatch(call -> call.endsWith("hasLostNothingFrom"));
+        assertThat(shardReads).hasValue(0);
+        assertThat(table.ids()).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aPostIsJudgedByThePresentColumnsAndNotByThoseThatItsNodeRemembers() {
+        StockTable narrow = sender.table(NestedField.optional(1, "id", Types.IntegerType.get()));
+        sender.send(narrow, "{'id':1}");
+        sender.refuses(narrow, "{'id':5000000000}", "id");
+        narrow.evolve(NestedField.optional(1, "id", Types.LongType.get()));
+
+        assertThat(sender.send(narrow, "{'id':5000000000}").rows()).isOne();
+    }
+
+    @Test
+    void aBatchFollowsAChangeOfTheDefinitionThatLeavesTheColumnsAlone() {
+        sender.send(table, "{'id':1}");
+        table.alter(definition -> definition.putProperties("write.metadata.metrics.default", "none"));
+
+        sender.send(table, "{'id':2}");
+
+        assertThat(table.dataFiles()).map(file -> file.getColumnsCount() > 0).containsExactlyInAnyOrder(true, false);
     }
 
     @Test

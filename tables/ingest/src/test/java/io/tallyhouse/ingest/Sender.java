@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.maintenance.InterceptedCalls;
 import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.events.EventOptions;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.model.events.Receipt;
@@ -22,6 +26,7 @@ import io.tallyhouse.runtime.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
@@ -39,7 +44,7 @@ final class Sender implements AutoCloseable {
         Catalog real = warehouse.catalog;
         Catalog watched = new Catalog(
                 real.shards(),
-                real.tables(),
+                withOwnLayouts(real.tables()),
                 calls.watch(Commits.class, real.commits()),
                 real.pins(),
                 real.upkeep(),
@@ -51,6 +56,20 @@ final class Sender implements AutoCloseable {
                 (_, work) -> work.run(),
                 new Settings(Map.of("ingest.batch-ms", "1")),
                 new SimpleMeterRegistry());
+    }
+
+    /** As on a real node, a cached layout stays until a newer one is asked for. Ingest calls nothing else. */
+    private static Tables withOwnLayouts(Tables real) {
+        Map<TableId, TableLayout> cached = new ConcurrentHashMap<>();
+        return Reflection.newProxy(Tables.class, (_, method, arguments) -> {
+            assertThat(method.getName()).isEqualTo("layout");
+            long least = (Long) arguments[1];
+            return cached.compute(
+                    (TableId) arguments[0],
+                    (table, known) -> known != null && known.definition().getVersion() >= least
+                            ? known
+                            : real.layout(table, least));
+        });
     }
 
     static EventPost post(byte[] body, String key, String options) {
