@@ -126,6 +126,20 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
         return cluster.adminToken();
     }
 
+    /** A counter's sum over all nodes and labels. */
+    public long counter(String name) throws IOException, InterruptedException {
+        long count = 0;
+        for (TestNode node : nodes()) {
+            count += RawHttp.send("GET", node.url().resolve("/metrics"), adminToken(), "")
+                    .body()
+                    .lines()
+                    .filter(line -> line.startsWith(name))
+                    .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                    .sum();
+        }
+        return count;
+    }
+
     /** A client that fails over between all the nodes. */
     public Tallyhouse client() {
         return clientOf(nodes);

@@ -468,16 +468,7 @@ class PostedFilesIT {
     }
 
     private static long keptFiles() throws IOException, InterruptedException {
-        long count = 0;
-        for (TestNode node : CLUSTER.nodes()) {
-            count += RawHttp.send("GET", node.url().resolve("/metrics"), CLUSTER.adminToken(), "")
-                    .body()
-                    .lines()
-                    .filter(line -> line.startsWith("tallyhouse_ingest_files_kept_total"))
-                    .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                    .sum();
-        }
-        return count;
+        return CLUSTER.counter("tallyhouse_ingest_files_kept_total");
     }
 
     private static void assertRefused(HttpResponse<String> reply, int status, String reason) {
