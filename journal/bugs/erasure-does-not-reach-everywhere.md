@@ -9,8 +9,8 @@ and erasure rewrites a file once in a period at most, so it no longer has the li
 **Files that compaction leaves alone** still keep theirs. A copy of such a file would change or lose the rows that are not deleted, which is worse. No fix was
 tried. `RowDeletesTest.aDeletedRowLeavesAFileThatCannotBeCopiedExactly` is expected to fail.
 
-**The catalog's own files** still keep a value that was a bound, a partition or part of a statement, until the shared log and RocksDB reuse the space. A fix needs both to be rewritten by
-age, and the log's segments are also what a lagging replica catches up from. No fix was tried, for want of time. `ErasureIT.norOnTheCatalogsDisk` is expected to fail.
+**The catalog's own files** kept a value that was a bound, a partition or part of a statement, until the shared log and RocksDB reused the space. A fix needs both to be rewritten by
+age, and the log's segments are also what a lagging replica catches up from. No fix was tried at first, for want of time.
 
 **A second look** found no small and safe change for either, and built none.
 
@@ -18,3 +18,6 @@ age, and the log's segments are also what a lagging replica catches up from. No 
   only the copy checks, and a false one would lose rows. A real cure copies a file in its own schema, byte for byte in each value, which needs a second writer.
 - Dropping the log's segments by age needs every group to have flushed and cut its log, idle ones too, and sends a replica that was down back to a whole copy. RocksDB would need a full compaction of each
   shard in each period, which is work that grows with the catalog. A mistake in the first loses commits, so it needs the simulation and the torture runs, and is no patch.
+
+**The catalog's files were fixed later,** because whole small files are to be buffered there. [The design](../design/erasing-the-catalog.md) rewrites the log and the rows by age.
+`ErasureIT#norOnTheCatalogsDisk` now passes, and `ErasedValuesTest` covers followers, restarts and directories that were set aside.

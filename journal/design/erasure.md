@@ -22,5 +22,4 @@ any garbage is rewritten once it is a day old. Its number is its time, so this n
 listed this one; reading the renderer found it. Those entries now have no statistics, unless the snapshot kept the same rows. An
 engine that checks for conflicts by filter may therefore see one that bounds would have ruled out.
 
-Not done: the catalog's log and RocksDB keep old bytes, such as bounds and statements, until their space is reused. No route reads
-them, but a search of the disk can. Bounding that needs truncation and compaction by age in the replication layer.
+The catalog's log and RocksDB also kept old bytes, such as bounds and statements. [They are now erased too](erasing-the-catalog.md).

@@ -4,12 +4,14 @@ import static io.tallyhouse.replication.ReplicaCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.wire.CopyRequest;
 import io.tallyhouse.transport.Service;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,11 +106,10 @@ class BadDiskTest {
         assertThat(cluster.countOn("c")).isEqualTo(20);
     }
 
-    /** RocksDB makes no checkpoint where a directory is in the way, and names a new manifest at each opening. */
+    /** RocksDB makes no checkpoint where a directory is in the way, and writes a new file of options at each opening. */
     @Test
     void aCheckpointThatFailsLeavesHealthyRowsOpen() throws IOException {
-        Path current = a.directory.resolve("groups/1/rows/CURRENT");
-        String manifest = Files.readString(current);
+        List<Path> openings = optionsFiles();
         Files.createDirectories(a.directory.resolve("groups/1/outgoing/0000000000000007"));
         CopyRequest open =
                 CopyRequest.newBuilder().setGroup(1).setCopyId(7).setOpen(true).build();
@@ -120,7 +121,13 @@ class BadDiskTest {
 
         cluster.propose("a", "x");
         assertThat(cluster.countOn("a")).isOne();
-        assertThat(current).hasContent(manifest);
+        assertThat(optionsFiles()).isNotEmpty().isEqualTo(openings);
+    }
+
+    private List<Path> optionsFiles() throws IOException {
+        return Disk.list(a.directory.resolve("groups/1/rows")).stream()
+                .filter(file -> file.getFileName().toString().startsWith("OPTIONS"))
+                .toList();
     }
 
     @Test

@@ -9,6 +9,9 @@ import java.time.Duration;
 /** A state machine whose commands each add one numbered row, so that a lost or repeated command shows. */
 final class LedgerMachine implements StateMachine {
     static final String POISON = "poison";
+    /** Followed by a number, it deletes that row. */
+    static final String FORGET = "forget ";
+
     static final long JUMP = 1_000;
     private static final byte[] COUNT = {'c'};
 
@@ -38,6 +41,9 @@ final class LedgerMachine implements StateMachine {
         rows.put(key(number), command.toByteArray());
         if (command.equals(ByteString.copyFromUtf8(POISON))) {
             throw new IllegalStateException("poisoned");
+        }
+        if (command.startsWith(ByteString.copyFromUtf8(FORGET))) {
+            rows.delete(key(Long.parseLong(command.toStringUtf8().substring(FORGET.length()))));
         }
         return receipt(number, position);
     }

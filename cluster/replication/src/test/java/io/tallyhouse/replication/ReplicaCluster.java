@@ -150,7 +150,7 @@ final class ReplicaCluster implements AutoCloseable {
         }
     }
 
-    private static ByteString filler(int number) {
+    static ByteString filler(int number) {
         byte[] command = new byte[10_000];
         new Random(number).nextBytes(command);
         return ByteString.copyFrom(command);

@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import io.tallyhouse.runtime.ErasureTime;
 import io.tallyhouse.runtime.Setting;
 import java.time.Duration;
 import java.util.List;
@@ -32,8 +33,7 @@ public final class StoreSettings {
     public static final Setting<Duration> SCRUB_INTERVAL = Setting.seconds(
             "store.scrub-interval-seconds", 86_400, "The pause between the end of one scrub and the next");
 
-    public static final Setting<Duration> ERASE = Setting.seconds(
-            "store.erase-seconds", 86_400, "The longest that a deleted small object's bytes stay on a disk");
+    public static final Setting<Duration> ERASE = ErasureTime.LIMIT;
 
     public static final List<Setting<?>> ALL = List.of(
             REQUEST_TIMEOUT,

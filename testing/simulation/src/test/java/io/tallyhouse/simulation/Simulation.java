@@ -28,6 +28,7 @@ public final class Simulation {
                 Map.of(
                         "replication.log-retained-bytes", world.chance().pick(List.of("8192", "32768", "262144")),
                         "request-key.seconds", world.chance().pick(List.of("5", "3600")),
+                        "store.erase-seconds", world.chance().pick(List.of("8", "86400")),
                         "orphan.grace-seconds", "2"));
     }
 

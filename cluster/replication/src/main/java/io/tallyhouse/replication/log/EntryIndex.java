@@ -14,6 +14,7 @@ final class EntryIndex {
     private int head;
     private int count;
     private long first = 1;
+    private int termBeforeFirst;
 
     long first() {
         return first;
@@ -39,11 +40,20 @@ final class EntryIndex {
         return terms[slot(index)];
     }
 
+    /** Zero if it is not known. */
+    int termBefore(long index) {
+        if (index == first) {
+            return termBeforeFirst;
+        }
+        return contains(index - 1) ? term(index - 1) : 0;
+    }
+
     /** Replaces every entry from this one's index on, and all of them if it adjoins none. */
     void put(long position, LogRecord record) {
         long index = record.getEntry().getIndex();
         if (index < first || index > last() + 1) {
             first = index;
+            termBeforeFirst = 0;
         }
         count = (int) (index - first);
         if (head + count == positions.length) {
@@ -61,6 +71,7 @@ final class EntryIndex {
 
     void dropBefore(long position) {
         while (count > 0 && positions[head] < position) {
+            termBeforeFirst = terms[head];
             head++;
             first++;
             count--;

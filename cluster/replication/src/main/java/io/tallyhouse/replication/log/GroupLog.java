@@ -149,6 +149,11 @@ public final class GroupLog {
         return records.entries().contains(index) ? records.entries().term(index) : 0;
     }
 
+    /** Also knows the last entry that this run dropped, at which a follower of an idle group stands. Else zero. */
+    public synchronized int termBefore(long index) {
+        return records.entries().termBefore(index);
+    }
+
     /** What was known to be committed when the last entry was written. */
     public synchronized long commitIndex() {
         return records.commitIndex();

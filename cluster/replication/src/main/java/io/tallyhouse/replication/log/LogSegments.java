@@ -31,6 +31,10 @@ final class LogSegments implements Closeable {
     private final Path spare;
     private final int segmentBytes;
     private final ConcurrentNavigableMap<Long, FileChannel> files = new ConcurrentSkipListMap<>();
+    /** The segment that starts here takes no more frames, once it has one. */
+    private volatile long endedStart = -1;
+
+    private long triedPosition;
 
     LogSegments(Path directory, int segmentBytes) throws IOException {
         this.directory = directory;
@@ -90,9 +94,13 @@ final class LogSegments implements Closeable {
 
     /** A frame is never split, so a segment's last one may lengthen it. */
     void writeAndSync(long position, ByteBuffer frame) throws IOException {
-        if (position - files.lastKey() >= segmentBytes) {
+        long start = files.lastKey();
+        // A frame that failed is written again in the same place, or a start could find it in two segments.
+        boolean ended = start == endedStart && position > Math.max(start, triedPosition);
+        if (ended || position - start >= segmentBytes) {
             begin(position);
         }
+        triedPosition = position;
         Map.Entry<Long, FileChannel> last = files.lastEntry();
         Disk.write(last.getValue(), frame, position - last.getKey());
         last.getValue().force(false);
@@ -106,12 +114,28 @@ final class LogSegments implements Closeable {
         return Disk.read(segment.getValue(), position - segment.getKey(), length);
     }
 
-    /** Oldest first, with a sync after each, so that a crash leaves no hole. */
-    void dropBefore(long start) throws IOException {
+    /** Has the next frame begin a segment, in a file that was never used. */
+    void endLast() throws IOException {
+        fillSpare();
+        endedStart = files.lastKey();
+    }
+
+    /** Cuts off what the ended segments still hold from an earlier use of their files. */
+    void trimEnded() throws IOException {
+        for (Map.Entry<Long, FileChannel> segment : files.entrySet()) {
+            Long next = files.higherKey(segment.getKey());
+            if (next != null && segment.getValue().size() > next - segment.getKey()) {
+                segment.getValue().truncate(next - segment.getKey()).force(true);
+            }
+        }
+    }
+
+    /** Oldest first, with a sync after each, so that a crash leaves no hole. An expired file is never reused. */
+    void dropBefore(long start, long expiredPosition) throws IOException {
         while (files.firstKey() < start) {
             Map.Entry<Long, FileChannel> oldest = files.pollFirstEntry();
             oldest.getValue().close();
-            if (Files.exists(spare)) {
+            if (Files.exists(spare) || oldest.getKey() < expiredPosition) {
                 Files.delete(path(oldest.getKey()));
                 Disk.sync(directory);
             } else {
@@ -120,11 +144,14 @@ final class LogSegments implements Closeable {
         }
     }
 
-    /** Syncs as it goes, because one large sync would delay the commits that share the disk. */
     void prepareSpare() throws IOException {
-        if (Files.exists(spare)) {
-            return;
+        if (!Files.exists(spare)) {
+            fillSpare();
         }
+    }
+
+    /** Syncs as it goes, because one large sync would delay the commits that share the disk. */
+    private void fillSpare() throws IOException {
         Path filling = directory.resolve("filling");
         ByteBuffer zeros = ByteBuffer.allocate(Math.min(segmentBytes, 1 << 20));
         try (FileChannel file = FileChannel.open(filling, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {

@@ -6,11 +6,14 @@ import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.platform.Platform;
 import io.tallyhouse.replication.platform.StepTimer;
+import io.tallyhouse.replication.wire.LogAge;
 import io.tallyhouse.replication.wire.LogRecord;
+import io.tallyhouse.runtime.ErasureTime;
 import io.tallyhouse.runtime.Settings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +40,9 @@ public final class SharedLog implements Closeable {
     private final long filesId;
     private final long retainedBytes;
     private final long heldBytes;
+    private final Duration sealPeriod;
     private final boolean proven;
+    private volatile LogAge age;
     private volatile boolean movesMark;
 
     /** A damaged log is set aside, and its groups start again from their rows, as new members. */
@@ -56,6 +61,8 @@ public final class SharedLog implements Closeable {
         this.platform = platform;
         retainedBytes = settings.get(ReplicationSettings.LOG_RETAINED_BYTES);
         heldBytes = settings.get(ReplicationSettings.LOG_HELD_BYTES);
+        sealPeriod = settings.get(ErasureTime.LIMIT).dividedBy(4);
+        age = LogAge.newBuilder().setSealedAtMs(platform.wallTimeMs()).build();
         syncTimes = new StepTimer("replication.log.sync", metrics, platform);
         runId = platform.randomLong() >>> 2;
         Disk.createDirectories(directory);
@@ -72,6 +79,7 @@ public final class SharedLog implements Closeable {
                 if (record.hasRunId()) {
                     runIds.addLast(record.getRunId());
                     lastFilesId.set(record.getFilesId());
+                    age = record.hasAge() ? record.getAge() : age;
                 } else {
                     found.computeIfAbsent(record.getGroup(), _ -> new GroupRecords())
                             .accept(record, position);
@@ -118,15 +126,36 @@ public final class SharedLog implements Closeable {
 
     /** Whether the group should flush its rows, to let the log go and to keep the next start short. */
     public boolean awaitsFlush(int group) {
-        return group(group).unflushedPosition() < writer.syncedEnd() - retainedBytes / 2;
+        return group(group).unflushedPosition() < cutoff(writer.syncedEnd(), retainedBytes / 2);
+    }
+
+    /**
+     * Begins a new segment, and lets all before the last such seal expire. So an entry stays for a quarter to a half of
+     * the erasure time, unless the log outgrows it sooner. Flush the groups that then await it before the next
+     * {@link #tidy}, which would otherwise copy their old entries forward.
+     */
+    public void sealIfDue() throws IOException {
+        long nowMs = platform.wallTimeMs();
+        // An old disk's earlier runs are what its next start is judged by.
+        if (movesMark && ErasureTime.hasPassed(sealPeriod, age.getSealedAtMs(), nowMs)) {
+            segments.endLast();
+            recordRun();
+            segments.trimEnded();
+            age = LogAge.newBuilder()
+                    .setSealedAtMs(nowMs)
+                    .setSealedPosition(segments.startOf(Long.MAX_VALUE))
+                    .setExpiredPosition(age.getSealedPosition())
+                    .build();
+            recordRun();
+        }
     }
 
     /** Drops the segments that nobody needs, and readies the next one. Call it from one thread at a time. */
     public void tidy() throws IOException {
         long end = writer.syncedEnd();
-        long keepFrom = end - retainedBytes;
+        long keepFrom = cutoff(end, retainedBytes);
         for (GroupLog group : groups.values()) {
-            if (group.unflushedPosition() < end - 2 * retainedBytes) {
+            if (group.unflushedPosition() < cutoff(end, 2 * retainedBytes)) {
                 group.relocate();
             }
             keepFrom = Math.min(keepFrom, group.unflushedPosition());
@@ -136,7 +165,7 @@ public final class SharedLog implements Closeable {
         if (start > segments.start()) {
             groups.values().forEach(group -> group.dropBefore(start));
             recordRun();
-            segments.dropBefore(start);
+            segments.dropBefore(start, age.getExpiredPosition());
         }
         segments.prepareSpare();
     }
@@ -176,9 +205,17 @@ public final class SharedLog implements Closeable {
         }
     }
 
+    /** What lies before this is either more than {@code bytes} back, or has expired. */
+    private long cutoff(long end, long bytes) {
+        return Math.max(end - bytes, age.getExpiredPosition());
+    }
+
     private void recordRun() throws IOException {
-        writer.append(List.of(
-                LogRecord.newBuilder().setRunId(runId).setFilesId(filesId).build()));
+        writer.append(List.of(LogRecord.newBuilder()
+                .setRunId(runId)
+                .setFilesId(filesId)
+                .setAge(age)
+                .build()));
         writer.sync();
     }
 

@@ -73,9 +73,12 @@ public final class Disk {
 
     /** Keeps a damaged directory for an operator, in place of the one that was kept before. */
     public static void setAside(Path directory) throws IOException {
-        Path aside = directory.resolveSibling(directory.getFileName() + ".damaged");
-        deleteTree(aside);
-        rename(directory, aside);
+        deleteTree(asideOf(directory));
+        rename(directory, asideOf(directory));
+    }
+
+    public static Path asideOf(Path directory) {
+        return directory.resolveSibling(directory.getFileName() + ".damaged");
     }
 
     public static List<Path> list(Path directory) throws IOException {

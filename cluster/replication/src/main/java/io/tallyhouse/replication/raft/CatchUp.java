@@ -42,7 +42,7 @@ final class CatchUp {
         GroupLog log = context.log();
         long next = follower.nextIndex();
         long heapStart = state.log().snapshotIndex();
-        int previousTerm = log.termAt(next - 1);
+        int previousTerm = log.termBefore(next);
         if ((previousTerm == 0 && next > 1) || log.termAt(next) == 0 || next <= unreadableThrough.get()) {
             long diskStart =
                     log.termAt(heapStart) == 0 ? heapStart : Math.max(log.firstIndex(), unreadableThrough.get());

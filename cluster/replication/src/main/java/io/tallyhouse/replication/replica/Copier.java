@@ -42,7 +42,7 @@ final class Copier {
                             if (cancelled) {
                                 return;
                             }
-                            context.loop().schedule(() -> copy = null, PAUSE);
+                            context.loop().schedule(() -> discard(started), PAUSE);
                             if (problem == null) {
                                 onCopied.accept(started.index());
                             } else {
@@ -55,6 +55,13 @@ final class Copier {
                         },
                         context.loop());
         return true;
+    }
+
+    /** Installing a copy cancels the copier. Any other would lie on the disk, out of erasure's reach. */
+    private void discard(RowCopy unused) {
+        if (!cancelled) {
+            var _ = unused.discard().whenCompleteAsync((_, _) -> copy = null, context.loop());
+        }
     }
 
     /** The entry from which the peers should keep their logs, any of whom may lead next; zero for none. */

@@ -35,6 +35,10 @@ record DiskWatch(
         }
     }
 
+    boolean hasRoomFor(long bytes) {
+        return !disks.ownIsFull() && usableBytes() - bytes >= reservedBytes;
+    }
+
     /** The kernel answers from memory, so the loop may ask. */
     private long usableBytes() {
         try {

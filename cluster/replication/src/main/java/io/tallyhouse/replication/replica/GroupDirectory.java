@@ -34,7 +34,7 @@ final class GroupDirectory {
 
     /** Finishes a swap that was prepared or cut short. Empty if there are no rows. */
     Optional<RowStore> open() throws IOException {
-        Path rows = directory.resolve("rows");
+        Path rows = rows();
         Disk.createDirectories(directory);
         Disk.deleteTree(outgoing());
         Disk.deleteTree(incoming);
@@ -54,7 +54,7 @@ final class GroupDirectory {
     }
 
     void setRowsAside() throws IOException {
-        Disk.setAside(directory.resolve("rows"));
+        Disk.setAside(rows());
     }
 
     /** An empty directory for rows that {@link #accept} may make this replica's. */
@@ -89,13 +89,17 @@ final class GroupDirectory {
 
     /** Rows first take names that {@link #open} discards, since half of them would pass for damage after a crash. */
     void delete() throws IOException {
-        for (Path rows : List.of(ready(), directory.resolve("rows"))) {
+        for (Path rows : List.of(ready(), rows())) {
             Disk.deleteTree(incoming);
             if (Files.exists(rows)) {
                 Disk.rename(rows, incoming);
             }
         }
         Disk.deleteTree(directory);
+    }
+
+    Path rows() {
+        return directory.resolve("rows");
     }
 
     Path outgoing() {

@@ -28,6 +28,7 @@ import io.tallyhouse.replication.wire.Envelope;
 import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.wire.ReplicaState;
 import io.tallyhouse.replication.wire.Standing;
+import io.tallyhouse.runtime.ErasureTime;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
@@ -67,6 +68,7 @@ public final class LocalReplicas implements AutoCloseable {
     private final FullDisks disks;
     private final Rounds rounds;
     private final DiskWatch diskWatch;
+    private final Eraser eraser;
     private final CopyPace pace;
     private final SharedLog log;
     private final Databases databases;
@@ -99,6 +101,8 @@ public final class LocalReplicas implements AutoCloseable {
                 disks,
                 platform,
                 this::tellPeersOfFullDisk);
+        this.eraser =
+                new Eraser(replicas.values(), logDirectory(), settings.get(ErasureTime.LIMIT), diskWatch, platform);
     }
 
     public void start() {
@@ -138,6 +142,7 @@ public final class LocalReplicas implements AutoCloseable {
                 hosted -> hosted.values().stream().mapToLong(Replica::rowBytes).sum());
         tidyLater();
         new RowScrubber(replicas.values(), platform).start();
+        eraser.eraseLater();
     }
 
     public boolean diskWasProvenCurrent() {
@@ -268,7 +273,7 @@ public final class LocalReplicas implements AutoCloseable {
 
     /** A log that cannot be read is given up only if other nodes have its commands. */
     private SharedLog openLog(Settings settings) throws IOException {
-        Path path = directory.resolve("log");
+        Path path = logDirectory();
         try {
             return SharedLog.open(path, settings, platform, metrics);
         } catch (UnreadableLogException unreadable) {
@@ -281,6 +286,10 @@ public final class LocalReplicas implements AutoCloseable {
             Disk.setAside(path);
             return SharedLog.open(path, settings, platform, metrics);
         }
+    }
+
+    private Path logDirectory() {
+        return directory.resolve("log");
     }
 
     private Path directory(int group) {
@@ -310,6 +319,10 @@ public final class LocalReplicas implements AutoCloseable {
             }
             if (hasRoom) {
                 log.tidy();
+                // Damaged rows may have to be mended from a peer that is far behind, and the log then has the rest.
+                if (replicas.values().stream().noneMatch(Replica::isDamaged)) {
+                    log.sealIfDue();
+                }
             }
         } catch (IOException problem) {
             LOG.warn("Could not shorten the shared log: {}", problem.toString());

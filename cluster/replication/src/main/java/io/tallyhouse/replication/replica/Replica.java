@@ -246,7 +246,11 @@ public final class Replica {
         return bytes.get();
     }
 
-    private void withRows(Consumer<RowStore> work) {
+    Path rowsDirectory() {
+        return files.rows();
+    }
+
+    void withRows(Consumer<RowStore> work) {
         ReplicaSession current = session;
         RowStore rows = current == null ? null : current.rows().orElse(null);
         if (current != null && rows != null) {

@@ -64,6 +64,15 @@ final class RowCopy {
         return writing.exceptionally(_ -> null);
     }
 
+    /** For a copy that has ended. */
+    CompletableFuture<?> discard() {
+        writing = Disk.submit(context.platform().disk(), () -> {
+            files.discardIncoming();
+            return true;
+        });
+        return writing;
+    }
+
     private void fetch(Path directory, CopyListing listing, int fileNumber, long offset) {
         if (fileNumber == listing.getFilesCount()) {
             then(

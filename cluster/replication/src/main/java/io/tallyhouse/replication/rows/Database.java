@@ -27,6 +27,12 @@ public interface Database {
     /** Waits until what was stored is on disk. */
     void flush();
 
+    /** Rewrites every file without what was deleted or overwritten. The last traces of keys go with the next flush. */
+    void purge();
+
+    /** Makes a purge that is under way, and any later one, throw soon. From any thread, before {@link #close}. */
+    default void cancelPurges() {}
+
     /** Makes a consistent copy in a new directory. */
     void checkpoint(Path directory);
 

@@ -1,6 +1,7 @@
 package io.tallyhouse.replication.rows;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.WritableRows;
 import io.tallyhouse.runtime.FlushWatch;
 import java.nio.file.Path;
@@ -8,6 +9,8 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -21,6 +24,12 @@ final class RocksDatabase implements Database {
     private final ReadOptions readOptions;
     private final BatchRows rows;
     private final FlushWatch flushes = new FlushWatch();
+    /** The flag must have been set once for a running compaction to watch it. */
+    private final CompactRangeOptions purging = new CompactRangeOptions()
+            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)
+            .setExclusiveManualCompaction(false)
+            .setCanceled(false);
+
     private boolean closed;
 
     RocksDatabase(Path directory, Options options) {
@@ -85,6 +94,26 @@ final class RocksDatabase implements Database {
         }
     }
 
+    /** It runs at the {@link CompactionPace}, beside the usual compactions. */
+    @Override
+    public void purge() {
+        try {
+            database.compactRange(database.getDefaultColumnFamily(), null, null, purging);
+        } catch (RocksDBException problem) {
+            if (!purging.canceled()) {
+                throw RocksErrors.unchecked(problem);
+            }
+        }
+        if (purging.canceled()) {
+            throw Failure.UNAVAILABLE.because("the replica has stopped");
+        }
+    }
+
+    @Override
+    public void cancelPurges() {
+        purging.setCanceled(true);
+    }
+
     @Override
     public void checkpoint(Path directory) {
         try (Checkpoint checkpoint = Checkpoint.create(database)) {
@@ -141,6 +170,7 @@ final class RocksDatabase implements Database {
         database.close();
         rows.close();
         readOptions.close();
+        purging.close();
     }
 
     private List<String> liveFiles() {

@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.rows;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -11,13 +12,16 @@ import io.tallyhouse.runtime.Settings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -55,7 +59,7 @@ public final class RocksTuning implements Databases {
         // Write buffers are charged to the cache, so its size is the whole budget.
         cache = new LRUCache(settings.get(ReplicationSettings.CACHE_BYTES) + writeBufferBytes, -1, false, 0.5);
         writeBuffers = new WriteBufferManager(writeBufferBytes, cache);
-        options = new Options()
+        options = withFreshManifests()
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(tableFormat())
                 .setWriteBufferManager(writeBuffers)
@@ -71,6 +75,9 @@ public final class RocksTuning implements Databases {
                 // Commits land all over the keys, so a level is rewritten whole. Nearer sizes rewrite less.
                 .setMaxBytesForLevelMultiplier(4)
                 .setTargetFileSizeBase(32 << 20)
+                // Otherwise a purge would leave deleted values in any blob file that has a live one.
+                .setEnableBlobGarbageCollection(true)
+                .setBlobGarbageCollectionAgeCutoff(1)
                 .setMaxBackgroundJobs(4)
                 // A file synced all at once would hold up the shared log's syncs.
                 .setBytesPerSync(1 << 20)
@@ -125,6 +132,23 @@ public final class RocksTuning implements Databases {
         filter.close();
         writeBuffers.close();
         cache.close();
+    }
+
+    @VisibleForTesting
+    Options options() {
+        return options;
+    }
+
+    /** A manifest names the first and last key of each file that it ever listed, so every change begins a new one. */
+    private static Options withFreshManifests() {
+        Properties properties = new Properties();
+        properties.setProperty("max_manifest_file_size", "1");
+        // The Java binding has no setter for this one.
+        properties.setProperty("max_manifest_space_amp_pct", "0");
+        try (DBOptions database = DBOptions.getDBOptionsFromProps(properties);
+                ColumnFamilyOptions family = new ColumnFamilyOptions()) {
+            return new Options(database, family);
+        }
     }
 
     private boolean anyFlushIsStuck(long nowNanos) {

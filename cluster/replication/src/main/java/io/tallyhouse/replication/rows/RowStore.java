@@ -195,6 +195,31 @@ public final class RowStore {
         }
     }
 
+    /** Rows that were never purged count from the first time that this is asked. */
+    public synchronized long lastPurgeMs(long nowMs) {
+        if (applied.getPurgedAtMs() == 0) {
+            recordPurge(nowMs);
+        }
+        return applied.getPurgedAtMs();
+    }
+
+    /** Waits until no file holds anything that was deleted before now, unless a query still reads it. */
+    public void purge(long nowMs) {
+        use();
+        try {
+            store();
+            database.purge();
+            recordPurge(nowMs);
+            flush(_ -> {});
+        } finally {
+            release();
+        }
+    }
+
+    private synchronized void recordPurge(long atMs) {
+        applied = applied.toBuilder().setPurgedAtMs(atMs).build();
+    }
+
     /** Why a read has failed, if one has. The other rows go on serving. */
     public Optional<Throwable> damage() {
         return Optional.ofNullable(damage);
@@ -233,6 +258,7 @@ public final class RowStore {
     /** Flushes and closes on {@code disk}, once the snapshots, flushes and copies under way are done. */
     public CompletableFuture<Void> close(Executor disk) {
         closing = true;
+        database.cancelPurges();
         release();
         return unused.thenRunAsync(this::closeNow, disk);
     }

@@ -1,8 +1,10 @@
 package io.tallyhouse.replication.benchmark;
 
+import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.replication.ReplicationService;
+import io.tallyhouse.runtime.ErasureTime;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.transport.NettyTransport;
 import java.io.IOException;
@@ -56,8 +58,10 @@ final class ReplicaProcess {
                 new java.net.InetSocketAddress("127.0.0.1", firstPort + everyone.indexOf(node)),
                 new ClusterSecret("loopback only ".repeat(3)));
         transport.setPeers(peers);
-        ReplicationService service = ReplicationService.start(
-                directory.resolve(node), transport, Settings.DEFAULTS, new SimpleMeterRegistry());
+        Settings settings = new Settings(
+                Maps.filterKeys(Maps.fromProperties(System.getProperties()), ErasureTime.LIMIT.key()::equals));
+        ReplicationService service =
+                ReplicationService.start(directory.resolve(node), transport, settings, new SimpleMeterRegistry());
         for (int group = 0; group < groups; group++) {
             List<String> members = new ArrayList<>(NODES);
             Collections.rotate(members, -group);

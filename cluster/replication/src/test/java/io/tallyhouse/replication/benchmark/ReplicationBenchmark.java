@@ -68,19 +68,31 @@ class ReplicationBenchmark {
     @Test
     void copyOfALargeShard() throws IOException, InterruptedException {
         start(1);
-        long bytes = Long.getLong("benchmark.bytes", 2_000_000_000L);
-        Random random = new Random(1);
-        for (long written = 0; written < bytes; written += 1_000_000) {
-            Stream.generate(() -> client.groups().propose(0, OpenLoop.command(random, 10_000)))
-                    .limit(100)
-                    .toList()
-                    .forEach(CompletableFuture::join);
-        }
+        fill(Long.getLong("benchmark.bytes", 2_000_000_000L));
         load(2000, OpenLoop.after(Duration.ofSeconds(10)));
         System.out.println("before, at 2000/s: " + load(2000, OpenLoop.after(RUN)));
         processes.get("c").destroyForcibly().waitFor();
         Disk.deleteTree(directory.resolve("c"));
         catchUp("c", 2000);
+    }
+
+    /** With -Dstore.erase-seconds=60 every node is purging all the time. */
+    @Test
+    void latencyBesideErasure() throws IOException {
+        start(8);
+        fill(500_000_000);
+        load(2000, OpenLoop.after(Duration.ofSeconds(30)));
+        System.out.println("at 2000/s: " + load(2000, OpenLoop.after(RUN)));
+    }
+
+    private void fill(long bytes) {
+        Random random = new Random(1);
+        for (long written = 0; written < bytes; written += 1_000_000) {
+            Stream.generate(() -> client.groups().propose(random.nextInt(groups), OpenLoop.command(random, 10_000)))
+                    .limit(100)
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
     }
 
     private void catchUp(String node, int perSecond) throws IOException {

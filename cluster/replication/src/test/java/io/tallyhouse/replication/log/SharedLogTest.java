@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.model.RawDisk;
 import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.platform.Platform;
@@ -21,7 +22,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.InstantSource;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +47,8 @@ class SharedLogTest {
     @TempDir
     Path parent;
 
-    private final Platform platform = new SystemPlatform(SETTINGS, InstantSource.system());
+    private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    private final Platform platform = new SystemPlatform(SETTINGS, () -> now);
     private Path directory;
     private SharedLog log;
 
@@ -234,6 +237,80 @@ class SharedLogTest {
         assertThat(writer.isFailing()).isFalse();
         assertThat(attempts.subList(0, attempts.size() - 1)).hasSize(4).containsOnly(attempts.getFirst());
         assertThat(attempts.getLast().getLong(0)).isEqualTo(attempts.getFirst().limit());
+    }
+
+    /** The more that follows the entry, the further its file has come through reuse. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 70, 75, 100})
+    void anEntryLeavesEveryFileInHalfTheErasureTimeDespiteRestarts(int following) throws IOException {
+        byte[] secret = RawDisk.marker(1);
+        // It lengthens its file, so that no later use of the file overwrites it.
+        Entry.Builder large = entry(1, 1, 20_000).toBuilder();
+        large.getBatchBuilder().addCommands(ByteString.copyFrom(secret));
+        log.group(0).append(List.of(large.build()), 1);
+        log.group(0).flushedThrough(1);
+        log.group(0).syncNow();
+        for (int index = 1; index <= following; index++) {
+            append(1, index, index);
+            log.group(1).flushedThrough(index);
+            if (index % 10 == 0) {
+                log.tidy();
+            }
+        }
+        assertThat(RawDisk.filesWith(secret, directory)).isNotEmpty();
+
+        restartHourly(12);
+
+        assertThat(RawDisk.filesWith(secret, directory)).isEmpty();
+    }
+
+    @Test
+    void ageTakesNoEntryThatIsRecentUnflushedOrHeld() throws IOException {
+        restartHourly(5);
+        append(0, 1, 3);
+        append(1, 1, 3);
+        log.group(0).flushedThrough(3);
+        restartHourly(6);
+        assertThat(log.group(0).firstIndex()).isEqualTo(1);
+        assertThat(log.awaitsFlush(1)).isFalse();
+
+        log.group(0).hold("peer", 1);
+        pass(Duration.ofHours(1));
+        assertThat(log.group(0).firstIndex()).isEqualTo(1);
+
+        restartHourly(1);
+        assertThat(log.group(0).termAt(3)).isZero();
+        append(0, 4, 4);
+        assertThat(log.group(0).termBefore(4))
+                .as("what a follower at entry 3 needs")
+                .isEqualTo(1);
+        reopen();
+        assertThat(log.group(1).read(1, 3, Long.MAX_VALUE)).hasSize(3);
+    }
+
+    @Test
+    void aClockThatWasFastDoesNotPutOffExpiry() throws IOException {
+        pass(Duration.ofDays(30));
+        now = now.minus(Duration.ofDays(30));
+        append(0, 1, 1);
+        log.group(0).flushedThrough(1);
+
+        restartHourly(12);
+
+        assertThat(log.group(0).termAt(1)).isZero();
+    }
+
+    private void restartHourly(int hours) throws IOException {
+        for (int hour = 0; hour < hours; hour++) {
+            reopen();
+            pass(Duration.ofHours(1));
+        }
+    }
+
+    private void pass(Duration time) throws IOException {
+        now = now.plus(time);
+        log.sealIfDue();
+        log.tidy();
     }
 
     private void open() throws IOException {

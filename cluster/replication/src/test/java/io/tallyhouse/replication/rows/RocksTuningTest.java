@@ -1,26 +1,34 @@
 package io.tallyhouse.replication.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MockClock;
 import io.micrometer.core.instrument.simple.SimpleConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.model.RawDisk;
+import io.tallyhouse.replication.WritableRows;
 import io.tallyhouse.runtime.FlushWatch;
 import io.tallyhouse.runtime.Settings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.Env;
 import org.rocksdb.Priority;
 
@@ -82,6 +90,51 @@ class RocksTuningTest {
 
         flushed.join();
         assertThat(isStuckAfter(FlushWatch.STUCK_AFTER)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPurgeLeavesNoTraceOfADeletedKeyOrValue(boolean inBlobFiles, @TempDir Path directory) {
+        database.close();
+        tuning.options().setEnableBlobFiles(inBlobFiles);
+        database = (RocksDatabase) tuning.create(directory);
+        // The first key of its file, which the manifest therefore names.
+        byte[] key = Bytes.concat(new byte[4], RawDisk.marker(1));
+        byte[] value = RawDisk.marker(2);
+        flushWith(rows -> rows.put(key, value));
+        database.purge();
+        flushWith(rows -> rows.delete(key));
+        assertThat(RawDisk.filesWith(key, directory)).anyMatch(file -> file.startsWith("MANIFEST"));
+        assertThat(RawDisk.filesWith(value, directory)).anyMatch(file -> file.endsWith(inBlobFiles ? ".blob" : ".sst"));
+
+        database.purge();
+        flushWith(_ -> {});
+
+        await().atMost(PATIENCE)
+                .untilAsserted(
+                        () -> assertThat(RawDisk.filesWith(key, directory)).isEmpty());
+        assertThat(RawDisk.filesWith(value, directory)).isEmpty();
+    }
+
+    @Test
+    void aPurgeGivesWayToAStopBeforeItHasEnded() {
+        for (int file = 0; file < 3; file++) {
+            write(CompactionPace.LEAST_BYTES_PER_SECOND);
+            database.flush();
+        }
+        CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS).execute(database::cancelPurges);
+
+        assertThatThrownBy(database::purge).hasMessage("the replica has stopped");
+        assertThat(database.uncompactedFiles()).isEqualTo(3);
+    }
+
+    private void flushWith(Consumer<WritableRows> change) {
+        database.run(rows -> {
+            change.accept(rows);
+            return ByteString.EMPTY;
+        });
+        write(20 * VALUE_BYTES);
+        database.flush();
     }
 
     private boolean isStuckAfter(Duration time) {

@@ -57,6 +57,12 @@ final class FileBytes implements Inode {
         return length;
     }
 
+    void truncate(int length) {
+        Arrays.fill(bytes, length, size, (byte) 0);
+        size = length;
+        sync();
+    }
+
     void setReadable(boolean readable) {
         unreadable = !readable;
     }

@@ -109,6 +109,11 @@ public record FileDatabases(Chance chance) implements Databases {
         }
 
         @Override
+        public void purge() {
+            flush();
+        }
+
+        @Override
         public void checkpoint(Path copy) {
             flush();
             DatabaseFile.write(copy, at(storedVersion));

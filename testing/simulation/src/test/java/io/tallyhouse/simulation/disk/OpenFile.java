@@ -80,8 +80,10 @@ final class OpenFile extends FileChannel {
     }
 
     @Override
-    public FileChannel truncate(long size) {
-        throw new UnsupportedOperationException();
+    public FileChannel truncate(long size) throws IOException {
+        calls.beforeChange(0);
+        file().truncate(Math.toIntExact(size));
+        return this;
     }
 
     @Override

@@ -1,10 +1,10 @@
 package io.tallyhouse.tests.queries;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -14,12 +14,13 @@ import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.harness.TestCluster;
-import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.RawDisk;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,17 +30,19 @@ import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.io.CloseableIterable;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
 
 /**
  * The marker is its column's largest value, so a Parquet file that holds it also has it uncompressed in its footer, and
  * a search of the raw disk finds it.
  */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ErasureIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(1)
@@ -50,8 +53,6 @@ class ErasureIT {
             .with("maintenance.poll-ms", 50);
 
     private static final String MARKER = "zzz-jo@example";
-
-    private static boolean erased;
 
     private final TenantSql sql = TenantSql.newTenant(CLUSTER);
 
@@ -91,26 +92,73 @@ class ErasureIT {
                 .untilAsserted(() -> assertThat(placesWithMarker(table)).isEmpty());
         assertThatThrownBy(seen::rows).hasMessageContaining("expired");
         assertThat(sql.rows("SELECT count(*), max(email) FROM t")).containsExactly("[5993,\"cy@example\"]");
-        erased = true;
+        awaitErasureFromTheCatalog(MARKER);
     }
 
-    /** The last step of the test above, apart from it so that the known bug does not mark that one as skipped. */
+    /** A partition's value is in the keys of rows, too. */
     @Test
-    @Order(Order.DEFAULT + 1)
     void norOnTheCatalogsDisk() {
-        assumeTrue(erased);
-        KnownBug.stillFails(
-                "in the catalog's files",
-                () -> assertThat(holdsMarker(CLUSTER.nodes().getFirst().disk().resolve("replicas")))
-                        .as("in the catalog's files")
-                        .isFalse());
+        Map<String, String> removals = new LinkedHashMap<>();
+        removals.put("deleted", "DELETE FROM deleted WHERE id = 2");
+        removals.put("updated", "UPDATE updated SET email = 'gone' WHERE id = 2");
+        removals.put("emptied", "DELETE FROM emptied");
+        removals.put("replaced", "CREATE OR REPLACE TABLE replaced AS SELECT 1 AS id");
+        for (String table : removals.keySet()) {
+            sql.queries().run("CREATE TABLE %s (id BIGINT, email VARCHAR) PARTITIONED BY (email)".formatted(table));
+            sql.table(table).events().post("id,email\n1,ann@example\n2,zzz@" + table);
+            sql.queries().run("INSERT INTO %s VALUES (2, 'zzz@%s')".formatted(table, table));
+            sql.table(table).load();
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> !catalogRowsWith("zzz@" + table).isEmpty());
+        }
+
+        removals.forEach((table, statement) -> {
+            sql.queries().run(statement);
+            sql.table(table).updateProperties(change -> change.set("history.expire.max-snapshots-to-keep", "1"));
+        });
+
+        awaitErasureFromTheCatalog("zzz@");
+    }
+
+    private static void awaitErasureFromTheCatalog(String marker) {
+        await().atMost(TestCluster.PATIENCE).untilAsserted(() -> {
+            assertThat(catalogRowsWith(marker)).isEmpty();
+            assertThat(filesWith(marker, "replicas")).isEmpty();
+        });
+    }
+
+    /** RocksDB's files are compressed, so a search of their bytes can miss what they hold. */
+    private static List<String> catalogRowsWith(String marker) {
+        List<String> found = new ArrayList<>();
+        RocksDB.loadLibrary();
+        try (Stream<Path> files = Files.walk(CLUSTER.nodes().getFirst().disk().resolve("replicas"));
+                Options options = new Options();
+                ReadOptions reading = new ReadOptions()) {
+            for (Path file :
+                    files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+                try (SstFileReader reader = new SstFileReader(options)) {
+                    reader.open(file.toString());
+                    try (SstFileReaderIterator row = reader.newIterator(reading)) {
+                        for (row.seekToFirst(); row.isValid(); row.next()) {
+                            String text = new String(Bytes.concat(row.key(), row.value()), ISO_8859_1);
+                            if (text.contains(marker)) {
+                                found.add(BaseEncoding.base16().encode(row.key()) + " "
+                                        + text.replaceAll("\\P{Graph}", "."));
+                            }
+                        }
+                    }
+                }
+            }
+            return found;
+        } catch (IOException | UncheckedIOException | RocksDBException changedMeanwhile) {
+            return catalogRowsWith(marker);
+        }
     }
 
     private List<String> placesWithMarker(Table table) {
-        Path disk = CLUSTER.nodes().getFirst().disk();
         Map<String, Boolean> places = new LinkedHashMap<>();
-        places.put("store", holdsMarker(disk.resolve("store")));
-        places.put("cache", holdsMarker(disk.resolve("sql")));
+        places.put("store", !filesWith(MARKER, "store").isEmpty());
+        places.put("cache", !filesWith(MARKER, "sql").isEmpty());
         places.put("statistics", table.statistics().toString().contains(MARKER));
         places.put(
                 "files",
@@ -147,18 +195,8 @@ class ErasureIT {
         }
     }
 
-    private static boolean holdsMarker(Path directory) {
-        try (Stream<Path> files = Files.walk(directory)) {
-            for (Path file : files.filter(Files::isRegularFile)
-                    .filter(file -> !file.toString().endsWith(".so"))
-                    .toList()) {
-                if (Bytes.indexOf(Files.readAllBytes(file), MARKER.getBytes(UTF_8)) >= 0) {
-                    return true;
-                }
-            }
-            return false;
-        } catch (IOException | UncheckedIOException changedMeanwhile) {
-            return holdsMarker(directory);
-        }
+    private static List<String> filesWith(String marker, String directory) {
+        return RawDisk.filesWith(
+                marker.getBytes(UTF_8), CLUSTER.nodes().getFirst().disk().resolve(directory));
     }
 }

@@ -1,0 +1,52 @@
+# Erasing the catalog's disks
+
+## The problem
+
+A deleted value stayed on a catalog node's disk for as long as nothing needed the space: as a file's bound, in a partition's key, or in a statement.
+`ErasureIT` showed it by searching the raw disk. Buffering small files in the shard would put whole rows there, so this had to end first.
+The limit is the store's own `store.erase-seconds`, because an operator has one deadline and should set it once.
+
+## The rows
+
+| option | verdict |
+|---|---|
+| RocksDB's `ttl` and periodic compaction | Not built. A tombstone moves down by the age of files, so we could state no bound, and an idle group's write buffer is never flushed. |
+| Compact only the ranges with deletes | Not built. Every overwrite is a delete too, so each busy table's range qualifies, and the ranges would have to be stored. |
+| Encrypt by table and drop the key | Not built. It erases a table, and not one row of it. |
+| **One full compaction of each group in half the limit** | It is one call, at the pace that compactions already have. At 16 MB/s, 10 GB take 11 minutes, twice a day. |
+
+The time of the last purge is in the rows themselves. A file beside them would not travel with a copy, and a chain of copies could then outrun every purge.
+
+**The manifest kept keys.** It names the first and last key of every file that it ever listed, and a partition's value is part of a key. Each change now begins a
+new manifest. The new one still starts from the state before the change, so a purge ends with one more flush, which also stores its time.
+
+A compaction that meets a bad block or a full disk stops the database, while damaged rows otherwise serve on. So a purge first checks the files and the free space.
+Blob files are collected in full by every compaction; the rows use none yet, so only a test turns them on.
+
+## The log
+
+The log is sealed four times in the limit: a new segment begins, and all before the previous seal expires. Dropping everything at the seal would be simpler, but a
+replica that was away for a minute would then need a whole copy. The seal's time and place are in the record that each run writes anyway.
+
+**Reused segments** keep old bytes in the spare file, behind the end of the current segment, and behind the end of a file that one large frame once lengthened.
+Zeroing each file before its reuse would double a busy log's writes. Instead each seal replaces the spare and trims the ended segments, and an expired file is never reused.
+
+Three things went wrong on the way.
+
+- We first sealed just before tidying. The groups had had no turn to flush, so tidying copied their expired entries to the end of the log, at every seal, for ever.
+  `ErasureIT` found it.
+- A frame whose write had failed could be tried again in the new segment, and a start would then have found it twice and called the log damaged. We saw this by reading.
+- An idle group loses all its entries, including the one at which its followers stand, and the leader needs that entry's term to send them the next. The log now
+  remembers the term of the last entry that it dropped.
+
+## What was set aside
+
+A damaged log or set of rows used to wait for an operator. It may be the last copy of a command, so it now goes a third of the limit after its groups are whole again.
+A received copy that failed, or that the log overtook, also stayed until the next start, and is now deleted at once.
+
+One leftover remains until the next start: half a copy for mending, if the damage passes by itself meanwhile.
+
+## Live rows
+
+A raw search misses what RocksDB has compressed, so the test also reads each file's rows. It partitions by the marker, and removes it by `DELETE`, `UPDATE`, emptying the
+table and replacing it. No live row kept it. By reading, a remembered refusal can quote a value, and goes with its request key.
