@@ -3,6 +3,8 @@ package io.tallyhouse.data.formats;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import java.io.ByteArrayInputStream;
@@ -18,10 +20,12 @@ import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.avro.AvroSchemaUtil;
+import org.apache.iceberg.util.JsonUtil;
 
 /** Reads the schema at the start of an Avro file. */
 public final class AvroHeader {
     private static final int USUAL_BYTES = 64 << 10;
+    private static final long MAX_FULL_NAME_CHARS = 64 << 20;
 
     static {
         // It registers Iceberg's logical type for maps.
@@ -32,6 +36,7 @@ public final class AvroHeader {
 
     /** Refuses a schema that unfolds past these limits, as a short one does whose types refer to each other. */
     public static Schema parse(String json, int maxDepth, int maxTypes) {
+        checkArgument(fullNameChars(json) <= MAX_FULL_NAME_CHARS, "its schema's names are too long");
         Schema schema = new Schema.Parser(NameValidator.NO_VALIDATION)
                 .setValidateDefaults(false)
                 .parse(json);
@@ -50,6 +55,25 @@ public final class AvroHeader {
         return new StoredTypes(
                 AvroSchemaUtil.convert(schema).asStructType(),
                 schema.getFields().stream().anyMatch(AvroSchemaUtil::hasFieldId));
+    }
+
+    /** An upper bound. Avro's parser joins a namespace to every name and alias under it. */
+    private static long fullNameChars(String json) {
+        long strings = 0;
+        long longestName = 0;
+        try (JsonParser parser = JsonUtil.factory().createParser(json)) {
+            while (parser.nextToken() != null) {
+                if (parser.hasToken(JsonToken.VALUE_STRING)) {
+                    strings++;
+                    if ("name".equals(parser.currentName()) || "namespace".equals(parser.currentName())) {
+                        longestName = Math.max(longestName, parser.getTextLength());
+                    }
+                }
+            }
+        } catch (IOException malformed) {
+            throw new IllegalArgumentException("its schema is not JSON", malformed);
+        }
+        return strings * longestName;
     }
 
     private static String schemaJson(byte[] start) throws IOException {
