@@ -2,10 +2,12 @@ package io.tallyhouse.query.engine.child;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.BufferUnderflowException;
 import java.util.List;
 import org.apache.arrow.c.ArrowArray;
 import org.apache.arrow.c.ArrowSchema;
@@ -18,6 +20,8 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.VectorUnloader;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 
 /** Turns a result into an Arrow IPC stream, a piece at a time. */
 final class ArrowExport implements AutoCloseable {
@@ -38,22 +42,16 @@ final class ArrowExport implements AutoCloseable {
     /** Of the rows in the root. */
     private int written;
 
+    /** It takes the result over even if it fails, since an open result keeps its transaction alive. */
     ArrowExport(Result result) {
         this.result = result;
         this.options = result.arrowOptions();
         List<Result.Column> columns = result.columns();
-        try (Arena arena = Arena.ofConfined();
-                ArrowSchema schema = ArrowSchema.allocateNew(ALLOCATOR)) {
-            MemorySegment types = arena.allocate(ADDRESS, columns.size());
-            MemorySegment names = arena.allocate(ADDRESS, columns.size());
-            for (int column = 0; column < columns.size(); column++) {
-                types.setAtIndex(ADDRESS, column, columns.get(column).type());
-                names.setAtIndex(
-                        ADDRESS, column, arena.allocateFrom(columns.get(column).name()));
-            }
-            check(CApi.TO_ARROW_SCHEMA.pointer(
-                    options, types, names, (long) columns.size(), MemorySegment.ofAddress(schema.memoryAddress())));
-            this.root = VectorSchemaRoot.create(Data.importSchema(ALLOCATOR, schema, dictionaries), ALLOCATOR);
+        try {
+            this.root = VectorSchemaRoot.create(schema(columns), ALLOCATOR);
+        } catch (DuckException refused) {
+            closeResult();
+            throw refused;
         } finally {
             columns.forEach(column -> CApi.DESTROY_LOGICAL_TYPE.destroy(column.type()));
         }
@@ -87,9 +85,42 @@ final class ArrowExport implements AutoCloseable {
         writer.close();
         batch.close();
         root.close();
+        closeResult();
+    }
+
+    private void closeResult() {
         dictionaries.close();
         CApi.DESTROY_ARROW_OPTIONS.destroy(options);
         result.close();
+    }
+
+    /** Arrow imports no name of over 32 KB, which a long expression has, so the columns are named afterwards. */
+    private Schema schema(List<Result.Column> columns) {
+        return new Schema(Streams.zip(
+                        columns.stream(),
+                        unnamedFields(columns).stream(),
+                        (column, field) -> new Field(column.name(), field.getFieldType(), field.getChildren()))
+                .toList());
+    }
+
+    private List<Field> unnamedFields(List<Result.Column> columns) {
+        try (Arena arena = Arena.ofConfined();
+                ArrowSchema schema = ArrowSchema.allocateNew(ALLOCATOR)) {
+            MemorySegment types = arena.allocate(ADDRESS, columns.size());
+            MemorySegment names = arena.allocate(ADDRESS, columns.size());
+            for (int column = 0; column < columns.size(); column++) {
+                types.setAtIndex(ADDRESS, column, columns.get(column).type());
+                names.setAtIndex(ADDRESS, column, arena.allocateFrom("c" + column));
+            }
+            check(CApi.TO_ARROW_SCHEMA.pointer(
+                    options, types, names, (long) columns.size(), MemorySegment.ofAddress(schema.memoryAddress())));
+            try {
+                return Data.importSchema(ALLOCATOR, schema, dictionaries).getFields();
+            } catch (BufferUnderflowException | IllegalStateException _) {
+                throw new DuckException("a column of the result is nested over 64 levels deep,"
+                        + " or has a field whose name is over 32 KB; cast it to JSON");
+            }
+        }
     }
 
     private void take(MemorySegment chunk) {
@@ -117,9 +148,10 @@ final class ArrowExport implements AutoCloseable {
         write(Math.clamp(count * (long) MAX_BATCH_BYTES / bytes, 1, count - 1));
     }
 
+    /** It is no {@link DuckException}, since the query is left halfway and the process must go. */
     private static void check(MemorySegment error) {
         if (!CApi.isNull(error)) {
-            throw new DuckException(CApi.text(CApi.ERROR_DATA_MESSAGE.pointer(error)));
+            throw new IllegalStateException(CApi.text(CApi.ERROR_DATA_MESSAGE.pointer(error)));
         }
     }
 }

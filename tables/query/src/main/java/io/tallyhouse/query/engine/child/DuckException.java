@@ -6,7 +6,8 @@ final class DuckException extends RuntimeException {
         super(message, null, false, false);
     }
 
+    /** After any other exception the state of the process is unknown. The worker ends it at an internal error. */
     static String describe(Throwable problem) {
-        return problem instanceof DuckException ? String.valueOf(problem.getMessage()) : problem.toString();
+        return problem instanceof DuckException ? String.valueOf(problem.getMessage()) : "INTERNAL Error: " + problem;
     }
 }

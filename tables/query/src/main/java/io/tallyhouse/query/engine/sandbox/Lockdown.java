@@ -4,11 +4,15 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** DuckDB's own guards, and what its errors mean for the statement. */
 final class Lockdown {
     private static final int MAX_MESSAGE_CHARS = 2_000;
+
+    /** An error in a streamed scan comes wrapped in another. */
+    private static final Pattern BROKEN = Pattern.compile("(?:[\\w ]+ Error: )?(?:INTERNAL|FATAL) Error: ");
 
     private Lockdown() {}
 
@@ -48,7 +52,7 @@ final class Lockdown {
         if (message.contains("Out of Memory Error")) {
             return Failure.TOO_LARGE.because("the statement outgrew sql.memory-bytes or sql.disk-bytes: " + message);
         }
-        boolean isBroken = message.startsWith("INTERNAL Error") || message.startsWith("FATAL Error");
+        boolean isBroken = BROKEN.matcher(message).lookingAt();
         return (isBroken ? Failure.UNSUPPORTED : Failure.INVALID).because(message);
     }
 }

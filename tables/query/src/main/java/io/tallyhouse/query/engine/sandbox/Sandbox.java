@@ -178,7 +178,10 @@ public final class Sandbox {
         scans = _ -> {};
         posted.clear();
         ChildUsage.delete(resolve(OUTPUTS));
-        ready = channel.ask(Order.newBuilder().setReset(true));
+        // This setting outlasts a connection, and a statement may have failed while it had changed it.
+        Order.Builder restore = Order.newBuilder().setRun(script(List.of(Optimizers.without())));
+        ready = channel.ask(Order.newBuilder().setReset(true))
+                .thenCombine(channel.ask(restore), (first, second) -> first.hasError() ? first : second);
     }
 
     void discard() {

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +41,16 @@ public final class Sandboxes implements AutoCloseable {
     }
 
     public Sandbox borrow(String tenantId) {
-        Sandbox sandbox = take(tenantId);
+        Optional<Sandbox> used = takeIdle(tenantId);
+        Sandbox sandbox = used.orElseGet(this::takeFresh);
         try {
             sandbox.begin();
             return sandbox;
         } catch (RequestException unfit) {
             discard(sandbox);
+            if (used.isPresent() && !Thread.currentThread().isInterrupted()) {
+                return borrow(tenantId);
+            }
             // This is no fault of the statement's.
             throw Failure.UNAVAILABLE.because("the worker cannot run SQL: " + unfit.getMessage(), unfit);
         }
@@ -90,15 +95,18 @@ public final class Sandboxes implements AutoCloseable {
         left.forEach(this::discard);
     }
 
-    private synchronized Sandbox take(String tenantId) {
+    private synchronized Optional<Sandbox> takeIdle(String tenantId) {
+        Optional<Idle> found = idleNewestFirst.stream()
+                .filter(each ->
+                        each.tenantId().equals(tenantId) && each.sandbox().isUsableAt(clock.instant()))
+                .findFirst();
+        found.ifPresent(idleNewestFirst::remove);
+        return found.map(Idle::sandbox);
+    }
+
+    private synchronized Sandbox takeFresh() {
         if (closed) {
             throw Failure.UNAVAILABLE.because("the worker is stopping");
-        }
-        for (Idle each : idleNewestFirst) {
-            if (each.tenantId().equals(tenantId) && each.sandbox().isUsableAt(clock.instant())) {
-                idleNewestFirst.remove(each);
-                return each.sandbox();
-            }
         }
         Sandbox fresh = spare == null ? start() : spare;
         spare = start();

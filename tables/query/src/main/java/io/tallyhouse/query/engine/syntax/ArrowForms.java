@@ -11,7 +11,7 @@ public final class ArrowForms {
     private record Member(String name, SqlTokens type) {}
 
     private static final Set<String> LOST_IN_ARROW =
-            Set.of("ENUM", "UHUGEINT", "BIGNUM", "BIT", "TIME WITH TIME ZONE", "VARIANT", "GEOMETRY");
+            Set.of("ENUM", "UHUGEINT", "BIGNUM", "BIT", "TIME WITH TIME ZONE", "VARIANT", "GEOMETRY", "TYPE");
 
     private static final Map<String, String> WIDENED =
             Map.of("UTINYINT", "INTEGER", "USMALLINT", "INTEGER", "UINTEGER", "BIGINT", "UBIGINT", "DECIMAL(20,0)");
