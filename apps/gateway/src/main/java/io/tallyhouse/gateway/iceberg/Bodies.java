@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Preconditions;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.SchemaLimits;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.Locale;
 import java.util.Set;
@@ -23,7 +24,7 @@ final class Bodies {
 
     static ObjectNode creation(Request request) {
         ObjectNode body = request.json();
-        SchemaShape.check(body.path("schema"));
+        SchemaLimits.check(body.path("schema"));
         return body;
     }
 
@@ -46,7 +47,7 @@ final class Bodies {
                     "a commit has at most %d changes of schema, partition spec, sort order or view version"
                             .formatted(MAX_COMPARED_UPDATES));
         }
-        body.path("updates").forEach(update -> SchemaShape.check(update.path("schema")));
+        body.path("updates").forEach(update -> SchemaLimits.check(update.path("schema")));
         return Request.validated("commit", () -> {
             Preconditions.checkArgument(body.has("updates"), "it has no updates");
             return UpdateTableRequestParser.fromJson(body);

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.SchemaLimits;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,9 +22,7 @@ import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
 
 /** What any table's schemas, specs and sort orders must satisfy, beyond Iceberg's own checks. */
-public final class DefinitionLimits {
-    public static final int MAX_COLUMNS = 10_000;
-
+final class DefinitionLimits {
     /** Iceberg reserves the highest ids for its metadata columns. */
     private static final int MAX_COLUMN_ID = Integer.MAX_VALUE - 201;
 
@@ -38,8 +37,8 @@ public final class DefinitionLimits {
         Set<Integer> ids = new HashSet<>();
         checkIds(schema.asStruct(), ids);
         require(
-                !ids.isEmpty() && ids.size() <= MAX_COLUMNS,
-                "a schema has 1 to " + MAX_COLUMNS + " columns, nested ones included");
+                !ids.isEmpty() && ids.size() <= SchemaLimits.MAX_COLUMNS,
+                "a schema has 1 to " + SchemaLimits.MAX_COLUMNS + " columns, nested ones included");
         require(!TypeUtil.indexByName(schema.asStruct()).containsKey(""), "a column needs a name");
     }
 

@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The guards as a tenant meets them. The two layers beneath them are tested one by one in the query module. */
@@ -171,6 +173,68 @@ class SqlGuardsIT extends SqlTest {
                 scan.join();
             }
         }
+    }
+
+    /** The full names of the first four would take 40 GB each. */
+    @Test
+    void refusesHugeTypesBeforeTheyAreBuilt() {
+        String name = "p".repeat(4_000_000);
+        String struct = IntStream.range(0, 9_999)
+                .mapToObj(n -> "k" + n + " INT")
+                .collect(Collectors.joining(", ", "STRUCT(", ")"));
+        run("CREATE TABLE t (s %s)".formatted(struct));
+
+        assertRefused(INVALID, "1024 bytes", "CREATE TABLE u (%s %s)".formatted(name, struct));
+        assertRefused(INVALID, "1024 bytes", "CREATE VIEW v AS SELECT s AS %s FROM t".formatted(name));
+        assertRefused(INVALID, "1024 bytes", "ALTER TABLE t ADD %s %s".formatted(name, struct));
+        assertRefused(INVALID, "1024 bytes", "ALTER TABLE t RENAME s TO " + name);
+        assertRefused(
+                INVALID,
+                "1024 bytes",
+                "CREATE OR REPLACE TABLE t AS SELECT {%s: s} AS s FROM t".formatted(name.substring(3_000_000)));
+        assertRefused(TOO_LARGE, "types", """
+                SELECT from_json('{}', '{' || list_aggr(
+                    list_transform(range(100000), lambda i: '"k' || i || '":"INT"'), 'string_agg', ',') || '}') AS s""");
+        String nested = "SELECT from_json('{}', repeat('{\"k\":', %1$d) || '\"INT\"' || repeat('}', %1$d)) AS s";
+        assertRefused(TOO_LARGE, "types", "CREATE TABLE u AS " + nested.formatted(600));
+        assertRefused(
+                TOO_LARGE, "types", "SELECT from_json('[]', repeat('[', 3000) || '\"INTERVAL\"' || repeat(']', 3000))");
+    }
+
+    @Test
+    void aFailureLeavesNothingBehindForTheNextStatement() {
+        run("CREATE TABLE t AS SELECT range AS n FROM range(300)");
+        run("CREATE TABLE gone AS SELECT 1 AS a, 2 AS b");
+        run("CREATE VIEW broken AS SELECT a FROM gone");
+        run("ALTER TABLE gone DROP a");
+        String next = """
+                SELECT count(*), current_setting('disabled_optimizers'), current_setting('nested_loop_join_threshold')
+                FROM t""";
+        Map<String, String> failures = Map.of(
+                "SELECT {%s: n} AS s FROM t".formatted("k".repeat(40_000)),
+                "cast it to JSON",
+                "SELECT NULL::INT%s AS s FROM t".formatted("[]".repeat(70)),
+                "cast it to JSON",
+                "SELECT error('midway') FROM t SEMI JOIN t u ON u.n < t.n AND u.n + 5 > t.n",
+                "midway",
+                "DELETE FROM t WHERE n IN (FROM broken)",
+                "not found");
+
+        for (TestEngine each : List.of(engine, streaming)) {
+            List<String> before = each.rows(tenant, next);
+            failures.forEach((sql, message) -> {
+                assertFails(INVALID, message, () -> each.run(tenant, sql));
+                assertThat(each.rows(tenant, next)).as(message).isEqualTo(before);
+            });
+        }
+    }
+
+    @Test
+    void answersWithAColumnThatIsNamedByALongExpression() {
+        String branches = IntStream.range(0, 2_000)
+                .mapToObj("WHEN range = %1$d THEN %1$d"::formatted)
+                .collect(Collectors.joining(" "));
+        assertRows("SELECT max(CASE %s END) FROM range(300)".formatted(branches), "299");
     }
 
     @Test

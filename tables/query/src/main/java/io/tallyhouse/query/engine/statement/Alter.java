@@ -4,6 +4,7 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.SchemaLimits;
 import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
@@ -123,6 +124,7 @@ final class Alter {
         } else if (verb.peek("RENAME")) {
             tokens.expect("TO");
             String to = tokens.identifier();
+            SchemaLimits.checkName(to);
             change = (update, schema) -> update.renameColumn(column.pathIn(schema), to);
         } else if (tokens.accept("DROP NOT NULL")) {
             change = (update, schema) -> update.makeColumnOptional(column.pathIn(schema));
@@ -175,6 +177,7 @@ final class Alter {
     }
 
     private static BiConsumer<UpdateSchema, Schema> add(Name column, Types.NestedField field) {
+        SchemaLimits.check(List.of(field));
         if (field.isRequired()) {
             throw Failure.INVALID.because(
                     "a new column cannot be NOT NULL, since the rows so far have no value for it");

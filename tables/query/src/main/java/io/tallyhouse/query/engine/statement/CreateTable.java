@@ -2,6 +2,7 @@ package io.tallyhouse.query.engine.statement;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.SchemaLimits;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.ReadQuery;
@@ -52,6 +53,7 @@ final class CreateTable {
             }
             query = Optional.of(session.bind(tokens.text()));
             columns = session.columns(query.get()).stream().map(session::field).toList();
+            SchemaLimits.check(columns);
             if (replaced.isPresent() && session.scans().reads(replaced.get())) {
                 Types.StructType former = replaced.get().schema().asStruct();
                 columns = columns.stream()
@@ -150,6 +152,7 @@ final class CreateTable {
         for (SqlTokens column : list.list()) {
             columns.add(TableClauses.column(session, column.identifier(), column));
         }
+        SchemaLimits.check(columns);
         return columns;
     }
 }

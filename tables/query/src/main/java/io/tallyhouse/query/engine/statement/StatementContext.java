@@ -13,6 +13,7 @@ import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
+import io.tallyhouse.query.engine.syntax.TypeLimits;
 import io.tallyhouse.query.engine.write.TableWriter;
 import java.util.HashMap;
 import java.util.List;
@@ -99,10 +100,12 @@ public final class StatementContext {
     List<Column> columns(String bound) {
         JsonNode columns = Sql.json(sandbox.run(
                 "SELECT to_json(list([column_name, column_type])) FROM (DESCRIBE FROM (%s))".formatted(bound)));
-        return Streams.stream(columns)
+        List<Column> described = Streams.stream(columns)
                 .map(column ->
                         new Column(column.path(0).asText(), column.path(1).asText()))
                 .toList();
+        TypeLimits.check(described.stream().map(Column::type).toList());
+        return described;
     }
 
     /** Each has an id that no other of this statement's has. */

@@ -5,6 +5,7 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.SchemaLimits;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.ViewText;
 import io.tallyhouse.query.engine.syntax.Sql;
@@ -66,9 +67,11 @@ final class ViewStatements {
         tokens.expect("AS");
         String sql =
                 columns.isEmpty() ? tokens.text() : "SELECT * FROM (%s) AS v(%s)".formatted(tokens.text(), columns);
-        Schema schema = new Schema(session.columns(session.bind(sql)).stream()
+        List<Types.NestedField> fields = session.columns(session.bind(sql)).stream()
                 .map(column -> field(session, column))
-                .toList());
+                .toList();
+        SchemaLimits.check(fields);
+        Schema schema = new Schema(fields);
         ImmutableViewVersion version = ImmutableViewVersion.builder()
                 .versionId(1)
                 .schemaId(schema.schemaId())

@@ -30,12 +30,16 @@ final class Lexer {
 
     private Lexer() {}
 
-    /** Comments and unusual spaces become plain ones, so that any run of tokens can be set into other SQL. */
-    static SqlTokens read(String sql) {
+    /**
+     * Comments and unusual spaces become plain ones, so that any run of tokens can be set into other SQL.
+     *
+     * @param maxTokens the text after so many is not read
+     */
+    static SqlTokens read(String sql, int maxTokens) {
         StringBuilder plain = new StringBuilder(sql);
         List<Token> tokens = new ArrayList<>();
         Matcher next = NEXT.matcher(sql);
-        for (int start = 0, end; start < sql.length(); start = end) {
+        for (int start = 0, end; start < sql.length() && tokens.size() < maxTokens; start = end) {
             if (!next.region(start, sql.length()).lookingAt() || next.group("open") != null) {
                 throw Failure.INVALID.because("the statement has a NUL, or a quote that is never closed");
             }

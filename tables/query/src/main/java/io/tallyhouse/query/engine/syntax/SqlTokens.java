@@ -27,7 +27,7 @@ public final class SqlTokens {
     }
 
     public static SqlTokens of(String sql) {
-        return Lexer.read(sql);
+        return Lexer.read(sql, Integer.MAX_VALUE);
     }
 
     public boolean isEmpty() {
@@ -164,6 +164,10 @@ public final class SqlTokens {
     public RequestException unexpected(String expected) {
         return Failure.INVALID.because("expected %s, but found %s"
                 .formatted(expected, isEmpty() ? "nothing" : "\"" + Ascii.truncate(text(), 40, "...") + "\""));
+    }
+
+    List<Token> rest() {
+        return tokens.subList(next, tokens.size());
     }
 
     private boolean follows(String word) {
