@@ -75,6 +75,15 @@ nothing is pruned, and ordinary joins become cross products. Their single rules 
 Two join operators lose rows whatever the optimizer does. A statement with a semi or anti join on ranges gets nested loops. For `ASOF RIGHT JOIN` we tried DuckDB's
 other implementation, `debug_asof_iejoin`, which fails on integers, so that join is refused.
 
+## Tables that the syntax tree does not place
+
+We point each table at its view by the offset that DuckDB's syntax tree gives. An independent tester (a model) found that 2.0 gives none for `TABLE t`, `DESCRIBE t` and
+`SUMMARIZE t`, and the alias's for `FROM x: t`, so the upgrade had these refused. We then compared both versions' trees for some fifty ways to name a table. `(SHOW t)` has the same fault,
+and the new parser itself refuses `FROM ONLY t` and `FROM t *`.
+
+Searching the text for the name would not tell a table from a `WITH` query of that name. So `ShortForms` spells these forms with `FROM` before they are parsed. A form that it misses
+is still refused, never misread. The test is `SqlCornersIT#findsATableWhereverDuckDbLetsOneBeNamed`.
+
 ## The standing test
 
 `SqlOptimizerIT` draws queries from a grammar of filters, limits, windows, joins, subqueries and set operations, and compares the product, cached and streamed, with a

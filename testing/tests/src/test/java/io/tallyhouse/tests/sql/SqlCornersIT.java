@@ -31,6 +31,41 @@ class SqlCornersIT extends SqlTest {
     }
 
     @Test
+    void findsATableWhereverDuckDbLetsOneBeNamed() {
+        both("CREATE TABLE t AS SELECT 1 AS id, 'é' AS \"table\", 2 AS \"desc\"");
+        both("CREATE TABLE u AS TABLE t");
+        both("INSERT INTO u TABLE t");
+        both("CREATE VIEW v AS TABLE u");
+        both("MERGE INTO u USING s: t ON s.id = u.id WHEN MATCHED THEN UPDATE SET id = s.id + 1");
+        both("DELETE FROM u WHERE id IN (SELECT id FROM (TABLE t))");
+
+        List.of(
+                        "TABLE v",
+                        "table /* é */ \"t\" UNION ALL TABLE u ORDER BY id DESC LIMIT 2",
+                        "WITH t AS (TABLE u) TABLE t",
+                        "FROM (WITH t AS (TABLE u) TABLE t) UNION ALL TABLE t",
+                        "SELECT 'é', EXISTS (TABLE u), x.id, y.id FROM x: t, \"y\":u",
+                        "SELECT t.table, id AS table FROM t ORDER BY t.desc DESC",
+                        "SELECT list(id ORDER BY (id) DESC NULLS LAST)::TEXT FROM u",
+                        "SELECT column_name, min FROM (SUMMARIZE t) UNION ALL SELECT column_name, max FROM (SUMMARIZE u)",
+                        "SELECT column_name, min FROM (SUMMARIZE TABLE t)",
+                        "FROM (DESCRIBE t) UNION ALL FROM (DESC u) UNION ALL FROM (SHOW v)",
+                        "FROM (DESCRIBE SELECT NULL::INT AS n) UNION ALL FROM (DESCRIBE FROM t)",
+                        "DESCRIBE TABLE t")
+                .forEach(this::assertSameAsPlain);
+        assertRows("SELECT x.id FROM x: app.u AT (VERSION => 1)", "1");
+        assertRows("SELECT count(*) FROM (SUMMARIZE app.t), (TABLE app . u)", "6");
+        assertRefused(NO_SUCH_TABLE, "duckdb_settings", "TABLE duckdb_settings");
+        assertRefused(UNSUPPORTED, "SHOW cannot", "FROM (SHOW TABLES)");
+        assertRefused(INVALID, "syntax error", "TABLE t WHERE id = 1");
+    }
+
+    @Test
+    void givesATypeAsText() {
+        assertRows("SELECT get_type(range), {t: get_type('a')}.t FROM range(1)", "BIGINT|VARCHAR");
+    }
+
+    @Test
     void aMergeStoresNothingForTheMatchesThatItLeavesAlone() {
         String wide = IntStream.range(0, 60).mapToObj(n -> "c" + n + " VARCHAR").collect(Collectors.joining(", "));
         run("CREATE TABLE t (k INTEGER, v INTEGER, %s) WITH ('compaction.enabled' = 'false')".formatted(wide));

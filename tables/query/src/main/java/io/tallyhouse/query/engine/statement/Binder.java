@@ -11,6 +11,7 @@ import io.tallyhouse.query.engine.scan.Scans;
 import io.tallyhouse.query.engine.statement.Sources.Found;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.References.Reference;
+import io.tallyhouse.query.engine.syntax.ShortForms;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import java.util.ArrayDeque;
@@ -57,7 +58,7 @@ final class Binder {
 
     /** @param home where a name with no namespace is looked for */
     String bind(String query, Namespace home) {
-        SqlTokens tokens = SqlTokens.of(SqlTokens.of(query).text());
+        SqlTokens tokens = withoutShortForms(SqlTokens.of(SqlTokens.of(query).text()));
         String text = tokens.source();
         List<Reference> references = references(tokens).stream()
                 .filter(reference -> !Sql.isHidden(reference.name().last()))
@@ -85,6 +86,16 @@ final class Binder {
             copied = reference.end();
         }
         return bound.append(text, copied, text.length()).toString();
+    }
+
+    private SqlTokens withoutShortForms(SqlTokens query) {
+        String spelled = ShortForms.spelledOut(query);
+        if (spelled.equals(query.source())) {
+            return query;
+        }
+        // The long forms take more clauses, and a view is stored as it was written.
+        References.checkSyntax(Sql.json(sandbox.run(References.treeOf(query.source()))));
+        return SqlTokens.of(spelled);
     }
 
     private List<Reference> references(SqlTokens query) {

@@ -76,7 +76,11 @@ public final class References {
         return references;
     }
 
-    private static Reference read(SqlTokens tokens, int start, JsonNode table) {
+    private static Reference read(SqlTokens tokens, int location, JsonNode table) {
+        // DuckDB's location of "x: t" is the alias's.
+        SqlTokens prefix = tokens.copy();
+        prefix.value();
+        int start = prefix.accept(":") ? tokens.upTo(prefix).rest().getLast().end() : location;
         Name name = tokens.name();
         if (!name.last().equals(table.path("table_name").asText())) {
             throw Failure.UNSUPPORTED.because("cannot read the table name at " + name);
