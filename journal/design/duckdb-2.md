@@ -84,6 +84,14 @@ and the new parser itself refuses `FROM ONLY t` and `FROM t *`.
 Searching the text for the name would not tell a table from a `WITH` query of that name. So `ShortForms` spells these forms with `FROM` before they are parsed. A form that it misses
 is still refused, never misread. The test is `SqlCornersIT#findsATableWhereverDuckDbLetsOneBeNamed`.
 
+## Two changes that we let through
+
+The same tester found that `ln(0)` and `sqrt(-1)` now give an infinity and NaN, where they failed. Setting `ieee_floating_point_ops = false` brings the errors back, but it also turns
+`1 / 0` from an infinity into NULL and makes `pow(0, -1)` fail. That would change queries that worked, so we left it.
+
+Columns with no alias are also spelled differently: `CAST(i AS VARCHAR)` is now `CAST(i AS text)`. No setting restores that. A view could take its names from its stored schema by position,
+but a view of `SELECT *` would then mislabel columns after its table had lost one and gained another.
+
 ## The standing test
 
 `SqlOptimizerIT` draws queries from a grammar of filters, limits, windows, joins, subqueries and set operations, and compares the product, cached and streamed, with a
