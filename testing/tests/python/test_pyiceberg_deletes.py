@@ -166,6 +166,13 @@ def test_an_overwrite_of_everything_drops_a_file_with_a_null(table: NativeTable)
     assert table.ids() == [7]
 
 
+@pytest.mark.xfail(strict=True, raises=BadRequestError, reason="its commit is that of a delete which loses rows")
+def test_so_does_a_delete_of_everything(table: NativeTable) -> None:
+    delete_beside_a_null(table, "true")
+
+    assert table.ids() == []
+
+
 def test_so_does_a_delete_whose_filter_is_vouched_for(table: NativeTable) -> None:
     table.load().append(WITH_A_NULL)
 
