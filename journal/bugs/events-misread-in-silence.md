@@ -21,6 +21,7 @@ A second tester (a model) tried those fixes before they were released, and found
 | `2`, `"1.10"` and `"1.1"` in a new field were two distinct values | The fix let one JSON number make numbers of the strings beside it | They stay text |
 | Stray quotes in a file of four columns gave two rows of three | The check needed four delimiters inside the quotes | Lines that resemble each other are refused too |
 | `birthday` partitioned a table that had `timestamp_ms`, an `event_date` of `20270105`, or a null `timestamp` | None of these counted as a candidate | They do, and beside bare dates so does a text that has a year and a time of day, and is no sentence |
+| `"02134"` became 2134 in an `int` column, and the hash `"1234e56"` a `double` | Strings had come to be read like cells, whose zeros a declared `int` takes for padding | Both are refused (`ValuesTest`) |
 | A first post of only `NULL` made later numbers text | The word was refused only beside numbers | It is refused alone too |
 
 **Tests.** `ExportedFilesTest`, `NewColumnsTest#aNumberDoesNotMakeNumbersOfTheStringsBesideIt`,

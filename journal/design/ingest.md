@@ -138,8 +138,8 @@ took 2.45, 3.27 and 2.37 µs before and 2.95, 2.89 and 2.86 after, and CSV 2.22,
 **Surprises.** Jackson takes the escape of a lone surrogate in a value and refuses it in a key, so a reader in front of it writes those
 escapes out. Its CSV parser knows whether a cell was quoted, and tells only a subclass. CSV cannot spell a surrogate at all; there half an
 emoji is bytes that are not UTF-8. Replacing every bad byte would have turned a file in windows-1252 into question marks, so only the
-start of an emoji and an encoded surrogate are let through. A file whose very last bytes begin a character is still refused, since it was
-more likely cut short than its last cell was.
+start of an emoji and an encoded surrogate are let through. Java does not tell a decoder that its input has ended, so a half at the very end of a file was
+refused until we put a line break after it.
 
 ## Batching
 

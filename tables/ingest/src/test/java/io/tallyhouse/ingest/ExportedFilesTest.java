@@ -277,6 +277,8 @@ class ExportedFilesTest {
         byte[] lines = Bytes.concat(Stream.generate(() -> line).limit(10_000).toArray(byte[][]::new));
 
         assertThat(sender.send(table, Bytes.concat(events, lines), "")).isEqualTo(new Receipt(1, 10_000, 0, 10_000));
+        assertThat(sender.send(table, Bytes.concat(events, Sender.bytes("1,a"), half), ""))
+                .isEqualTo(new Receipt(2, 1, 0, 1));
         assertThat(Sender.rows(table)).allMatch(row -> row.endsWith("|a\uFFFD"));
     }
 

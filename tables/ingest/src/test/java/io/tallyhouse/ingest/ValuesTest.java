@@ -60,6 +60,8 @@ class ValuesTest {
             string | 1.50 | 1.50
             string | true | true
             double | '9.99' | 9.99
+            double | '1e-7' | 1.0E-7
+            double | '2e5' | 200000.0
             long | '9007199254740993' | 9007199254740993
             long | '' | null
             boolean | 'true' | true
@@ -79,6 +81,9 @@ class ValuesTest {
             int | 2147483648 | out of range
             long | 9.99 | fraction
             long | '010' | leading zero
+            int | '02134' | leading zero
+            float | '+1234567' | plus sign
+            double | '1234e56' | hash
             long | true | not a number
             double | 'n/a' | set null=n/a
             double | '9007199254740993' | rounded

@@ -33,6 +33,9 @@ record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
     private static final Pattern WITH_COMMA = Pattern.compile("[-+]?(\\d[\\d.]*,[\\d,.]*\\d|,\\d+)([eE][-+]?\\d+)?");
     private static final Pattern MAYBE_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
     private static final Pattern CODE = Pattern.compile("[-+]?0\\d[\\d.,]*([eE][-+]?\\d+)?|\\+\\d{7,}");
+    /** No program writes a number so. */
+    private static final Pattern HASH = Pattern.compile("\\d{2,}+[eE]\\d++");
+
     private static final Pattern EPOCH = Pattern.compile("-?\\d++(\\.\\d++)?([eE]\\+?\\d\\d?)?");
     private static final Pattern UUID_FORM = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     /** The years 1 to 9999. A time outside them was surely counted in another unit. */
@@ -117,13 +120,15 @@ record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
                         || (semicolons && MAYBE_THOUSANDS.matcher(cell).matches()));
     }
 
-    /** These types may have been guessed from postcodes that happened to have no zero. An int or float was declared. */
     private static boolean wouldLoseItsPrefix(Value value, Type type) {
-        return value.kind() != Kind.NUMBER
-                && (type instanceof Types.LongType
-                        || type instanceof Types.DoubleType
-                        || type instanceof Types.DecimalType)
-                && isCode(Numbers.inAscii(value.text().strip()));
+        boolean mayBeCode = switch (type.typeId()) {
+            // These may have been guessed from postcodes that happened to have no zero.
+            case LONG, DOUBLE, DECIMAL -> value.kind() != Kind.NUMBER;
+            // These were declared, so a cell's zeros are padding.
+            case INTEGER, FLOAT -> value.kind() == Kind.STRING;
+            default -> false;
+        };
+        return mayBeCode && isCode(Numbers.inAscii(value.text().strip()));
     }
 
     /** Whether a number with these points and commas can be read. */
@@ -138,6 +143,9 @@ record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
             return value.text();
         }
         String text = Numbers.inAscii(spelling(value, Kind.NUMBER).strip());
+        checkArgument(
+                value.kind() != Kind.STRING || !HASH.matcher(text).matches(),
+                "it looks like a hash, which needs a string column; if it is a number, send it without quotes");
         if (options.decimalMark().isEmpty()) {
             checkArgument(
                     !isAmbiguous(text),

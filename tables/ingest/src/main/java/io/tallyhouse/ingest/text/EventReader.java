@@ -117,8 +117,7 @@ public final class EventReader implements AutoCloseable {
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         Charset charset = in.hasBOM() ? Charset.forName(in.getBOMCharsetName()) : otherwise;
-        return new InputStreamReader(
-                in, charset.equals(UTF_8) ? new HalfCharacters.Utf8Decoder() : charset.newDecoder());
+        return charset.equals(UTF_8) ? HalfCharacters.utf8Reader(in) : new InputStreamReader(in, charset.newDecoder());
     }
 
     /** Unlike {@code readLine}, it holds none of the line. */

@@ -3,6 +3,11 @@ package io.tallyhouse.ingest.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
@@ -50,8 +55,32 @@ public final class HalfCharacters {
         return bytes.toByteArray();
     }
 
+    static Reader utf8Reader(InputStream bytes) {
+        return new InputStreamReader(new Terminated(bytes), new Utf8Decoder());
+    }
+
+    /** A decoder knows a half by the byte after it, so this adds a line break where the text may end in one. */
+    private static final class Terminated extends FilterInputStream {
+        private byte last;
+
+        Terminated(InputStream in) {
+            super(in);
+        }
+
+        @Override
+        public int read(byte[] buffer, int offset, int length) throws IOException {
+            int count = in.read(buffer, offset, length);
+            if (count < 0 && last < 0) {
+                buffer[offset] = '\n';
+                count = 1;
+            }
+            last = count > 0 ? buffer[offset + count - 1] : last;
+            return count;
+        }
+    }
+
     /** Gives a lone surrogate for each half. It reports any other bad bytes, since those mean another charset. */
-    static final class Utf8Decoder extends CharsetDecoder {
+    private static final class Utf8Decoder extends CharsetDecoder {
         private final CharsetDecoder strict = UTF_8.newDecoder();
 
         Utf8Decoder() {
