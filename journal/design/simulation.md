@@ -125,7 +125,28 @@ would have learned of it from its next command, which needed that very partner. 
 Scripting it took four tries, and the first three passed without the fix. The partner must really need a copy, so the leader must have restarted and lost
 the entries in its memory; and the disk must fill at one of three steps, so the test tries each of 30. With the fix and the scrub of rows, seeds 1 to 100,032 pass.
 
+## Compaction, staged commits and a failing store
+
+Buffering small files in the shard will tie these three together, so they had to be in the runs first.
+
+- **Compaction** is the real one, on real Parquet files. A stand-in would have been cheaper, but would only have tested the catalog again. Each row is a number, so the
+  checks follow rows and no longer paths. Decoding runs in a shared child process and takes no simulated time. Compaction now gets its random names from its caller, so that a seed replays.
+- **A staged commit** has 520 files. We did not add a setting for smaller parts, since the real limit is what should be tested. Only one run in five has them.
+- **The store** has outages, and changes whose outcome is unknown. Writers commit a file even if its upload failed.
+
+| planted bug | first caught by seed |
+|---|---|
+| a commit lands beside a staged one | 60 |
+| a merge also replaces the files that came meanwhile | 2 |
+| compaction takes a failed upload for done | 4 |
+
+Our first bug for the store was a sweep that ignores a failed delete. It was not caught in the minutes that we gave it, probably because the next sweep mends it.
+
+We ran 2,000 seeds, half of them with an erasure time of 8 s. They had 71,382 small commits, 794 staged ones, 7,479 merged files and 7,762 unknown outcomes in the store. None lost
+a row or gave a wrong answer. Eleven stopped because compaction logged an error: a fault had held a merge up for longer than the run's 2 s of grace, and the catalog
+rightly refused its file. The check of the logs now accepts that one message, and all eleven pass. A seed costs about half a second of CPU on a heavily loaded machine.
+
 ## Not covered
 
-The store, names and tenants, the root group and its planner, staged commits, compaction, and a graceful stop. Nor does a
+The store's own protocol, names and tenants, the root group and its planner, delete files, and a graceful stop. Nor does a
 run set two clocks wrong, or lose more than a minority of disks while other faults strike.

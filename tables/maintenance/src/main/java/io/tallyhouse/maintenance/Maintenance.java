@@ -17,6 +17,7 @@ import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -58,7 +59,7 @@ public final class Maintenance implements AutoCloseable {
         int crowdedThreads = settings.get(WorkerSettings.COMPACTION_THREADS);
         int otherThreads = Math.ceilDiv(crowdedThreads, 2);
         ReaderProcesses readers = new ReaderProcesses(crowdedThreads + otherThreads);
-        Compactor compactor = new Compactor(catalog, store, readers, clock, settings, metrics);
+        Compactor compactor = new Compactor(catalog, store, readers, clock, UUID::randomUUID, settings, metrics);
 
         ChoreLoop.Job sweep = tables -> {
             sweeper.sweep(tables.getFirst());

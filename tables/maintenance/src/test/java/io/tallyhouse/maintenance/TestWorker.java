@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 
 /** One worker's jobs, stepped by hand, with every call that they make open to the test. */
 public final class TestWorker {
@@ -52,7 +53,7 @@ public final class TestWorker {
         store = calls.watch(ObjectStore.class, realStore);
         collector = new Collector(catalog.upkeep(), store, _ -> {}, metrics);
         sweeper = new OrphanSweeper(catalog.upkeep(), store, _ -> {}, metrics);
-        compactor = new Compactor(catalog, store, READERS, clock, settings, metrics);
+        compactor = new Compactor(catalog, store, READERS, clock, UUID::randomUUID, settings, metrics);
         audit = new Audit(catalog, store, clock);
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +16,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Changes one line in a copy of the real source, compiles it, and runs seeds until a checker reports the harm. */
 class PlantedBugsTest {
     private static final int MOST_SEEDS = 300;
+    private static final Map<String, String> MODULES = Map.of(
+            "model",
+            "base/model",
+            "catalog",
+            "catalog",
+            "replication",
+            "cluster/replication",
+            "maintenance",
+            "tables/maintenance");
 
     enum Bug {
         ACKNOWLEDGES_BEFORE_THE_SYNC(
@@ -46,7 +56,34 @@ class PlantedBugsTest {
                 "catalog/commit/RequestKeys",
                 "> table.row.getNewestKeyMs()",
                 ">= table.row.getNewestKeyMs()",
-                "a resend got another answer");
+                "a resend got another answer"),
+        COMMITS_BESIDE_A_STAGED_COMMIT(
+                "catalog/table/TableEdit",
+                "throw TryAgain.afterLanding(row.getLandingStage());",
+                "return;",
+                "one snapshot id went to both|snapshot \\d+ (held|lacks|has)"),
+        REPLACES_FILES_THAT_CAME_DURING_A_MERGE(
+                "maintenance/compaction/MergeCommit",
+                "boolean landed = commit(job.snapshotId(), List.of());",
+                """
+                var ref = io.tallyhouse.model.catalog.TableRef.byId(job.table());
+                long last = job.catalog().tables().head(ref).getSnapshotId();
+                changes(Direction.ADDED, last).forEach(merge.inputs()::add);
+                boolean landed = commit(last, List.of());
+                """,
+                "snapshot \\d+ lacks row"),
+        TAKES_AN_UNANSWERED_UPLOAD_FOR_DONE(
+                "model/store/UploadStream",
+                "stored = store.put(key, new ByteArrayInputStream(chunk.toByteArray()));",
+                """
+                try {
+                    stored = store.put(key, new ByteArrayInputStream(chunk.toByteArray()));
+                } catch (io.tallyhouse.model.RequestException failed) {
+                    long recentMs = store.list("", "", 999).stream().mapToLong(StoredObject::writtenAtMs).max().orElse(0);
+                    stored = new StoredObject(key, 1, chunk.size(), recentMs, 0, com.google.protobuf.ByteString.EMPTY);
+                }
+                """,
+                "a (pinned|retained) snapshot lost");
 
         private final String type;
         private final String right;
@@ -61,7 +98,7 @@ class PlantedBugsTest {
         }
 
         void compileInto(Path directory) throws IOException {
-            String module = type.startsWith("catalog/") ? "catalog" : "cluster/replication";
+            String module = MODULES.get(type.substring(0, type.indexOf('/')));
             Path source = Path.of("../..", module, "src/main/java/io/tallyhouse", type + ".java");
             String text = Files.readString(source);
             assertThat(text).as("the line to plant the bug in").contains(right);

@@ -15,6 +15,10 @@ class SimulationTest {
                 .isEmpty();
         assertThat(List.of(
                         "commits",
+                        "staged commits",
+                        "merged files read",
+                        "outages of the store",
+                        "unknown outcomes in the store",
                         "resends",
                         "pinned reads",
                         "deletes",

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,10 +67,12 @@ public final class Compactor {
             ObjectStore store,
             ReaderProcesses readers,
             InstantSource clock,
+            Supplier<UUID> uuids,
             Settings settings,
             MeterRegistry metrics) {
         long keyBytes = EqualityMatcher.keyBytes(Math.ceilDiv(3 * settings.get(WorkerSettings.COMPACTION_THREADS), 2));
-        this.context = new Job.Context(catalog, store, readers, clock, new Rejects(clock, metrics), metrics, keyBytes);
+        this.context =
+                new Job.Context(catalog, store, readers, clock, uuids, new Rejects(clock, metrics), metrics, keyBytes);
         this.catalog = catalog;
         this.tiers = new Tiers(settings.get(WorkerSettings.TARGET_FILE_BYTES), TARGET_ROWS);
         this.lister = new PartitionLister(tiers);

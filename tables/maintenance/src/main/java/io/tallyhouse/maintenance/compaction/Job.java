@@ -25,8 +25,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +46,7 @@ final class Job {
             ObjectStore store,
             ReaderProcesses readers,
             InstantSource clock,
+            Supplier<UUID> uuids,
             Rejects rejects,
             MeterRegistry metrics,
             long keyBytes) {}

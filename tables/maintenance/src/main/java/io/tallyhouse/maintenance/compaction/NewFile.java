@@ -13,7 +13,6 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.TableFileIO;
 import java.util.List;
-import java.util.UUID;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
@@ -38,7 +37,9 @@ final class NewFile {
         this.job = job;
         this.partition = partition;
         this.file = new TableFileIO(job.context().store(), job.table())
-                .newOutputFile(TablePaths.uri(job.table(), TablePaths.COMPACTED + UUID.randomUUID() + ".parquet"));
+                .newOutputFile(TablePaths.uri(
+                        job.table(),
+                        TablePaths.COMPACTED + job.context().uuids().get() + ".parquet"));
         this.writer = new RowWriter(file, schema, statistics, expectedRows);
     }
 

@@ -10,7 +10,6 @@ import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
 import java.util.List;
-import java.util.UUID;
 
 /** A commit that swaps files for others with the same rows. */
 record Replacement(List<FileEntry> remove, List<FileEntry> add) {
@@ -35,7 +34,8 @@ record Replacement(List<FileEntry> remove, List<FileEntry> add) {
     }
 
     private boolean commit(Job job, Commit.Builder terms) {
-        Commit commit = terms.addKeys(RequestKey.newBuilder().setKey("compaction-" + UUID.randomUUID()))
+        Commit commit = terms.addKeys(RequestKey.newBuilder()
+                        .setKey("compaction-" + job.context().uuids().get()))
                 .addAllKnownUploads(job.uploadsAmong(add))
                 .addSnapshots(SnapshotDraft.newBuilder()
                         .setOperation(Operation.REPLACE)

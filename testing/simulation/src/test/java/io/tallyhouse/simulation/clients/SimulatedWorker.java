@@ -1,6 +1,7 @@
 package io.tallyhouse.simulation.clients;
 
 import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tallyhouse.catalog.table.TableShards;
@@ -9,11 +10,13 @@ import io.tallyhouse.maintenance.collection.OrphanSweeper;
 import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.simulation.world.World;
+import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 
 /** Runs the real expiry, collection and sweeps. Its claims are short, so two workers often have one table. */
 final class SimulatedWorker {
     private static final Duration CLAIM = Duration.ofSeconds(1);
+    private static final int OBJECTS_PER_TABLE = 85;
 
     private final World world;
     private final TableShards shards;
@@ -24,8 +27,22 @@ final class SimulatedWorker {
         MeterRegistry metrics = new CompositeMeterRegistry();
         this.world = world;
         this.shards = shards;
-        this.collector = new Collector(shards.catalog().upkeep(), store, _ -> {}, metrics);
+        this.collector = new Collector(inOneBatch(shards.catalog().upkeep()), store, _ -> {}, metrics);
         this.sweeper = new OrphanSweeper(shards.catalog().upkeep(), store, _ -> {}, metrics);
+    }
+
+    /** The collector would send a second batch from a second thread, and only one thing may run at a time. */
+    private static Upkeep inOneBatch(Upkeep upkeep) {
+        return Reflection.newProxy(Upkeep.class, (_, method, arguments) -> {
+            if (method.getName().equals("doomed")) {
+                arguments[1] = OBJECTS_PER_TABLE;
+            }
+            try {
+                return method.invoke(upkeep, arguments);
+            } catch (InvocationTargetException failed) {
+                throw failed.getCause();
+            }
+        });
     }
 
     void step() {

@@ -14,6 +14,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.MemoryObjectStore;
 import io.tallyhouse.replication.Groups;
+import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.simulation.cluster.SimulatedCluster;
 import io.tallyhouse.simulation.cluster.SimulatedGateway;
 import io.tallyhouse.simulation.world.Chance;
@@ -21,6 +22,7 @@ import io.tallyhouse.simulation.world.World;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,16 +34,13 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
-import org.apache.iceberg.types.Types;
 
 /** The clients and workers of one run, and the tables that they share. */
 public final class SimulatedWorkload {
-    private static final Schema SCHEMA = new Schema(Types.NestedField.optional(1, "amount", Types.LongType.get()));
     private static final List<DefinitionChange> DEFINITIONS = Stream.of("1", "2", "5")
             .map(kept -> Definitions.first(
-                    SCHEMA,
+                    NumberedRows.SCHEMA,
                     PartitionSpec.unpartitioned(),
                     SortOrder.unsorted(),
                     Map.of("history.expire.max-snapshots-to-keep", kept)))
@@ -50,7 +49,8 @@ public final class SimulatedWorkload {
     private final World world;
     private final Chance chance;
     private final SimulatedCluster cluster;
-    private final MemoryObjectStore store;
+    private final MemoryObjectStore objects;
+    private final FailingStore store;
     private final List<TableRecord> tables = new ArrayList<>();
     private final List<CompletableFuture<Void>> clients = new ArrayList<>();
     private long lastSerial;
@@ -60,35 +60,46 @@ public final class SimulatedWorkload {
         this.world = world;
         this.chance = world.chance();
         this.cluster = cluster;
-        this.store = new MemoryObjectStore(() -> Instant.ofEpochMilli(world.wallTimeMs()));
+        this.objects = new MemoryObjectStore(() -> Instant.ofEpochMilli(world.wallTimeMs()));
+        this.store = new FailingStore(world, objects);
     }
 
     public void start() {
         TableLifecycle lifecycle = connect().lifecycle();
         clients.add(repeat(() -> !stopping, 100, 1_000, () -> createOrDrop(lifecycle)));
         double longestPauseMs = chance.pick(List.of(400, 1_200));
+        boolean hasLargeCommits = chance.oneIn(5);
         for (int count = 0; count < 3; count++) {
-            SimulatedWriter writer = new SimulatedWriter(world, connect().catalog(), store, cluster.settings());
+            SimulatedWriter writer =
+                    new SimulatedWriter(world, connect().catalog(), store, objects, cluster.settings());
+            if (hasLargeCommits && count > 0) {
+                writer.planLargeCommit();
+            }
             clients.add(repeat(() -> !stopping, 30, longestPauseMs, () -> withTable(writer::step)));
         }
         for (int count = 0; count < 2; count++) {
-            SimulatedReader reader = new SimulatedReader(world, connect().catalog(), store);
+            SimulatedReader reader = new SimulatedReader(world, connect().catalog(), objects);
             clients.add(repeat(() -> !stopping, 20, 600, () -> withTable(reader::step)));
-            SimulatedWorker worker = new SimulatedWorker(world, connect(), new SlowStore(world, store));
+            SimulatedWorker worker = new SimulatedWorker(world, connect(), store);
             repeat(() -> true, 100, 1_500, worker::step);
+            // A pin that compaction fails to release must lapse within the run.
+            SimulatedCompactor compactor = new SimulatedCompactor(
+                    world, connect(Map.of("pin.max-seconds", "6")).catalog(), store);
+            clients.add(repeat(() -> !stopping, 300, 3_000, () -> withTable(compactor::step)));
         }
     }
 
     /** Blocks until the clients have their last answers. The workers go on. */
     public void stop() {
         stopping = true;
+        store.heal();
         clients.forEach(world::await);
     }
 
     /** Blocks until each table has taken a commit, and the store holds exactly the files of the retained snapshots. */
     public void checkEnd() {
         TableShards shards = connect();
-        SimulatedWriter writer = new SimulatedWriter(world, shards.catalog(), store, cluster.settings());
+        SimulatedWriter writer = new SimulatedWriter(world, shards.catalog(), store, objects, cluster.settings());
         for (TableRecord table : tables) {
             untilTrue(() -> table.dropSent ? drop(shards.lifecycle(), table) : writer.append(table));
         }
@@ -105,7 +116,7 @@ public final class SimulatedWorkload {
             LongStream.rangeClosed(head.getFloor(), head.getSnapshotId())
                     .forEach(snapshotId -> needed.addAll(table.readFiles(catalog, snapshotId)));
         }
-        List<String> stored = store.list(table.ref.id().keyPrefix(), "", Integer.MAX_VALUE).stream()
+        List<String> stored = objects.list(table.ref.id().keyPrefix(), "", Integer.MAX_VALUE).stream()
                 .map(object -> TablePaths.pathOfKey(object.key()))
                 .toList();
         world.require(
@@ -131,7 +142,7 @@ public final class SimulatedWorkload {
                     false,
                     chance.pick(DEFINITIONS),
                     lifecycle.naming(id).logTimeMs() + 2_000);
-            tables.add(new TableRecord(world, new TableRef(id, name)));
+            tables.add(new TableRecord(world, store, new TableRef(id, name)));
         } else if (chance.oneIn(30)) {
             drop(lifecycle, chance.pick(live));
         }
@@ -169,9 +180,15 @@ public final class SimulatedWorkload {
     }
 
     private TableShards connect() {
+        return connect(Map.of());
+    }
+
+    private TableShards connect(Map<String, String> ownSettings) {
+        Map<String, String> settings = new HashMap<>(cluster.settings().given());
+        settings.putAll(ownSettings);
         Groups gateway = new SimulatedGateway(
                 world, cluster, chance.pick(cluster.machines()), Duration.ofNanos(chance.nanos(500, 8_000)));
-        return new TableShards(gateway, cluster::shards, new SlowStore(world, store), cluster.settings());
+        return new TableShards(gateway, cluster::shards, store, new Settings(settings), () -> chance.oneIn(2));
     }
 
     private void untilTrue(BooleanSupplier step) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.simulation.clients;
 
+import com.google.common.collect.Lists;
 import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -9,37 +10,53 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.simulation.world.Chance;
 import io.tallyhouse.simulation.world.World;
+import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /** Uploads files and commits them, resending with the same key until it has an answer. */
 final class SimulatedWriter {
     private static final Duration CREDENTIALS = Duration.ofSeconds(1);
     private static final int MOST_FILES = 4;
+    /** More than one command holds. */
+    private static final int STAGED_FILES = 520;
+    /** The files of a large commit claim this many rows, so that compaction leaves them alone and a run stays cheap. */
+    private static final long FULL_ROWS = 10_000_000;
 
     private final World world;
     private final Chance chance;
     private final Catalog catalog;
-    private final MemoryObjectStore store;
-    private final long keyLifetimeMs;
+    private final ObjectStore store;
+    /** For the files of a large commit, of which the store would hardly ever take all. */
+    private final MemoryObjectStore objects;
 
-    SimulatedWriter(World world, Catalog catalog, MemoryObjectStore store, Settings settings) {
+    private final long keyLifetimeMs;
+    private boolean owesLargeCommit;
+
+    SimulatedWriter(World world, Catalog catalog, ObjectStore store, MemoryObjectStore objects, Settings settings) {
         this.world = world;
         this.chance = world.chance();
         this.catalog = catalog;
         this.store = store;
+        this.objects = objects;
         this.keyLifetimeMs = settings.get(TableSettings.REQUEST_KEY).toMillis();
+    }
+
+    void planLargeCommit() {
+        owesLargeCommit = true;
     }
 
     void step(TableRecord table) {
         switch (chance.below(10)) {
-            case 0 -> upload(table, Commit.newBuilder());
+            case 0 -> upload(table, Commit.newBuilder(), false);
             case 1 -> resendAcknowledged(table);
             case 2, 3 ->
                 commit(
@@ -70,14 +87,20 @@ final class SimulatedWriter {
     }
 
     private boolean commit(TableRecord table, Commit.Builder commit, List<String> removed) {
-        List<FileEntry> added = upload(table, commit);
+        boolean large = owesLargeCommit && chance.oneIn(6);
+        List<FileEntry> added = upload(table, commit, large);
+        owesLargeCommit &= !large;
         commit.addSnapshotsBuilder()
                 .setOperation(removed.isEmpty() ? Operation.APPEND : Operation.OVERWRITE)
                 .addAllAdd(added)
                 .addAllRemove(removed);
         UUID version7 = new UUID(world.wallTimeMs() << 16 | 0x7000, chance.anyLong());
         commit.addKeysBuilder().setKey(version7.toString());
-        Write write = new Write(commit.build(), world.wallTimeMs());
+        Write write = new Write(
+                commit.build(),
+                table.rowsIn(Lists.transform(added, FileEntry::getPath)),
+                table.rowsIn(removed),
+                world.wallTimeMs());
         table.writes.add(write);
         while (!settled(table, write)) {
             world.sleep(chance.nanos(10, 300));
@@ -99,7 +122,7 @@ final class SimulatedWriter {
         try {
             table.acknowledged(
                     write, catalog.commits().commit(table.ref, write.commit).getSnapshotId());
-            world.count("commits");
+            world.count(write.added.size() + write.removed.size() < STAGED_FILES ? "commits" : "staged commits");
             return true;
         } catch (RequestException failed) {
             if (failed.failure() == Failure.UNKNOWN || failed.failure() == Failure.UNAVAILABLE) {
@@ -124,29 +147,51 @@ final class SimulatedWriter {
         }
     }
 
-    /** Some files come with receipts, so that the commit does not look for them in the store. */
-    private List<FileEntry> upload(TableRecord table, Commit.Builder commit) {
+    /** Uploads a commit's files side by side. */
+    private List<FileEntry> upload(TableRecord table, Commit.Builder commit, boolean large) {
         long expiryNanos = world.nowNanos() + CREDENTIALS.toNanos();
         catalog.commits().allowWrites(table.ref, CREDENTIALS);
         if (world.nowNanos() >= expiryNanos) {
             throw Failure.UNAVAILABLE.because("the credentials came too late");
         }
         List<FileEntry> files = new ArrayList<>();
-        for (int count = chance.below(2); count < 2; count++) {
-            String path = "data/" + Long.toUnsignedString(chance.anyLong(), 36);
-            StoredObject object = store.put(TablePaths.key(table.ref.id(), path), new byte[1]);
+        List<CompletableFuture<Void>> uploads = new ArrayList<>();
+        for (int left = large ? STAGED_FILES : 1 + chance.below(2); left > 0; left--) {
+            String path = table.newPath();
+            String key = TablePaths.key(table.ref.id(), path);
+            byte[] content =
+                    large ? new byte[1] : NumberedRows.fileOf(table.rowsIn(path).getFirst());
             files.add(FileEntry.newBuilder()
                     .setPath(path)
-                    .setRecordCount(1)
-                    .setSizeBytes(1)
+                    .setRecordCount(large ? FULL_ROWS : 1)
+                    .setSizeBytes(content.length)
                     .build());
-            if (chance.oneIn(2)) {
-                commit.addKnownUploadsBuilder()
-                        .setPath(path)
-                        .setWriteId(object.writeId())
-                        .setWrittenAtMs(object.writtenAtMs());
+            if (large) {
+                keepReceipt(commit, path, objects.put(key, content));
+            } else {
+                uploads.add(world.spawn(() -> tryUpload(commit, key, content)));
             }
         }
+        uploads.forEach(world::await);
         return files;
+    }
+
+    /** The file is committed even if this fails, so the catalog must find out whether it is there. */
+    private void tryUpload(Commit.Builder commit, String key, byte[] content) {
+        try {
+            keepReceipt(commit, TablePaths.pathOfKey(key), store.put(key, new ByteArrayInputStream(content)));
+        } catch (RequestException failed) {
+            world.count("failed uploads");
+        }
+    }
+
+    /** Some files come with receipts, so that the commit does not look for them in the store. */
+    private void keepReceipt(Commit.Builder commit, String path, StoredObject object) {
+        if (chance.oneIn(2)) {
+            commit.addKnownUploadsBuilder()
+                    .setPath(path)
+                    .setWriteId(object.writeId())
+                    .setWrittenAtMs(object.writtenAtMs());
+        }
     }
 }

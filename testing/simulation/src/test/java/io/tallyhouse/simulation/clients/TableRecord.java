@@ -3,10 +3,12 @@ package io.tallyhouse.simulation.clients;
 import io.tallyhouse.maintenance.Pages;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.simulation.world.World;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,21 +20,48 @@ import java.util.TreeSet;
 
 /** What the clients have sent to one table and been told of it, checked against the catalog's promises. */
 final class TableRecord {
+    private static final String UPLOADED = "data/row-";
+
+    private record Listing(Set<String> paths, Set<Long> rows) {}
+
     final TableRef ref;
     final List<Write> writes = new ArrayList<>();
     boolean dropSent;
     boolean dropped;
 
     private final World world;
+    private final FailingStore store;
     private final Map<Long, Write> bySnapshot = new HashMap<>();
-    private final Map<String, Write> removers = new HashMap<>();
-    private final SortedMap<Long, Set<String>> listings = new TreeMap<>();
+    private final Map<Long, Write> removers = new HashMap<>();
+    private final SortedMap<Long, Listing> listings = new TreeMap<>();
+    private final Map<String, List<Long>> mergedRows = new HashMap<>();
+    private long lastRow;
     private long highestSnapshot;
     private long highestFloor;
 
-    TableRecord(World world, TableRef ref) {
+    TableRecord(World world, FailingStore store, TableRef ref) {
         this.world = world;
+        this.store = store;
         this.ref = ref;
+    }
+
+    /** A writer's file stands for one row, whose number is in its name. */
+    String newPath() {
+        return UPLOADED + ++lastRow;
+    }
+
+    List<Long> rowsIn(Collection<String> paths) {
+        return paths.stream().flatMap(path -> rowsIn(path).stream()).toList();
+    }
+
+    List<Long> rowsIn(String path) {
+        if (path.startsWith(UPLOADED)) {
+            return List.of(Long.parseLong(path.substring(UPLOADED.length())));
+        }
+        return mergedRows.computeIfAbsent(path, _ -> {
+            world.count("merged files read");
+            return NumberedRows.rowsOf(store.contentOf(TablePaths.key(ref.id(), path)));
+        });
     }
 
     /** Reads the head by name, which must show everything that any client had been told when the read began. */
@@ -53,9 +82,18 @@ final class TableRecord {
         Set<String> paths = new TreeSet<>();
         Pages.files(tables, ref.id(), FileScan.newBuilder().setSnapshotId(snapshotId))
                 .forEach(file -> paths.add(file.getPath()));
-        Set<String> first = listings.computeIfAbsent(snapshotId, _ -> paths);
+        Set<String> first = listings.computeIfAbsent(snapshotId, _ -> listing(snapshotId, paths))
+                .paths();
         world.require(first.equals(paths), () -> "snapshot %d held %s, and now %s".formatted(snapshotId, first, paths));
         return paths;
+    }
+
+    private Listing listing(long snapshotId, Set<String> paths) {
+        Set<Long> rows = new HashSet<>();
+        for (long row : rowsIn(paths)) {
+            world.require(rows.add(row), () -> "snapshot %d has row %d twice".formatted(snapshotId, row));
+        }
+        return new Listing(paths, rows);
     }
 
     void acknowledged(Write write, long snapshotId) {
@@ -69,36 +107,36 @@ final class TableRecord {
         world.require(
                 !write.commit.hasBaseSnapshotId() || write.commit.getBaseSnapshotId() == snapshotId - 1,
                 () -> write + " did not land on its base");
-        for (String path : write.removed()) {
-            Write remover = removers.computeIfAbsent(path, _ -> write);
+        for (long row : write.removed) {
+            Write remover = removers.computeIfAbsent(row, _ -> write);
             world.require(remover == write, () -> "conflicting commits both landed: " + remover + " and " + write);
         }
     }
 
-    /** Every snapshot that was ever read holds the files of the commits up to it, each whole, and no others. */
+    /** Every snapshot that was ever read holds the rows of the commits up to it, each whole, and no others. */
     void checkListings() {
-        Set<String> perhapsRemoved = new HashSet<>();
+        Set<Long> perhapsRemoved = new HashSet<>();
         writes.stream()
                 .filter(write -> write.snapshotId == 0 && !write.refused)
-                .forEach(write -> perhapsRemoved.addAll(write.removed()));
+                .forEach(write -> perhapsRemoved.addAll(write.removed));
         for (Write write : writes) {
-            List<String> added = write.added().stream()
-                    .filter(path -> !perhapsRemoved.contains(path))
+            List<Long> added = write.added.stream()
+                    .filter(row -> !perhapsRemoved.contains(row))
                     .toList();
-            listings.forEach((snapshotId, paths) -> checkListing(write, added, snapshotId, paths));
+            listings.forEach((snapshotId, listing) -> checkListing(write, added, snapshotId, listing.rows()));
         }
     }
 
-    private void checkListing(Write write, List<String> added, long snapshotId, Set<String> paths) {
+    private void checkListing(Write write, List<Long> added, long snapshotId, Set<Long> rows) {
         boolean landed = write.snapshotId == 0
-                ? !write.refused && added.stream().anyMatch(paths::contains)
+                ? !write.refused && added.stream().anyMatch(rows::contains)
                 : write.snapshotId <= snapshotId;
-        for (String path : added) {
-            Write remover = removers.get(path);
+        for (long row : added) {
+            Write remover = removers.get(row);
             boolean expected = landed && (remover == null || remover.snapshotId > snapshotId);
             world.require(
-                    paths.contains(path) == expected,
-                    () -> "snapshot %d %s %s of %s".formatted(snapshotId, expected ? "lacks" : "has", path, write));
+                    rows.contains(row) == expected,
+                    () -> "snapshot %d %s row %d of %s".formatted(snapshotId, expected ? "lacks" : "has", row, write));
         }
     }
 }

@@ -1,35 +1,29 @@
 package io.tallyhouse.simulation.clients;
 
 import io.tallyhouse.model.catalog.Commit;
-import io.tallyhouse.model.catalog.FileEntry;
 import java.util.List;
 
-/** One commit as its client knows it. */
+/** One commit as its client knows it, with the rows that it adds and removes. */
 final class Write {
     final Commit commit;
+    final List<Long> added;
+    final List<Long> removed;
     final long sentAtMs;
     /** Zero until it is acknowledged. */
     long snapshotId;
 
     boolean refused;
 
-    Write(Commit commit, long sentAtMs) {
+    Write(Commit commit, List<Long> added, List<Long> removed, long sentAtMs) {
         this.commit = commit;
+        this.added = added;
+        this.removed = removed;
         this.sentAtMs = sentAtMs;
-    }
-
-    List<String> added() {
-        return commit.getSnapshots(0).getAddList().stream()
-                .map(FileEntry::getPath)
-                .toList();
-    }
-
-    List<String> removed() {
-        return commit.getSnapshots(0).getRemoveList();
     }
 
     @Override
     public String toString() {
-        return "the commit of " + added() + (snapshotId == 0 ? "" : " as snapshot " + snapshotId);
+        return "the commit of rows " + added.getFirst() + " to " + added.getLast()
+                + (snapshotId == 0 ? "" : " as snapshot " + snapshotId);
     }
 }
