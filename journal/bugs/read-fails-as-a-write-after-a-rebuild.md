@@ -15,5 +15,6 @@ A node now reads long statements one at a time, which bounds that memory too. `W
 
 **Tests.** `WorkerTest#aReadWhosePinsALostRunReleasedStartsOverAfterARebuild` and `#afterARebuildOnlyAWritesFailureIsUnknown` failed before the fix. `#butWithoutARebuildItKeepsToItsSnapshots` guards the other side.
 In the tester's case on five real nodes, the `SELECT` now finishes.
+Later, [every rerun came to start over](worker-keeps-queries-that-it-cannot-run.md#two-gaps-in-that-fix) if a pin is gone, and `LateRerunsIT` replaced the first and the last of those tests.
 
 `QueryRoutesTest#afterARebuildOnlyAReadIsKnownToBeCancelled`, `WorkerTest#afterARebuildAReadThatPassesItsDeadlineSaysSo` and `#soDoesOneThatLosesItsLastWorker` failed before the second fix. Its cost, one more pass over each short statement, was not measured.

@@ -23,3 +23,16 @@ still spends its client's 30 s on a query before it hands it on. With one link c
 
 **Test.** `QueriesIT#aWorkerWhoseDiskIsFullTakesNoQueries`; `FailedAttemptsTest#aQueryThatOneWorkerCannotRunGoesToAnother`,
 `#aBeatPassesOverTheQueryThatItHandsBack` and `#aQueryThatNoWorkerCanRunIsEnded`.
+
+## Two gaps in that fix
+
+**A query that was handed on early lost its pins.** The fix's author (a model) saw this in the code. A pin lasts ten minutes, and a worker extends it to a day only after 5 s, to spare short queries that write.
+Nobody renews the pins of a query in the queue, so one that was handed on sooner and then waited ten minutes failed with 410. The same was already true of a worker that died in those 5 s.
+
+An attempt that fails in a way that may pass now extends its pins. A dead or cut-off worker cannot, so a rerun also asks for its pins first, and starts over on new snapshots if one has ended. That is safe, because no row
+is shown before a query finishes, a saved change is only ever resent, and a write stays bound to its table. It replaces the same rule for reads after a rebuild. It costs a rerun one more request for each pin.
+Taking every pin for a day was rejected, since a crash before the checkpoint would then keep compaction and erasure off a table for that long.
+The tests are in `LateRerunsIT`. They read a pin's end, or release it, instead of waiting ten minutes.
+
+**An old query got no five minutes.** An independent tester (a model) found that they were counted from the query's first start, so a long query failed in a shorter outage. They now count from its tenth attempt,
+because the first few reruns may come from restarts hours earlier. They go by log time, which a power cut does not use up. The test is `FailedAttemptsTest#neitherAQuerysAgeNorAPowerCutShortensTheOutageThatItOutlasts`.

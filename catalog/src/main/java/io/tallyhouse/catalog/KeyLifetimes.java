@@ -3,6 +3,7 @@ package io.tallyhouse.catalog;
 import io.tallyhouse.model.Failure;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.UUID;
 
 /** How long request keys are kept, and how one that has been forgotten is told from a new one. */
 public final class KeyLifetimes {
@@ -13,19 +14,44 @@ public final class KeyLifetimes {
     /** No header can hold it, so no client's key does. */
     private static final char DERIVED_FROM = '\n';
 
+    private static final String STATEMENT_SUFFIX = ".tallyhouse-sql";
+
     private KeyLifetimes() {}
+
+    /**
+     * The key of a SQL statement's change, which must be usable after an outage of any length. Its age alone does not
+     * refuse it, because a shard that is down forgets nothing while wall time runs on.
+     */
+    public static String forStatement(UUID dated) {
+        return dated + STATEMENT_SUFFIX;
+    }
+
+    public static boolean isForStatement(String key) {
+        return key.length() == UUID_V7.length() + STATEMENT_SUFFIX.length() && key.endsWith(STATEMENT_SUFFIX);
+    }
+
+    /** The date to record when this key is forgotten, or zero if none is needed. */
+    public static long forgottenStatementMs(String key, long wallTimeMs) {
+        long timeMs = isForStatement(key) ? timeMs(key) : 0;
+        return timeMs <= wallTimeMs ? timeMs : 0;
+    }
+
+    /** Whether an unknown key is a statement's, and later than each such key that has been forgotten. */
+    public static boolean isSurelyUnused(String key, long forgottenStatementMs) {
+        return isForStatement(key) && timeMs(key) > forgottenStatementMs;
+    }
 
     /** Longer than promised, so that a forgotten key looks too old even from a client whose clock runs ahead. */
     public static long keptMs(long lifetimeMs) {
         return lifetimeMs + lifetimeMs / 10;
     }
 
-    /** The time that a UUIDv7 carries, or zero for any other key. */
+    /** The time that a UUIDv7 or a statement's key carries, or zero for any other key. */
     public static long timeMs(String key) {
-        if (key.length() != UUID_V7.length()) {
+        if (key.length() != UUID_V7.length() && !isForStatement(key)) {
             return 0;
         }
-        for (int at = 0; at < key.length(); at++) {
+        for (int at = 0; at < UUID_V7.length(); at++) {
             char wanted = UUID_V7.charAt(at);
             if (wanted == 'x' ? !HexFormat.isHexDigit(key.charAt(at)) : key.charAt(at) != wanted) {
                 return 0;

@@ -62,7 +62,9 @@ public final class RequestKeys {
         }
         for (RequestKey key : keys) {
             requireNotRefused(table, key);
-            KeyLifetimes.requireRecent(key.getKey(), table.now.wallTimeMs(), table.policy.getKeyLifetimeMs());
+            if (!KeyLifetimes.isSurelyUnused(key.getKey(), table.row.getForgottenStatementMs())) {
+                KeyLifetimes.requireRecent(key.getKey(), table.now.wallTimeMs(), table.policy.getKeyLifetimeMs());
+            }
         }
         return null;
     }
@@ -88,6 +90,10 @@ public final class RequestKeys {
         table.row.setKeepsRefusals(true);
         TableTimers.deleteRowAt(
                 table, table.now.logTimeMs() + Math.max(keptMs(table), untilRefusedMs(table, key.getKey())), row);
+        if (KeyLifetimes.isForStatement(key.getKey())) {
+            // Deleting the row does not record that the key was forgotten.
+            forgetIn(table, key.getKey(), keptMs(table));
+        }
     }
 
     /** A key goes with the snapshot row that lists it. Every new row must come through here, with keys or without. */
@@ -130,6 +136,7 @@ public final class RequestKeys {
             return;
         }
         snapshot.getRequestKeysList().forEach(key -> forget(table, key));
+        noteForgotten(table, ordered.getKey());
         long waitMs = snapshot.hasOrderedKey() ? untilRefusedMs(table, ordered.getKey()) : 0;
         if (waitMs > 0) {
             store(table, ordered, snapshot.getSnapshot().getId());
@@ -138,11 +145,19 @@ public final class RequestKeys {
     }
 
     public static void forget(TableEdit table, String key) {
+        noteForgotten(table, key);
         long waitMs = untilRefusedMs(table, key);
         if (waitMs == 0) {
             table.delete(key(table, key));
         } else {
             forgetIn(table, key, waitMs);
+        }
+    }
+
+    private static void noteForgotten(TableEdit table, String key) {
+        long timeMs = KeyLifetimes.forgottenStatementMs(key, table.now.wallTimeMs());
+        if (timeMs > table.row.getForgottenStatementMs()) {
+            table.row.setForgottenStatementMs(timeMs);
         }
     }
 

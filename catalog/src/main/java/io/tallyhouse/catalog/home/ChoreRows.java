@@ -6,6 +6,7 @@ import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.ChoreId;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.names.KeyRows;
 import io.tallyhouse.catalog.names.NameRows;
 import io.tallyhouse.catalog.names.RenameRows;
 import io.tallyhouse.replication.LogPosition;
@@ -74,7 +75,7 @@ public final class ChoreRows {
         long waitMs = KeyLifetimes.untilRefusedMs(
                 KeyLifetimes.origin(chore.getForgetKey()), position.wallTimeMs(), lifetimeMs);
         if (waitMs == 0) {
-            rows.delete(HomeKeys.requestKey(chore.getTenant(), chore.getForgetKey()));
+            KeyRows.forget(chore.getTenant(), chore.getForgetKey(), position, rows);
         } else {
             postpone(chore, waitMs, position, rows);
         }

@@ -27,6 +27,7 @@ public final class HomeKeys {
     private static final int DROPPED_TABLE = 0x87;
     private static final int PENDING_RENAME = 0x88;
     private static final int SETTLED_RENAME = 0x89;
+    private static final int FORGOTTEN_STATEMENT = 0x8A;
 
     private static final int LAST_TENANT = 0xC0;
     private static final int REGISTRATION = 0xC1;
@@ -86,6 +87,11 @@ public final class HomeKeys {
 
     public static byte[] requestKey(int tenant, String key) {
         return append(start(tenant, REQUEST_KEY), key);
+    }
+
+    /** Holds the latest date among the keys of the tenant's SQL statements that its home has forgotten. */
+    public static byte[] forgottenStatement(int tenant) {
+        return start(tenant, FORGOTTEN_STATEMENT);
     }
 
     public static byte[] keyring(int tenant) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.names;
 
+import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.ChoreRows;
 import io.tallyhouse.catalog.home.HomeKeys;
@@ -33,7 +34,9 @@ public final class KeyRows {
         if (known.isEmpty()) {
             // A binding changes nothing, and leads to a table that may have kept the client's key for longer.
             String dated = command.hasBind() ? key.getKey() : KeyLifetimes.origin(key.getKey());
-            KeyLifetimes.requireRecent(dated, position.wallTimeMs(), command.getKeyLifetimeMs());
+            if (!KeyLifetimes.isSurelyUnused(dated, forgottenStatementMs(command.getTenant(), rows))) {
+                KeyLifetimes.requireRecent(dated, position.wallTimeMs(), command.getKeyLifetimeMs());
+            }
         }
         if (known.filter(row -> row.getFingerprint() != key.getFingerprint()).isPresent()) {
             throw Failure.INVALID.because("request key " + key.getKey() + " was used for a different request");
@@ -47,6 +50,21 @@ public final class KeyRows {
             answer(command, command.getKey(), reply.toBuilder(), position, rows);
         }
         return reply;
+    }
+
+    public static void forget(int tenant, String key, LogPosition position, WritableRows rows) {
+        byte[] row = HomeKeys.requestKey(tenant, key);
+        long timeMs = KeyLifetimes.forgottenStatementMs(KeyLifetimes.origin(key), position.wallTimeMs());
+        // A tenant that has been erased must get no new row.
+        if (timeMs > forgottenStatementMs(tenant, rows) && rows.get(row) != null) {
+            rows.put(HomeKeys.forgottenStatement(tenant), Longs.toByteArray(timeMs));
+        }
+        rows.delete(row);
+    }
+
+    private static long forgottenStatementMs(int tenant, Rows rows) {
+        byte[] stored = rows.get(HomeKeys.forgottenStatement(tenant));
+        return stored == null ? 0 : Longs.fromByteArray(stored);
     }
 
     /** Records the refusal that a binding brings. */

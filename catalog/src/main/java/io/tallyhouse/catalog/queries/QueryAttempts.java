@@ -18,6 +18,9 @@ import java.util.Set;
 final class QueryAttempts {
     private static final int MAX_TIMERS = 128;
 
+    /** A long query's first few reruns may be from restarts, hours before the outage that it must outlast. */
+    private static final int FAILING_FROM_ATTEMPT = 10;
+
     private QueryAttempts() {}
 
     static QueryReply.Builder beat(QueryCommand.Beat beat, QueryEdits edits) {
@@ -43,14 +46,22 @@ final class QueryAttempts {
         edits.read().due(Kind.TIMER, MAX_TIMERS).forEach(query -> fireTimer(query, beat.getMaxLostLeases(), edits));
         edits.read()
                 .next(beat.getRoom(), Set.copyOf(Lists.transform(beat.getGivenUpList(), QueryCommand.Beat.Held::getId)))
-                .map(query -> edits.put(query.toBuilder()
-                        .setState(Query.State.RUNNING)
-                        .setAttempt(query.getAttempt() + 1)
-                        .setWorker(beat.getWorker())
-                        .setStartedAtMs(query.getAttempt() == 0 ? now.wallTimeMs() : query.getStartedAtMs())
-                        .setDueMs(leaseEndMs)))
+                .map(query -> edits.put(claimed(query, beat.getWorker(), now).setDueMs(leaseEndMs)))
                 .ifPresent(query -> reply.addRecords(edits.read().forWorker(query)));
         return reply;
+    }
+
+    private static Query.Builder claimed(Query query, String worker, LogPosition now) {
+        Query.Builder claimed = query.toBuilder()
+                .setState(Query.State.RUNNING)
+                .setAttempt(query.getAttempt() + 1)
+                .setWorker(worker)
+                .setStartedAtMs(query.getAttempt() == 0 ? now.wallTimeMs() : query.getStartedAtMs())
+                .setClaimedMs(now.logTimeMs());
+        if (claimed.getAttempt() >= FAILING_FROM_ATTEMPT && !query.hasFailingSinceMs()) {
+            claimed.setFailingSinceMs(now.logTimeMs());
+        }
+        return claimed;
     }
 
     static QueryReply.Builder save(QueryCommand.Save save, QueryEdits edits) {

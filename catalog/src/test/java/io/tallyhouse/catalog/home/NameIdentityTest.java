@@ -52,6 +52,24 @@ class NameIdentityTest {
     }
 
     @Test
+    void aStatementsDropLandsAfterALongPowerCutButNotOnceItsKeyIsForgotten() {
+        Optional<RequestKey> clients = cluster.datedKey();
+        Optional<RequestKey> statements = MemoryHome.key(
+                KeyLifetimes.forStatement(UUID.fromString(clients.orElseThrow().getKey())));
+        cluster.create("t");
+        cluster.groups.cutPower(Duration.ofDays(2));
+
+        assertFails(Failure.EXPIRED, () -> cluster.names.drop(tenant, Kind.TABLE, name("t"), clients));
+        cluster.names.drop(tenant, Kind.TABLE, name("t"), statements);
+        TableId next = cluster.create("t");
+        cluster.names.drop(tenant, Kind.TABLE, name("t"), statements);
+        cluster.sweepAfter(Duration.ofHours(2));
+
+        assertFails(Failure.EXPIRED, () -> cluster.names.drop(tenant, Kind.TABLE, name("t"), statements));
+        assertThat(cluster.find("t")).contains(next);
+    }
+
+    @Test
     void racingCreatesHaveOneWinnerForEachNameHoweverAlike() {
         List<String> names =
                 List.of("a.b", "a b", "a+b", "a%20b", "a/b", "A.B", "a?b", "\u00e9", "e\u0301", "\uD83D\uDE00");

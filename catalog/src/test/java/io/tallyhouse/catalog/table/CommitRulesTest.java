@@ -6,6 +6,7 @@ import static io.tallyhouse.catalog.table.EventsTable.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definitions;
@@ -22,8 +23,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.iceberg.SortOrder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class CommitRulesTest {
     private final EventsTable table = new EventsTable(EventsTable.keepingLast(1));
@@ -123,6 +127,66 @@ final class CommitRulesTest {
         table.collect();
 
         assertRefused(Failure.EXPIRED, "too old", () -> table.commit(commit));
+    }
+
+    @Test
+    void aStatementsKeyLandsOnceAfterALongPowerCutAndAClientsIsTooOld() {
+        table.commit(statement(1));
+        forgetKeys();
+        Commit.Builder sent = statement(2);
+        Commit.Builder unsent = statement(3);
+        Commit.Builder clients = unsent.clone()
+                .setKeys(
+                        0,
+                        key(EventsTable.timedKey(table.memory.groups().clock().millis(), 4)));
+        long landed = table.commit(sent);
+
+        table.memory.groups().cutPower(Duration.ofDays(2));
+
+        assertThat(Stream.of(sent, unsent, unsent).map(table::commit)).containsExactly(landed, landed + 1, landed + 1);
+        assertRefused(Failure.EXPIRED, "too old", () -> table.commit(clients));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in order", "out of order", "refused"})
+    void aStatementsKeyThatWasForgottenNeverLandsAgain(String kept) {
+        Commit.Builder commit = statement(1);
+        if (kept.equals("out of order")) {
+            table.commit(commit.clone()
+                    .setKeys(
+                            0,
+                            key(EventsTable.timedKey(
+                                    table.memory.groups().clock().millis(), 2))));
+        }
+        if (kept.equals("refused")) {
+            assertRefused(
+                    Failure.CONFLICT,
+                    "overtaken",
+                    () -> table.catalog
+                            .commits()
+                            .firstAnswerOrRefuse(
+                                    table.ref, commit.getKeysList(), Failure.CONFLICT.because("overtaken")));
+        } else {
+            table.commit(commit);
+        }
+
+        forgetKeys();
+
+        assertRefused(Failure.EXPIRED, "too old", () -> table.commit(commit));
+    }
+
+    private Commit.Builder statement(int number) {
+        UUID dated = UUID.fromString(
+                EventsTable.timedKey(table.memory.groups().clock().millis(), number));
+        return Commit.newBuilder()
+                .addKeys(key(KeyLifetimes.forStatement(dated)))
+                .addSnapshots(draft(Operation.APPEND, List.of()));
+    }
+
+    private void forgetKeys() {
+        table.append();
+        table.memory.advance(Duration.ofHours(2));
+        table.collect();
     }
 
     @Test

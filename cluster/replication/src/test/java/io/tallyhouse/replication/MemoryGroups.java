@@ -30,7 +30,7 @@ public final class MemoryGroups implements Groups {
 
     private final Map<Integer, Group> groups = new ConcurrentHashMap<>();
     private final AtomicLong logTimeMs = new AtomicLong();
-    private final long startWallTimeMs;
+    private final AtomicLong wallTimeAheadMs;
 
     /** Starts at the real time, so that keys made from the system clock look fresh. */
     public MemoryGroups() {
@@ -38,7 +38,7 @@ public final class MemoryGroups implements Groups {
     }
 
     public MemoryGroups(Instant start) {
-        startWallTimeMs = start.toEpochMilli();
+        wallTimeAheadMs = new AtomicLong(start.toEpochMilli());
     }
 
     public MemoryGroups host(int group, StateMachine machine) {
@@ -87,8 +87,13 @@ public final class MemoryGroups implements Groups {
         logTimeMs.addAndGet(duration.toMillis());
     }
 
+    /** Moves wall time alone, as happens while all nodes are down. */
+    public void cutPower(Duration duration) {
+        wallTimeAheadMs.addAndGet(duration.toMillis());
+    }
+
     public InstantSource clock() {
-        return () -> Instant.ofEpochMilli(startWallTimeMs + logTimeMs.get());
+        return () -> Instant.ofEpochMilli(wallTimeAheadMs.get() + logTimeMs.get());
     }
 
     /** An exception from the state machine, which would halt a real replica, fails the test. */
@@ -147,7 +152,7 @@ public final class MemoryGroups implements Groups {
 
     private LogPosition position(long index) {
         long nowMs = logTimeMs.get();
-        return new LogPosition(index, nowMs, startWallTimeMs + nowMs);
+        return new LogPosition(index, nowMs, wallTimeAheadMs.get() + nowMs);
     }
 
     private static CompletableFuture<ByteString> notHosted(int group) {

@@ -102,6 +102,10 @@ public final class Rest {
     }
 
     public JsonNode send(String method, RoutePath route, @Nullable Object body, Resend resend, UUID key) {
+        return send(method, route, body, resend, key.toString());
+    }
+
+    public JsonNode send(String method, RoutePath route, @Nullable Object body, Resend resend, String key) {
         byte[] json = switch (body) {
             case null -> NO_BODY;
             case byte[] encoded -> encoded;
@@ -111,7 +115,7 @@ public final class Rest {
                 .method(method, BodyPublishers.ofByteArray(json))
                 .header("Content-Type", "application/json");
         if (resend == Resend.WITH_KEY) {
-            request.header(RESTUtil.IDEMPOTENCY_KEY_HEADER, key.toString());
+            request.header(RESTUtil.IDEMPOTENCY_KEY_HEADER, key);
         }
         return RestJson.read(send(request, route, resend, json.length).body());
     }

@@ -7,6 +7,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.child.LostCause;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
 import io.tallyhouse.query.engine.statement.Sources;
 import io.tallyhouse.query.engine.statement.StatementContext;
@@ -20,7 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt at a statement: it picks up from the checkpoint, and starts over if its write loses a conflict. */
+/** One attempt at a statement: it picks up from the checkpoint, and starts over if it loses a conflict or a pin. */
 final class Execution {
     interface Work {
         StatementOutcome run(Sandbox sandbox, Scans scans);
@@ -54,6 +55,9 @@ final class Execution {
     }
 
     StatementOutcome run(Function<Work, StatementOutcome> sandboxes) throws InterruptedException {
+        if (!saved.hasChange() && hasLostAPin()) {
+            startOver();
+        }
         Stopwatch trying = Stopwatch.createStarted();
         for (int round = 1; ; round++) {
             conflict = null;
@@ -65,12 +69,21 @@ final class Execution {
                     throw failure;
                 }
             }
-            Map<String, Source> stale = saved.getSourcesMap();
-            save(Map.of());
-            Sources.releaseQuietly(tenant, stale);
+            startOver();
             // Those that lost together would otherwise race again in step.
             Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_PAUSE_MS));
         }
+    }
+
+    /** Its last worker may have died before it extended them, or a run that a rebuild lost may have released them. */
+    private boolean hasLostAPin() {
+        return !Sources.pinIds(saved.getSourcesMap()).stream().allMatch(pinId -> PinnedTable.isAlive(tenant, pinId));
+    }
+
+    private void startOver() {
+        Map<String, Source> stale = saved.getSourcesMap();
+        save(Map.of());
+        Sources.releaseQuietly(tenant, stale);
     }
 
     /** The failure has ended DuckDB's transaction, so the search for a lost cause takes a round of its own. */
@@ -92,12 +105,19 @@ final class Execution {
         try (Sources sources = new Sources(tenant, saved.getSourcesMap(), this::save);
                 Ticker _ = new Ticker(FIRST_RENEWAL, RENEWAL_INTERVAL, sources::renew)) {
             StatementContext session = new StatementContext(statement, tenant, sandbox, scans, sources, target);
-            return switch (StatementCommits.checked(() -> Statements.plan(session))) {
-                case StatementPlan.Query query ->
-                    new StatementOutcome(true, answer(query, sandbox), scans.filesRead(), scans.bytesRead());
-                case StatementPlan.Write _ when statement.describeOnly() -> new StatementOutcome(false, 0, 0, 0);
-                case StatementPlan.Write write -> count(land(write), sandbox, scans);
-            };
+            try {
+                return switch (StatementCommits.checked(() -> Statements.plan(session))) {
+                    case StatementPlan.Query query ->
+                        new StatementOutcome(true, answer(query, sandbox), scans.filesRead(), scans.bytesRead());
+                    case StatementPlan.Write _ when statement.describeOnly() -> new StatementOutcome(false, 0, 0, 0);
+                    case StatementPlan.Write write -> count(land(write), sandbox, scans);
+                };
+            } catch (RequestException failure) {
+                if (failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN) {
+                    sources.renewInBackground();
+                }
+                throw failure;
+            }
         } catch (RequestException failure) {
             String message = scans.withLocations(failure.getMessage());
             throw message.equals(failure.getMessage())

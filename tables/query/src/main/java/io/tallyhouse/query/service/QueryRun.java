@@ -51,8 +51,6 @@ final class QueryRun {
     /** These refusals may follow a sending whose reply was lost, and do not show what became of it. */
     private static final Set<Failure> BEFORE_THE_KEY = Set.of(Failure.UNAUTHENTICATED, Failure.EXPIRED);
 
-    private static final Set<Failure> PIN_IS_GONE = Set.of(Failure.NOT_FOUND, Failure.EXPIRED);
-
     private record Landing(StatementOutcome outcome, long atMs) {}
 
     private final Query query;
@@ -147,7 +145,6 @@ final class QueryRun {
             return Optional.of(
                     QueryCommand.End.newBuilder().setProblem(problem(Failure.UNKNOWN.because("it was not resent"))));
         }
-        boolean mayStartOver = query.getMayHaveEnded() && !checkpoint.isEmpty() && onlyReads();
         for (int tries = 1; ; tries++) {
             RequestException failure;
             try {
@@ -170,10 +167,7 @@ final class QueryRun {
                 return Optional.of(QueryCommand.End.newBuilder()
                         .setResult(result(landing.get().outcome(), Result.newBuilder())));
             }
-            if (mayStartOver && PIN_IS_GONE.contains(failure.failure())) {
-                mayStartOver = false;
-                dropPins();
-            } else if (!Workshop.mayPass(failure) || (committing ? isLongOverdue() : wasTriedEnough())) {
+            if (!Workshop.mayPass(failure) || (committing ? isLongOverdue() : wasTriedEnough())) {
                 return Optional.of(QueryCommand.End.newBuilder().setProblem(problem(failure)));
             } else if (landing.isEmpty()) {
                 LOG.info("query {} is handed on: {}", query.getId().getUuid(), failure.getMessage());
@@ -187,25 +181,18 @@ final class QueryRun {
         return !committing && Statements.onlyReads(job.getSql());
     }
 
-    /** A run that the ledger has forgotten may have ended, and released some or all of them. */
-    private void dropPins() {
-        try {
-            workshop.engine().release(workshop.submitters().actingFor(query), checkpoint);
-        } catch (RequestException failure) {
-            LOG.info("the pins of query {} are left to end: {}", query.getId().getUuid(), failure.getMessage());
-        }
-        checkpoint = ByteString.EMPTY;
-    }
-
-    /** A commit cannot be cancelled and outlives the deadline, so nothing else would ever free its slot. */
+    /**
+     * A commit cannot be cancelled and outlives the deadline, so nothing else would ever free its slot. Both limits go by
+     * log time, so that a power cut uses up neither.
+     */
     private boolean isLongOverdue() {
-        long deadlineMs = query.getSubmittedAtMs() + query.getLifetimes().getRunMs();
-        return workshop.clock().millis() > deadlineMs + query.getLifetimes().getKeyMs();
+        return query.getClaimedMs()
+                > query.getDeadlineMs() + query.getLifetimes().getKeyMs();
     }
 
     private boolean wasTriedEnough() {
         return query.getAttempt() >= ENOUGH_ATTEMPTS
-                && workshop.clock().millis() - query.getStartedAtMs() >= ENOUGH_TIME.toMillis();
+                && query.getClaimedMs() - query.getFailingSinceMs() >= ENOUGH_TIME.toMillis();
     }
 
     private boolean isOutOfPatience(Landing known) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BigIntVector;
@@ -86,6 +87,46 @@ class FailedAttemptsTest extends ScriptedWorkers {
 
         assertThat(ended(id).getProblem().getMessage()).isEqualTo("the process was killed");
         assertThat(ended(id).getAttempt()).isEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "3, false", "19, true"})
+    void neitherAQuerysAgeNorAPowerCutShortensTheOutageThatItOutlasts(int longAttempt, boolean powerCut) {
+        QueryId id = submit();
+        Consumer<Duration> waiting = powerCut ? groups::cutPower : groups::advance;
+        for (int attempt = 1; attempt < 20; attempt++) {
+            ledger.beat(claim());
+            waiting.accept(Duration.ofHours(attempt == longAttempt ? 1 : 0));
+            ledger.beat(claim().addGivenUp(held(id, attempt)));
+        }
+
+        assertHandedOnAfterAFailure(id, 20);
+    }
+
+    @Test
+    void aPowerCutDoesNotUseUpACommitsTime() {
+        QueryId id = submit();
+        ledger.beat(claim());
+        ledger.save(QueryCommand.Save.newBuilder()
+                .setId(id)
+                .setAttempt(1)
+                .setNumber(1)
+                .setCommitting(true));
+        groups.cutPower(Duration.ofDays(2));
+        groups.advance(Duration.ofMinutes(1));
+
+        assertHandedOnAfterAFailure(id, 2);
+    }
+
+    private void assertHandedOnAfterAFailure(QueryId id, int attempt) {
+        startWorker(_ -> {
+            throw Failure.UNAVAILABLE.because("the table's shard has no leader yet");
+        });
+
+        Query tried = await().until(
+                        () -> ledger.find(id).getQuery(),
+                        query -> query.getAttempt() >= attempt && query.getState() != Query.State.RUNNING);
+        assertThat(tried.getState()).isEqualTo(Query.State.QUEUED);
     }
 
     private static QueryCommand.Beat.Builder claim() {

@@ -11,7 +11,6 @@ import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.query.engine.StatementOutcome;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.Settings;
@@ -137,27 +136,6 @@ class WorkerTest extends ScriptedWorkers {
     }
 
     @ParameterizedTest
-    @CsvSource({"NOT_FOUND", "EXPIRED"})
-    void aReadWhosePinsALostRunReleasedStartsOverAfterARebuild(Failure pinIsGone) {
-        QueryId id = pinnedByADeadWorker("SELECT * FROM t");
-        groups.saveForRebuild(QueryLedger.SHARD).run();
-
-        startWorker(readerOf(pinIsGone));
-
-        assertThat(ended(id).getState()).isEqualTo(Query.State.FINISHED);
-        assertThat(released).contains(PINS);
-    }
-
-    @Test
-    void butWithoutARebuildItKeepsToItsSnapshots() {
-        QueryId id = pinnedByADeadWorker("SELECT * FROM t");
-
-        startWorker(readerOf(Failure.EXPIRED));
-
-        assertThat(ended(id).getProblem().getFailure()).isEqualTo("EXPIRED");
-    }
-
-    @ParameterizedTest
     @CsvSource({
         "SELECT * FROM t, EXPIRED",
         "SELECT 'never closed, EXPIRED",
@@ -219,16 +197,6 @@ class WorkerTest extends ScriptedWorkers {
         Query.State state = ledger.cancel(id).getQuery().getState();
 
         assertThat(state).isEqualTo(Query.State.CANCELLED);
-    }
-
-    private static Script readerOf(Failure pinIsGone) {
-        return attempt -> {
-            if (attempt.checkpoint().equals(PINS)) {
-                throw pinIsGone.because("the pin is gone");
-            }
-            attempt.save(ByteString.copyFromUtf8("new pins"));
-            return new StatementOutcome(true, 0, 0, 0);
-        };
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.tallyhouse.tests.sql;
 
 import static io.tallyhouse.harness.TestCluster.PATIENCE;
 import static io.tallyhouse.model.Failure.CONFLICT;
-import static io.tallyhouse.model.Failure.EXPIRED;
 import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.NO_SUCH_VIEW;
 import static io.tallyhouse.model.Failure.UNAVAILABLE;
@@ -11,28 +10,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tallyhouse;
-import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestNode;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Checkpoint;
-import io.tallyhouse.query.engine.statement.Sources;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -71,26 +64,6 @@ class SqlRerunsIT extends SqlTest {
                 .ignoreExceptionsInstanceOf(RequestException.class)
                 .until(() -> query.attempt().isQuery());
         assertThat(query.rows()).containsExactly("3|3");
-    }
-
-    @Test
-    void aRunningQueryExtendsItsPinsAndReleaseEndsThem() throws InvalidProtocolBufferException {
-        run("CREATE TABLE t AS SELECT 1 AS n");
-        TestEngine.Query query = engine.query(tenant, "SELECT max(sleep_ms(600000 * n)) FROM t");
-        Thread runner = Thread.startVirtualThread(() -> assertThatThrownBy(query::finish));
-        await().atMost(PATIENCE).until(() -> !query.checkpoint.isEmpty());
-        String pinId = Sources.pinIds(Checkpoint.parseFrom(query.checkpoint).getSourcesMap())
-                .getFirst();
-        // A renewal never shortens a lease, so this one only shows it.
-        Callable<Long> endMs = () -> tenant.rest()
-                .send("POST", tenant.prefix().to("pins", pinId, "renew"), Map.of("lease-seconds", 1), Resend.FREELY)
-                .required("expires-at-ms")
-                .asLong();
-
-        long inHalfADay = Instant.now().plus(Duration.ofHours(12)).toEpochMilli();
-        await().atMost(PATIENCE).until(endMs, ms -> ms > inHalfADay);
-        runner.interrupt();
-        await().atMost(PATIENCE).untilAsserted(() -> assertFails(EXPIRED, "the pin has ended", endMs::call));
     }
 
     @Test
@@ -455,18 +428,5 @@ class SqlRerunsIT extends SqlTest {
 
         assertThat(query.landed.rows()).isEqualTo(2);
         assertRows("SELECT count(*) FROM t", "2");
-    }
-
-    private static OutputStream dyingSink() {
-        return new OutputStream() {
-            @Override
-            public void write(int octet) {
-                die();
-            }
-        };
-    }
-
-    private static void die() {
-        throw UNAVAILABLE.because("the worker died");
     }
 }

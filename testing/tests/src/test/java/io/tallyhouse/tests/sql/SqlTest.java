@@ -11,6 +11,7 @@ import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.StatementOutcome;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -76,6 +77,19 @@ abstract class SqlTest {
                         refusal -> assertThat(refusal.failure())
                                 .as(refusal.getMessage())
                                 .isEqualTo(failure));
+    }
+
+    static void die() {
+        throw Failure.UNAVAILABLE.because("the worker died");
+    }
+
+    static OutputStream dyingSink() {
+        return new OutputStream() {
+            @Override
+            public void write(int octet) {
+                die();
+            }
+        };
     }
 
     Table table(String table) {

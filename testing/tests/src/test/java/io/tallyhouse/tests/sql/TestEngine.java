@@ -1,13 +1,16 @@
 package io.tallyhouse.tests.sql;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.bench.query.ArrowRows;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.query.engine.Attempt;
+import io.tallyhouse.query.engine.Checkpoint;
 import io.tallyhouse.query.engine.DuckEngine;
 import io.tallyhouse.query.engine.Statement;
 import io.tallyhouse.query.engine.StatementOutcome;
+import io.tallyhouse.query.engine.statement.Sources;
 import io.tallyhouse.runtime.Settings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -59,8 +62,17 @@ final class TestEngine implements AutoCloseable {
             try {
                 return attempt();
             } finally {
-                engine.release(tenant, checkpoint);
+                releasePins();
             }
+        }
+
+        void releasePins() {
+            engine.release(tenant, checkpoint);
+        }
+
+        String firstPinId() throws InvalidProtocolBufferException {
+            return Sources.pinIds(Checkpoint.parseFrom(checkpoint).getSourcesMap())
+                    .getFirst();
         }
 
         List<String> rows() {

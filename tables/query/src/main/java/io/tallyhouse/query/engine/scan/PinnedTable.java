@@ -81,6 +81,19 @@ public final class PinnedTable {
                 tenant, name, ask(tenant.rest(), route(tenant, pinId).to("renew"), Map.of(), Resend.FREELY));
     }
 
+    /** Renews the pin if it has not ended. */
+    public static boolean isAlive(Tenant tenant, String pinId) {
+        try {
+            tenant.rest().send("POST", route(tenant, pinId).to("renew"), Map.of(), Resend.FREELY);
+            return true;
+        } catch (RequestException failed) {
+            if (failed.failure() != Failure.NOT_FOUND && failed.failure() != Failure.EXPIRED) {
+                throw failed;
+            }
+            return false;
+        }
+    }
+
     /** Never fails: a pin that cannot be released ends with its lease. */
     public static void releaseQuietly(Tenant tenant, String pinId) {
         try {

@@ -19,12 +19,16 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a statement's names mean: each is looked up once, and a rerun takes the first attempt's word for it. */
 public final class Sources implements AutoCloseable {
     /** Either a table or a view. */
     record Found(
             TableIdentifier name, Source source, @Nullable PinnedTable table) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
 
     private static final Set<Failure> ABSENT =
             Set.of(Failure.NO_SUCH_TABLE, Failure.NO_SUCH_VIEW, Failure.NO_SUCH_NAMESPACE);
@@ -81,6 +85,17 @@ public final class Sources implements AutoCloseable {
                 extended.add(table.pinId());
             }
         }
+    }
+
+    /** For a query that will wait in the queue. It must not wait here too, since the catalog may be out of reach. */
+    public void renewInBackground() {
+        Thread.startVirtualThread(() -> {
+            try {
+                renew();
+            } catch (RequestException failed) {
+                LOG.debug("A query's pins were not extended: {}", failed.getMessage());
+            }
+        });
     }
 
     /** Releases the pins that no checkpoint has. */

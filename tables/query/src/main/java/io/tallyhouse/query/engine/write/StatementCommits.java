@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.write;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Renewing;
 import io.tallyhouse.client.http.Resend;
@@ -70,10 +71,10 @@ public final class StatementCommits {
                 .anyMatch(name -> name.startsWith("org.apache.iceberg."));
     }
 
-    /** The key is made only now, since the catalog refuses one that is an hour old, as a long query's id would be. */
+    /** The key is made only now, since the catalog may refuse one that is an hour old, as a long query's id would be. */
     public static Change seal(Tenant tenant, Change change) {
-        Change.Builder sealed =
-                change.toBuilder().setKey(newKey(tenant.rest().nodes().clock()).toString());
+        Change.Builder sealed = change.toBuilder()
+                .setKey(KeyLifetimes.forStatement(newKey(tenant.rest().nodes().clock())));
         if (!change.hasStoredBody() || change.getBody().size() <= MAX_INLINE_BYTES) {
             return sealed.clearStoredBody().build();
         }
@@ -98,7 +99,7 @@ public final class StatementCommits {
                             new RoutePath(change.getPath(), ""),
                             body,
                             Resend.WITH_KEY,
-                            UUID.fromString(change.getKey()));
+                            change.getKey());
             return change.getRows();
         } catch (RequestException refused) {
             if (change.getMayBeOvertaken() && refused.failure() == Failure.ALREADY_EXISTS) {
