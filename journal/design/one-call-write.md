@@ -74,6 +74,12 @@ table through a node pays a read and usually a command, as a two-step writer doe
 
 The upload is passed to the commit as known, so the store is not asked about it.
 
+Event batches later took over both savings, through `WritableTables`. That removed a quorum read from each batch, and a look-up and a read of the footer from each of its files.
+The gain was not timed. A post must not be refused for a column that has since been widened, so a refusal by a remembered definition is judged again by the present one.
+The price is that each node writes one batch twice after a table's definition changes.
+
+Rows are now decoded too, and [a small file's are decoded in the node](small-file-check.md).
+
 ## What is left behind
 
 Every refusal of a file comes before its first byte is stored. For that a rewrite keeps its output in memory, since its last row may be the bad one.

@@ -17,20 +17,18 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.StructLike;
 import org.apache.parquet.format.SchemaElement;
 
 /** Checks posted Parquet against its table, and gives the files to store: the same bytes, if the footer allows. */
 final class PostedFiles implements AutoCloseable {
-    /** Checking this much holds a virtual thread's carrier for milliseconds at worst. */
-    private static final int SMALL_FILE_BYTES = 128 << 10;
-
     private static final int CHECKING_THREADS = 8;
 
     /** Each may have a process that decodes for it. */
     private static final int REWRITING_THREADS = 4;
 
     private static final long SHAPES_BYTES = 96 << 20;
-    private static final int SHAPE_BYTES_PER_COLUMN = 250;
+    private static final int SHAPE_BYTES_PER_COLUMN = 450;
 
     private record Columns(TableId table, long definitionVersion, List<SchemaElement> stored) {
         int estimatedBytes() {
@@ -40,7 +38,8 @@ final class PostedFiles implements AutoCloseable {
         }
     }
 
-    private record Described(DataFile file, boolean mayBeTrusted) {}
+    /** @param isSettled its rows have been checked, or need not be */
+    private record Described(DataFile file, boolean isSettled) {}
 
     private final Cache<Columns, FileShape> shapes = Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -49,7 +48,7 @@ final class PostedFiles implements AutoCloseable {
             .build();
     private final Encoders checkers = new Encoders(CHECKING_THREADS);
     private final Encoders rewriters = new Encoders(REWRITING_THREADS);
-    private final ReaderProcesses readers = new ReaderProcesses(REWRITING_THREADS + 1);
+    private final ReaderProcesses readers = ReaderProcesses.forSingleFiles(REWRITING_THREADS + 1);
     private final Supplier<HomeGroups> homeGroups;
     private final Counter kept;
     private final Counter rewritten;
@@ -63,8 +62,10 @@ final class PostedFiles implements AutoCloseable {
     List<NewObject> prepare(TableId table, TableLayout layout, byte[] content, boolean trustFooter) {
         String location = NewObject.newLocation(table, homeGroups.get());
         Optional<NewObject> whole = withFooter(
-                        table, content, footer -> describe(shape(table, layout, footer), footer, location, trustFooter))
-                .flatMap(described -> trustFooter && described.mayBeTrusted()
+                        table,
+                        content,
+                        footer -> describe(layout, shape(table, layout, footer), footer, location, trustFooter))
+                .flatMap(described -> described.isSettled()
                         ? Optional.of(described.file())
                         : rewriters.run(table.tenant(), memory -> audit(table, layout, content, location, memory)))
                 .map(file -> new NewObject(FileEntries.of(table, layout, file), content));
@@ -88,21 +89,40 @@ final class PostedFiles implements AutoCloseable {
 
     /** Empty if the footer shows that the file must be rewritten. */
     private static Optional<Described> describe(
-            FileShape shape, PostedFooter footer, String location, boolean trustFooter) {
+            TableLayout layout, FileShape shape, PostedFooter footer, String location, boolean trustFooter) {
         // The Java client writes narrow columns until it has seen a widening, and a rewrite's limits could refuse its
         // file.
         if (shape.hasNarrowColumn() && !(trustFooter && footer.isByJava())) {
             return Optional.empty();
         }
+        boolean isTrusted = trustFooter && footer.hasChecksums() && !footer.mayHideNans() && !footer.mayRepeatKeys();
         return shape.describe(footer, location)
                 .filter(_ -> ArrowHints.arePlain(footer))
-                .map(file ->
-                        new Described(file, footer.hasChecksums() && !footer.mayHideNans() && !footer.mayRepeatKeys()));
+                .map(file -> isTrusted
+                        ? new Described(file, true)
+                        : shape.rowsIfSmall(footer)
+                                .flatMap(rows -> auditSmall(layout, shape, footer, rows, location))
+                                .map(audited -> new Described(audited, true))
+                                .orElse(new Described(file, false)));
+    }
+
+    /** Empty if anything is wrong. {@link #audit} then finds it again, so that every refusal comes from there. */
+    private static Optional<DataFile> auditSmall(
+            TableLayout layout, FileShape shape, PostedFooter footer, List<StructLike> rows, String location) {
+        // The file's size bounds the memory for its indexes.
+        FooterAudit audit = shape.audit(footer, _ -> {});
+        try {
+            rows.forEach(new ValueRules(layout.schema())::check);
+            rows.forEach(audit::add);
+        } catch (RuntimeException refusal) {
+            return Optional.empty();
+        }
+        return shape.describeIfTrue(footer, location, audit);
     }
 
     /** No request holds a decoded footer while it waits, so their memory is bounded by the threads that run. */
     private <T> T withFooter(TableId table, byte[] content, Function<PostedFooter, T> use) {
-        if (content.length <= SMALL_FILE_BYTES) {
+        if (content.length <= PostedFooter.SMALL_FILE_BYTES) {
             return use.apply(PostedFooter.of(content));
         }
         return checkers.run(table.tenant(), memory -> {
@@ -118,7 +138,7 @@ final class PostedFiles implements AutoCloseable {
         FileShape shape = shape(table, layout, rows.footer());
         FooterAudit audit = shape.audit(rows.footer(), memory::use);
         rows.forEach(readers, (row, _) -> audit.add(row));
-        return audit.holds() ? shape.describe(rows.footer(), location, audit.floats()) : Optional.empty();
+        return shape.describeIfTrue(rows.footer(), location, audit);
     }
 
     private FileShape shape(TableId table, TableLayout layout, PostedFooter footer) {

@@ -28,9 +28,6 @@ import org.apache.iceberg.StructLike;
 
 /** Reads the files that its parent names, and sends it their rows or why it cannot. It ends when its parent does. */
 public final class ReaderMain {
-    /** The writer buffers some dozens of rows between looks at its size. */
-    private static final long MAX_ROW_BYTES = 4 << 20;
-
     /** Fits in a pipe, so the next rows are decoded while the parent writes these. */
     private static final int BATCH_BYTES = 48 << 10;
 
@@ -94,7 +91,7 @@ public final class ReaderMain {
     }
 
     private void add(StructLike row, int position) {
-        checkArgument(HeapBytes.of(row) <= MAX_ROW_BYTES, "its row %s is of over 4 MB", position);
+        HeapBytes.requireSmallRow(row, position);
         try {
             RowCodec.write(encoder, row);
             if (batch.size() >= BATCH_BYTES) {

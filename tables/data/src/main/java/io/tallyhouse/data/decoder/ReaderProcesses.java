@@ -42,6 +42,7 @@ public final class ReaderProcesses implements AutoCloseable {
     private record Idle(ReaderProcess reader, long sinceNanos) {}
 
     private final long heapBytes;
+    private final boolean reserves;
     private final Lock roomy = new ReentrantLock(true);
     private final Deque<Idle> idle = new ArrayDeque<>();
     private int lent;
@@ -50,8 +51,18 @@ public final class ReaderProcesses implements AutoCloseable {
 
     /** Starts a process only when one is needed, so there are never more than there are threads. */
     public ReaderProcesses(int threads) {
+        this(threads, true);
+    }
+
+    private ReaderProcesses(int threads, boolean reserves) {
+        this.reserves = reserves;
         this.heapBytes =
                 Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / threads, MIN_HEAP_BYTES, MAX_HEAP_BYTES);
+    }
+
+    /** For readings that no other of their table follows. Reserving a process after each would allow it under 500 a second. */
+    public static ReaderProcesses forSingleFiles(int threads) {
+        return new ReaderProcesses(threads, false);
     }
 
     /** Returns false if the reading ended the process that tried it. */
@@ -107,7 +118,7 @@ public final class ReaderProcesses implements AutoCloseable {
         while (true) {
             idle.removeIf(each -> !each.reader().isReady());
             long patienceNanos = patienceLeftNanos(sinceNanos);
-            long freeBeforeNanos = System.nanoTime() - (patienceNanos > 0 ? RESERVED.toNanos() : 0);
+            long freeBeforeNanos = System.nanoTime() - (reserves && patienceNanos > 0 ? RESERVED.toNanos() : 0);
             // The last one used is the likeliest to have its code compiled.
             Optional<Idle> best = idle.stream()
                     .filter(each -> each.reader().knows(layout))
@@ -129,7 +140,7 @@ public final class ReaderProcesses implements AutoCloseable {
         }
     }
 
-    /** Waking for each file that is put back would cost more than looking this often. */
+    /** Among jobs, waking for each file that is put back would cost more than looking this often. */
     private void pause() {
         try {
             TimeUnit.NANOSECONDS.timedWait(this, RESERVED.toNanos());
@@ -153,6 +164,9 @@ public final class ReaderProcesses implements AutoCloseable {
             reader.end();
         } else {
             idle.addFirst(new Idle(reader, System.nanoTime()));
+            if (!reserves) {
+                notifyAll();
+            }
         }
     }
 }

@@ -24,12 +24,25 @@ public final class PackedRuns {
             if (each != null) {
                 unpack(runs, width, stored, count / stored, each);
             }
-            // Some writers leave out the padding of the last run.
-            long bytes = isPacked ? (header >> 1) * width : Math.ceilDiv(width, Byte.SIZE);
-            runs.position(runs.position() + (int) Math.min(bytes, runs.remaining()));
+            skipRun(runs, header, width);
             left -= count;
         }
         return true;
+    }
+
+    /** How many values the runs in the rest of the buffer say that they hold. Negative if one is malformed. */
+    static long claimedValues(ByteBuffer runs, int width) {
+        long values = 0;
+        while (runs.hasRemaining()) {
+            long header = varint(runs);
+            // Parquet's decoder takes an empty run for an endless one.
+            if (header >> 1 <= 0 || header > Integer.MAX_VALUE) {
+                return -1;
+            }
+            values += (header >> 1) * ((header & 1) == 1 ? Byte.SIZE : 1);
+            skipRun(runs, header, width);
+        }
+        return values;
     }
 
     /** Negative if it is malformed. */
@@ -43,6 +56,12 @@ public final class PackedRuns {
             }
         }
         return -1;
+    }
+
+    /** Some writers leave out the padding of the last run. */
+    private static void skipRun(ByteBuffer runs, long header, int width) {
+        long bytes = (header & 1) == 1 ? (header >> 1) * width : Math.ceilDiv(width, Byte.SIZE);
+        runs.position(runs.position() + (int) Math.min(bytes, runs.remaining()));
     }
 
     private static void unpack(ByteBuffer run, int width, int stored, int times, Visitor each) {

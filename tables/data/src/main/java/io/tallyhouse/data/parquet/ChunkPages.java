@@ -3,6 +3,7 @@ package io.tallyhouse.data.parquet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tallyhouse.data.pages.PageFit;
+import io.tallyhouse.data.pages.Unpacker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ import org.apache.parquet.column.page.DataPageV2;
 import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.DictionaryPageHeader;
@@ -32,16 +34,16 @@ final class ChunkPages implements PageReader {
     private final ColumnMetaData chunk;
     private final ColumnDescriptor column;
     private final boolean mayBePadded;
-    private final PageCodecs codecs;
+    private final Unpacker unpacker;
     private final Queue<Page> pages = new ArrayDeque<>(2);
     private @Nullable Page dictionary;
 
     ChunkPages(
-            ColumnMetaData chunk, ColumnDescriptor column, boolean mayBePadded, ByteBuffer bytes, PageCodecs codecs) {
+            ColumnMetaData chunk, ColumnDescriptor column, boolean mayBePadded, ByteBuffer bytes, Unpacker unpacker) {
         this.column = column;
         this.mayBePadded = mayBePadded;
         this.chunk = chunk;
-        this.codecs = codecs;
+        this.unpacker = unpacker;
         long values = 0;
         while (values < chunk.num_values) {
             Page page = next(bytes);
@@ -104,9 +106,10 @@ final class ChunkPages implements PageReader {
         ByteBuffer body = page.body();
         int levelBytes = header.repetition_levels_byte_length + header.definition_levels_byte_length;
         ByteBuffer values = body.slice(levelBytes, body.remaining() - levelBytes);
-        ByteBuffer plain = header.is_compressed && values.hasRemaining()
-                ? held(codecs.decompress(chunk.codec, values, page.header().uncompressed_page_size - levelBytes))
-                : values;
+        CompressionCodec codec =
+                header.is_compressed && values.hasRemaining() ? chunk.codec : CompressionCodec.UNCOMPRESSED;
+        ByteBuffer plain =
+                held(unpacker.unpackValues(codec, values, page.header().uncompressed_page_size - levelBytes));
         ByteBuffer levels = body.slice(header.repetition_levels_byte_length, header.definition_levels_byte_length);
         new PageFit(column, header.num_values, header.encoding).require(levels, plain);
         return DataPageV2.uncompressed(
@@ -130,7 +133,7 @@ final class ChunkPages implements PageReader {
     }
 
     private BytesInput whole(Page page) {
-        return codecs.decompress(chunk.codec, page.body(), page.header().uncompressed_page_size);
+        return unpacker.unpack(column, chunk.codec, page.header(), page.body());
     }
 
     private static Page next(ByteBuffer bytes) {

@@ -54,6 +54,7 @@ final class ColumnFit {
     private final TableLayout layout;
     private final MetricsConfig statistics;
     private final List<Leaf> leaves = new ArrayList<>();
+    private MessageType withIds = new MessageType("unread");
     private int position;
     private boolean isStandard = true;
     private boolean hasNarrowColumn;
@@ -82,6 +83,7 @@ final class ColumnFit {
                     .getSchema();
             TableColumns names = TableColumns.of(naming(columns, layout));
             MessageType identified = names.identify(stored, "the file");
+            fit.withIds = identified;
             fit.struct(stored, identified, layout.schema().asStruct(), new Way(false, false, false));
             for (Type column : new Decoder(identified, layout.schema(), layout.defaultSpec()).converted()) {
                 throw refusal(
@@ -121,6 +123,11 @@ final class ColumnFit {
         NameHistory latest = NameHistories.withPresentKeepers(claimed.build(), schema);
         // A name that is still reused has been taken over in another case.
         return latest.getReusesNames() || latest.getAwaitsMapping() ? NameHistory.getDefaultInstance() : latest;
+    }
+
+    /** The file's columns, with the table's field ids. */
+    MessageType withIds() {
+        return withIds;
     }
 
     List<Leaf> leaves() {

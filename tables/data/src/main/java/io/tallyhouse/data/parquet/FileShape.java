@@ -19,6 +19,7 @@ import org.apache.iceberg.MetricsModes;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.ColumnChunk;
@@ -46,6 +47,7 @@ public final class FileShape {
     private final int specId;
     private final List<PartitionField> partitionFields;
     private final Partitioner partitioner;
+    private final SmallFileReader smallFiles;
 
     /** Refuses columns that do not fit the table. */
     public FileShape(PostedFooter footer, TableLayout layout) {
@@ -54,6 +56,7 @@ public final class FileShape {
         this.hasNarrowColumn = fit.hasNarrowColumn();
         this.leaves = List.copyOf(fit.leaves());
         this.schema = layout.schema();
+        this.smallFiles = new SmallFileReader(fit.withIds(), schema);
         this.specId = layout.defaultSpec().specId();
         this.partitionFields = layout.defaultSpec().fields();
         this.partitioner = new Partitioner(layout.defaultSpec());
@@ -86,13 +89,23 @@ public final class FileShape {
         return new FooterAudit(footer, leaves, schema, memory);
     }
 
+    /** The file's rows, if it is safe and quick to decode them here. Otherwise only a reader process may, and can say what is wrong. */
+    public Optional<List<StructLike>> rowsIfSmall(PostedFooter footer) {
+        return smallFiles.read(footer);
+    }
+
     /** By the footer alone. Empty if the file's rows must be written anew. */
     public Optional<DataFile> describe(PostedFooter footer, String location) {
         return describe(footer, location, Map.of());
     }
 
+    /** @param audit has had all of the rows. Unless it holds, they must be written anew */
+    public Optional<DataFile> describeIfTrue(PostedFooter footer, String location, FooterAudit audit) {
+        return audit.holds() ? describe(footer, location, audit.floats()) : Optional.empty();
+    }
+
     /** @param floats by field id, where they have been measured */
-    public Optional<DataFile> describe(PostedFooter footer, String location, Map<Integer, FloatColumn> floats) {
+    private Optional<DataFile> describe(PostedFooter footer, String location, Map<Integer, FloatColumn> floats) {
         if (!isStandard
                 || !footer.isUnambiguous()
                 || footer.hasEmptyGroups()

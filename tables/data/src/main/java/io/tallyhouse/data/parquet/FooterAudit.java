@@ -60,7 +60,7 @@ public final class FooterAudit {
     }
 
     /** By field id. */
-    public Map<Integer, FloatColumn> floats() {
+    Map<Integer, FloatColumn> floats() {
         return floats;
     }
 

@@ -1,5 +1,7 @@
 package io.tallyhouse.data.parquet;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Map;
@@ -12,7 +14,14 @@ public final class HeapBytes {
     private static final long NUMBER = 32;
     private static final long CONTAINER = 96;
 
+    /** The writer buffers some dozens of rows between looks at its size. */
+    private static final long MAX_ROW_BYTES = 4 << 20;
+
     private HeapBytes() {}
+
+    public static void requireSmallRow(StructLike row, int position) {
+        checkArgument(of(row) <= MAX_ROW_BYTES, "its row %s is of over 4 MB", position);
+    }
 
     public static long of(@Nullable Object value) {
         return switch (value) {

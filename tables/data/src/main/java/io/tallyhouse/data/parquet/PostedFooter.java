@@ -38,6 +38,9 @@ import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
  * allocates whatever a length says, and keeps every column name that it has seen for the life of the process.
  */
 public final class PostedFooter {
+    /** Checking this much holds a virtual thread's carrier for milliseconds at worst. */
+    public static final int SMALL_FILE_BYTES = 128 << 10;
+
     private static final int MAX_BYTES = 4 << 20;
 
     /** The most that a byte of a footer takes on the heap once it is decoded. */
@@ -59,6 +62,7 @@ public final class PostedFooter {
     private final List<RowGroup> groups = new ArrayList<>();
     private final List<SchemaElement> leaves = new ArrayList<>();
     private long values;
+    private int pageCount;
     private long pageBytes;
     private boolean hasChecksums = true;
     private boolean isUnambiguous = true;
@@ -139,6 +143,14 @@ public final class PostedFooter {
     /** Whether nothing in the footer or the pages' headers is unknown or at odds, and so left to each reader to judge. */
     boolean isUnambiguous() {
         return isUnambiguous;
+    }
+
+    int pages() {
+        return pageCount;
+    }
+
+    StoredFile stored() {
+        return new StoredFile(file, metadata);
     }
 
     int fileBytes() {
@@ -300,6 +312,7 @@ public final class PostedFooter {
             int inPage = values(page);
             require(inPage >= 0, "a page's count of values is negative");
             count += inPage;
+            pageCount++;
             kinds.add(PageKind.of(page));
         }
         hasPlainValues &= kinds.stream()

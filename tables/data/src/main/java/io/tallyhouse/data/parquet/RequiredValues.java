@@ -6,6 +6,7 @@ import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.google.common.io.LittleEndianDataInputStream;
 import io.tallyhouse.data.columns.Footers;
+import io.tallyhouse.data.pages.ChunkWindow;
 import io.tallyhouse.data.pages.PackedRuns;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
 import io.tallyhouse.data.columns.BoundedThrift;
+import io.tallyhouse.data.pages.Unpacker;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -24,6 +25,7 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TBase;
 import shaded.parquet.org.apache.thrift.TException;
 
@@ -40,7 +42,9 @@ final class StoredFile {
     /** The footer's length and the magic number. */
     private static final int TRAILER_BYTES = 8;
 
-    private final SeekableInputStream content;
+    /** Null if the tail is the whole file. */
+    private final @Nullable SeekableInputStream content;
+
     private final long sizeBytes;
     private final byte[] tail;
     private final FileMetaData footer;
@@ -57,12 +61,20 @@ final class StoredFile {
         this.footer = decode(bytes(sizeBytes - TRAILER_BYTES - footerBytes, footerBytes), new FileMetaData());
     }
 
+    /** For a file in memory, whose footer has been decoded. */
+    StoredFile(byte[] whole, FileMetaData footer) {
+        this.content = null;
+        this.sizeBytes = whole.length;
+        this.tail = whole;
+        this.footer = footer;
+    }
+
     FileMetaData footer() {
         return footer;
     }
 
     /** Fetches these columns of a row group, and neighbours among them together. */
-    PageReadStore pages(RowGroup group, List<ColumnDescriptor> columns, PageCodecs codecs) throws IOException {
+    PageReadStore pages(RowGroup group, List<ColumnDescriptor> columns, Unpacker unpacker) throws IOException {
         Map<List<String>, ColumnChunk> byPath = HashMap.newHashMap(group.columns.size());
         for (ColumnChunk chunk : group.columns) {
             if (chunk.isSetMeta_data() && !chunk.isSetCrypto_metadata()) {
@@ -91,7 +103,7 @@ final class StoredFile {
             for (ColumnMetaData chunk : wanted.subList(first, next)) {
                 ByteBuffer own = run.slice((int) (start(chunk) - start), Math.toIntExact(chunk.total_compressed_size));
                 ColumnDescriptor column = requireNonNull(described.get(chunk.path_in_schema));
-                pages.put(chunk.path_in_schema, new ChunkPages(chunk, column, mayBePadded, own, codecs));
+                pages.put(chunk.path_in_schema, new ChunkPages(chunk, column, mayBePadded, own, unpacker));
             }
         }
         return new Group(group.num_rows, pages);
@@ -124,7 +136,7 @@ final class StoredFile {
 
     private byte[] fetch(long offset, int length) throws IOException {
         byte[] range = new byte[length];
-        content.seek(offset);
+        requireNonNull(content).seek(offset);
         ByteStreams.readFully(content, range);
         return range;
     }

@@ -1,4 +1,4 @@
-package io.tallyhouse.data.parquet;
+package io.tallyhouse.data.pages;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -7,10 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** Holds a part of a column chunk at a time, so that the rest need not be fetched. Offsets are those in the chunk. */
-final class ChunkWindow {
+public final class ChunkWindow {
     private static final int USUAL_BYTES = 8 << 20;
 
-    interface Fetch {
+    public interface Fetch {
         ByteBuffer bytes(long offset, long length);
     }
 
@@ -19,16 +19,16 @@ final class ChunkWindow {
     private ByteBuffer held = ByteBuffer.allocate(0);
     private long heldFrom;
 
-    ChunkWindow(long sizeBytes, Fetch fetch) {
+    public ChunkWindow(long sizeBytes, Fetch fetch) {
         this.sizeBytes = sizeBytes;
         this.fetch = fetch;
     }
 
-    ByteBuffer upTo(long offset, int length) {
+    public ByteBuffer upTo(long offset, int length) {
         return exactly(offset, (int) Math.min(length, sizeBytes - offset));
     }
 
-    ByteBuffer exactly(long offset, int length) {
+    public ByteBuffer exactly(long offset, int length) {
         checkArgument(offset >= 0 && length >= 0 && length <= sizeBytes - offset, "a page lies outside its column");
         if (offset < heldFrom || offset + length > heldFrom + held.limit()) {
             held = fetch.bytes(offset, Math.min(Math.max(length, USUAL_BYTES), sizeBytes - offset));
@@ -37,7 +37,7 @@ final class ChunkWindow {
         return held.slice((int) (offset - heldFrom), length).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    InputStream stream(long offset, int length) {
+    public InputStream stream(long offset, int length) {
         return new InputStream() {
             private int done;
 
