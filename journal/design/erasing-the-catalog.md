@@ -50,3 +50,15 @@ One leftover remains until the next start: half a copy for mending, if the damag
 
 A raw search misses what RocksDB has compressed, so the test also reads each file's rows. It partitions by the marker, and removes it by `DELETE`, `UPDATE`, emptying the
 table and replacing it. No live row kept it. By reading, a remembered refusal can quote a value, and goes with its request key.
+
+## What it costs commits
+
+This is not settled. `ReplicationBenchmark#latencyBesideErasure` ran once each way, at 2,000 commands a second over 500 MB of rows. Three nodes and the client shared four cores
+with other work, and the machine's load average was about 215. A second pair was cut off by our time limit.
+
+| | p50 | p99 | p99.9 |
+|---|---|---|---|
+| no purge | 3.3 ms | 16.9 ms | 27.2 ms |
+| a limit of 60 s, at which every node purges all the time | 4.5 ms | 26.0 ms | 47.6 ms |
+
+One pair on such a machine cannot tell a cost from noise, so it must be repeated on a quiet one. If the cost is real, a purge has hours to spare and can take a slower pace of its own.
