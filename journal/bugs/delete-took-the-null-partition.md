@@ -50,6 +50,6 @@ The fix belongs in `SparkV2Filters`, which adds a test for null to `NOT IN` but 
 
 **Cost.** A table has a series of manifests for each mixture of null fields that it holds. That was not measured.
 
-**Tests.** `SparkIT#aDeleteOfOldPartitionsKeepsTheNullOne` failed without the fix. So did `#norDoesItBringBackThatPartitionsDeletedRows` without the rule for delete files. `NullPartitionsTest` covers merged manifests, delete files and 600 mixtures.
-`SparkIT#aDeleteByAnyConditionKeepsTheNullPartition` and `#andTheNullsOfAFileWhoseOtherRowsAllMatch` cover the second fix, as does `#generatedStatementsDoWhatTheyDoWithoutIceberg`.
+**Tests.** `SparkNullsContract#aDeleteOfOldPartitionsKeepsTheNullOne` failed without the fix. So did `#norDoesItBringBackThatPartitionsDeletedRows` without the rule for delete files. `NullPartitionsTest` covers merged manifests, delete files and 600 mixtures.
+`SparkNullsContract#aDeleteByAnyConditionKeepsTheNullPartition` and `#andTheNullsOfAFileWhoseOtherRowsAllMatch` cover the second fix, as does `#generatedStatementsDoWhatTheyDoWithoutIceberg`.
 `#withTheManualsSettingEachOfThemKeepsTheNulls` covers the setting.

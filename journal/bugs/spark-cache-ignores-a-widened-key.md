@@ -16,4 +16,4 @@ for each equality delete whose key has a `long` or a `double`. The price is a fa
 | Show the file under a new path after each widening | A snapshot from before the widening is read with the new type while it is the head, and with the old type by time travel. Both use one manifest list, so they would still share a path. |
 | Refuse the widening while equality deletes use the column | A table that Flink upserts into nearly always has some, so it could never be widened. |
 
-**Test.** `SparkIT#anEqualityDeleteOutlastsTheWideningOfItsKey` runs as a writer, as a reader and with the server's plans, at the head and by time travel.
+**Test.** `SparkNullsContract#anEqualityDeleteOutlastsTheWideningOfItsKey` runs as a writer, as a reader and with the server's plans, at the head and by time travel.

@@ -17,4 +17,4 @@ We ran Spark 4.1 on Iceberg's own Hadoop catalog, with no Tallyhouse, and got th
 
 **What is left.** Iceberg still prunes a partition of `-0.0` for `p = 0`, before Spark sees its rows. Readers take the column's value from the partition, so showing it as `0.0` would change the stored value. `p + 0 = 0` finds the rows.
 
-**Tests.** `SparkIT#aSelectJudgesAPartitionAsItWouldItsRows` covers the fix, for writers and readers. `#aSelectOfZeroFindsNegativeZero` is expected to fail.
+**Tests.** `SparkNullsContract#aSelectJudgesAPartitionAsItWouldItsRows` covers the fix, for writers and readers. `#aSelectOfZeroFindsNegativeZero` is expected to fail.

@@ -23,14 +23,30 @@ An independent tester (a model) emulated that with table properties and spec cha
 A void field's value is null, so a partition has the same values under both specs. A position delete that Spark writes under a copy maps back by its id alone, and the other fields still prune.
 The ids are negative, so clients go on numbering new specs rightly. The number of copies doubles with each field, which is why only specs of up to five fields get them all.
 
-A commit is compared with the parent's list of the sender's own series, by path. So hidden bounds never reach the catalog's rows, and PyIceberg is shown what it always was.
+A commit is compared, by path, with the parent's list of the series whose manifests it has kept. So hidden bounds never reach the catalog's rows, and PyIceberg is shown what it always was.
 That matters, because [hiding bounds from PyIceberg lost rows](../bugs/pyiceberg-delete-drops-a-file-with-a-null.md).
+
+## Who is given which list
+
+The first version gave these lists to every Java client that may write, because the catalog cannot tell Spark from the others. That broke Flink, Trino and any program that deletes by a filter.
+Storage can tell them apart: the AWS SDK puts the version of any Scala on its class path into its `User-Agent` (seen in 2.29 and 2.54). A list is fetched from storage, and nothing records its length, so one name can have three contents.
+
+| the reader of a guarded list | what it gets |
+|---|---|
+| The Java SDK without Scala | The plain list. |
+| Scala 2.12, as in Flink's distribution | Guarded manifests under their true specs. The hidden bounds still protect a Spark 3. |
+| Anything else | Guarded manifests under void specs. |
+
+That is a guess, so a wrong one must be loud. Spark's delete copies each entry that it drops into a manifest of its own, with the spec and the statistics that it saw.
+The server reads those entries, and refuses the delete if one shows a null that the guards would have hidden.
 
 ## Weighed by reading Iceberg's code, and not built
 
 | option | why not |
 |---|---|
 | One spare spec with no fields | A client reuses its id when it drops its last partition field. Files under it lose their other partition values, and their equality deletes apply to the whole table. |
+| A copy with no fields, for wholly null partitions | Flink could read it. But a Java program that reads a partition value by position would fail, and deletes by a filter would still fail. |
+| A `bucket[1]` field in the place of `void`, so that a static overwrite can rule the file out | `IS NULL` finds the file only if the field's value is null, and then `<>` matches it too. |
 | Copy each manifest as it is read | Java trusts the length in the list, so a node would have to copy every manifest before it could serve the list. |
 | An extra file that never matches as a whole | It must claim a row to be planned, which spoils `count(*)`. Every overwrite by a filter would fail on it. |
 | Refuse every drop of a null partition | `DELETE WHERE a IS NULL` could never run. It is kept for the few partitions that cannot be relisted. |
@@ -39,15 +55,13 @@ That matters, because [hiding bounds from PyIceberg lost rows](../bugs/pyiceberg
 
 - **Equality deletes under a wholly void spec apply everywhere.** So a wholly null partition that has any keeps its true spec. A job that planned before the first such delete then misses it in its check for conflicts.
   We reasoned that the job would fail to find its file. `SparkGuardsTest` showed that it committed, since Iceberg trusts a manifest whose path it has seen. A relisted manifest now has another name.
-- **Trino 476 fails on a wholly void spec** with `No partition data for partitioned table`, and cannot send a header. `AllEnginesIT` found it. A client with Iceberg 1.10 or older that asks for vended credentials now gets no guards.
-  An older Spark that sends that header must ask for them.
-- **Flink 2.1 fails on such a spec too,** when it serializes a split, so the manual gives it the header. A copy with no fields should suit both engines. We have not built it:
-  the server would also have to translate that copy's id when a client reuses it for an unpartitioned table.
-- **A dynamic overwrite looks for files under the true spec,** so it would have kept the old rows of a null partition. The server removes them. It cannot know of the client's optional checks for conflicts, or of `validateAppendOnly`, so those miss that partition.
-- **A program may remove a file by the object that it once appended.** Relisted manifests have no ranges, so Iceberg opens them and finds the file by its path.
-
-By reading, one gap is left. A job that planned while a null partition had its true spec, and commits once it is relisted, does not see a position delete that came meanwhile and names several data files.
-That takes a job that spans the upgrade, or the removal of the partition's last equality delete.
+- **Trino 476 and Flink 2.1 fail on a file of a wholly void spec,** with `No partition data for partitioned table` and `Invalid partition data`. `AllEnginesIT` found both.
+  We first recognised Trino by its version of Iceberg and gave Flink a header. The `User-Agent` replaced both.
+- **A dynamic overwrite looks for files and conflicts under the true spec.** We first had the server remove the files that it missed, which [skipped the client's checks](../bugs/guards-hid-conflicts.md).
+  Only the client knows which checks it was asked for, and refusing every such overwrite would break a common job. So the server refuses it once, and a cookie makes the retry's load name plain lists.
+- **Relisted manifests had no ranges,** so that a program could remove a file by the object that it once appended. That let a rewrite that planned under the true spec commit without seeing new deletes, and Spark's `manifests` table threw on it.
+  We began to list conflict marks under both specs, and dropped that when keeping the ranges cured both. A Scala program's delete or overwrite now takes the same retry.
+- **Spark's executors can take the specs from the metadata file,** which had no void ones, so `remove-dangling-deletes` threw. An independent tester (a model) found this and the `manifests` fault. A guarded load of a partitioned table now names a file that has them.
 
 ## Evidence
 
@@ -57,5 +71,5 @@ That is a fault of its own, which the manual now lists. With the guards off, thr
 
 ## The price
 
-A table that is read both with and without `all` is rendered and stored twice. Guarded scans cannot prune by columns with nulls, and `count(*)` by partition reads files. None of these was timed.
+A table that both a guarded Spark and another engine read is rendered and stored twice. Guarded scans cannot prune by columns with nulls, and `count(*)` by partition reads files. None of these was timed.
 A static overwrite fails aloud beside a null partition. We found no way round that: whatever lets Iceberg rule a file out for `a = 1` also lets it drop that file for `a <> 1`.

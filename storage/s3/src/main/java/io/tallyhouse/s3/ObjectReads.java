@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 
 /** GetObject and HeadObject. */
@@ -63,7 +64,10 @@ record ObjectReads(ObjectStore store, RenderedObjects rendered) {
             return Optional.empty();
         }
         return path.startsWith(RenderedObjects.DIRECTORY)
-                ? rendered.resolve(call.grant().table(), path)
+                ? rendered.resolve(
+                        call.grant().table(),
+                        path,
+                        Objects.requireNonNullElse(call.exchange().header(HttpHeaderNames.USER_AGENT), ""))
                 : store.find(call.key()).map(FoundObject::stored);
     }
 

@@ -78,7 +78,7 @@ public final class Front implements AutoCloseable {
 
     public Front(ObjectStore store, Map<String, String> settings) {
         this.store = store;
-        RenderedObjects rendered = (table, path) -> Optional.ofNullable(renderings.get(table.keyPrefix() + path))
+        RenderedObjects rendered = (table, path, _) -> Optional.ofNullable(renderings.get(table.keyPrefix() + path))
                 .flatMap(store::stat)
                 .map(FoundObject::stored);
         Admission admission = new Admission(new Settings(settings), System::nanoTime, meters);

@@ -6,7 +6,6 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.FileScan;
-import io.tallyhouse.model.catalog.PartitionId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -24,15 +23,6 @@ public record DeleteTargets(Function<FileScan, FilePage> files, long snapshotId)
 
     public void forEachWithStatistics(List<FileEntry> deletes, BiConsumer<FileEntry, List<FileEntry>> action) {
         forEach(wholeSnapshot().build(), deletes, action);
-    }
-
-    /** Passes the data and delete files of one partition, without their statistics. */
-    public void forEachIn(PartitionId partition, Consumer<FileEntry> action) {
-        list(wholeSnapshot().setWithoutStatistics(true).setPartition(partition), file -> {
-            if (DeleteScope.partitionOf(file).equals(partition)) {
-                action.accept(file);
-            }
-        });
     }
 
     /** Those that the snapshot has, with their statistics. */

@@ -2,7 +2,9 @@ package io.tallyhouse.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallyhouse.iceberg.compat.ListReader;
 import io.tallyhouse.iceberg.compat.NullPartitionLists;
+import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableListings;
@@ -51,11 +53,11 @@ final class PromisedFiles implements RenderedObjects {
     }
 
     @Override
-    public Optional<FoundObject> resolve(TableId table, String shownPath) {
+    public Optional<FoundObject> resolve(TableId table, String shownPath, String userAgent) {
         String path = NullPartitionLists.original(shownPath);
         try {
             return PromisedNames.parseList(path)
-                    .map(name -> manifestList(table, name))
+                    .map(name -> manifestList(table, name, ListReader.of(userAgent)))
                     .or(() -> PromisedNames.parseTail(path)
                             .flatMap(name ->
                                     lists.tailManifest(table, hold(table, name).getDefinition(), path)))
@@ -70,17 +72,17 @@ final class PromisedFiles implements RenderedObjects {
 
     private Optional<StoredObject> stored(TableId table, String path) {
         return TableVersion.ofPath(path)
-                .map(version -> metadataFile(table, version))
+                .map(version -> metadataFile(table, version, path))
                 .or(() -> PromisedNames.isEmptyList(path) ? Optional.of(emptyList(table)) : Optional.empty())
                 .or(() -> renderings.store().find(TablePaths.key(table, ConflictMarks.storedPath(path))));
     }
 
-    private FoundObject manifestList(TableId table, PromisedNames.ListName name) {
+    private FoundObject manifestList(TableId table, PromisedNames.ListName name, ListReader reader) {
         TableDescription now = hold(table, name);
         if (name.edition() > Definitions.edition(now.getDefinition())) {
             throw Failure.NOT_FOUND.because("the table has had no edition " + name.edition());
         }
-        return lists.file(table, now, name);
+        return lists.file(table, now, name, reader);
     }
 
     private TableDescription hold(TableId table, PromisedNames.ListName name) {
@@ -90,8 +92,9 @@ final class PromisedFiles implements RenderedObjects {
                 .orElseGet(() -> new SnapshotHolds(catalog).holdIfListed(table, name.snapshotId()));
     }
 
-    private StoredObject metadataFile(TableId table, TableVersion version) {
-        return renderings.once(table, version.snapshotId(), version.definitionVersion(), version.path(), file -> {
+    private StoredObject metadataFile(TableId table, TableVersion version, String path) {
+        SparkGuards guards = path.equals(version.guardedPath()) ? SparkGuards.SELECTS : SparkGuards.NONE;
+        return renderings.once(table, version.snapshotId(), version.definitionVersion(), path, file -> {
             TableDescription now = catalog.tables().describe(TableRef.byId(table));
             if (version.snapshotId() > now.getHead().getSnapshotId()) {
                 throw Failure.NOT_FOUND.because("the table never had the version " + version);
@@ -100,7 +103,9 @@ final class PromisedFiles implements RenderedObjects {
             String json = now.getHead().getIsView()
                     ? ViewMetadataParser.toJson(Views.metadata(table, definition))
                     : JsonUtil.generate(
-                            listings.of(table, version, definition, now.getWriterMarkersList())::writeMetadata, false);
+                            listings.of(table, version, definition, now.getWriterMarkersList())
+                                    .with(guards)::writeMetadata,
+                            false);
             try (OutputStream out = file.create()) {
                 out.write(json.getBytes(UTF_8));
             } catch (IOException problem) {

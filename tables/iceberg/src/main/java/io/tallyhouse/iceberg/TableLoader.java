@@ -3,7 +3,6 @@ package io.tallyhouse.iceberg;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
-import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.EncodedListings;
 import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableListing;
@@ -53,16 +52,10 @@ public final class TableLoader {
 
     /** Holds the current snapshot. Its manifest list is rendered only if it is read. */
     public TableListing load(TableRef table) {
-        return load(table, SparkGuards.NONE);
-    }
-
-    public TableListing load(TableRef table, SparkGuards guards) {
-        KnownTable known = Objects.requireNonNullElse(listed.getIfPresent(table.id()), UNKNOWN);
-        String noteName = ManifestLists.noteName(known.getRenderingName(), guards.coverManifests());
-        Pins.Loaded loaded = catalog.pins()
-                .load(table, known.toBuilder().setRenderingName(noteName).build());
+        Pins.Loaded loaded =
+                catalog.pins().load(table, Objects.requireNonNullElse(listed.getIfPresent(table.id()), UNKNOWN));
         holds.remember(table.id(), loaded.table());
-        TableListing listing = listings.of(table.id(), loaded).with(guards);
+        TableListing listing = listings.of(table.id(), loaded);
         loaded.rendering().ifPresent(note -> lists.expect(listing, note));
         return noted(listing);
     }
@@ -73,7 +66,7 @@ public final class TableLoader {
                 KnownTable.newBuilder()
                         .setDefinitionVersion(listing.definition().getVersion())
                         .setSnapshotId(listing.snapshotId())
-                        .setRenderingName(ManifestLists.plainNoteName(listing))
+                        .setRenderingName(lists.likelyNoteName(listing))
                         .build());
         return listing;
     }

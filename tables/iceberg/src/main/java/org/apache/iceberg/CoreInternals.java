@@ -56,13 +56,12 @@ public final class CoreInternals {
     }
 
     public static ManifestFile movedTo(ManifestFile committed, String location) {
-        return described(
-                committed, location, committed.partitionSpecId(), committed.sequenceNumber(), committed.partitions());
+        return underSpec(committed, location, committed.partitionSpecId());
     }
 
-    /** The same file, to be read by another spec with the same fields. It has no ranges. */
+    /** The same file, to be read by another spec with the same fields. */
     public static ManifestFile underSpec(ManifestFile committed, String location, int specId) {
-        return described(committed, location, specId, committed.sequenceNumber(), null);
+        return described(committed, location, specId, committed.sequenceNumber(), committed.partitions());
     }
 
     private static ManifestFile described(
@@ -94,6 +93,20 @@ public final class CoreInternals {
 
     public static void forEachLive(
             ManifestFile manifest, InputFile content, PartitionSpec spec, Consumer<LiveEntry> action) {
+        forEach(manifest, content, spec, true, entry -> action.accept(new LiveEntry(entry.file(), entry.snapshotId())));
+    }
+
+    public static void forEachDeleted(
+            ManifestFile manifest, InputFile content, PartitionSpec spec, Consumer<ContentFile<?>> action) {
+        forEach(manifest, content, spec, false, entry -> action.accept(entry.file()));
+    }
+
+    private static void forEach(
+            ManifestFile manifest,
+            InputFile content,
+            PartitionSpec spec,
+            boolean live,
+            Consumer<ManifestEntry<?>> action) {
         try (ManifestReader<?> reader = new ManifestReader<>(
                 content,
                 spec.specId(),
@@ -102,8 +115,10 @@ public final class CoreInternals {
                 manifest.content() == ManifestContent.DATA
                         ? ManifestReader.FileType.DATA_FILES
                         : ManifestReader.FileType.DELETE_FILES)) {
-            for (ManifestEntry<?> entry : reader.liveEntries()) {
-                action.accept(new LiveEntry(entry.file(), entry.snapshotId()));
+            for (ManifestEntry<?> entry : reader.entries()) {
+                if (entry.isLive() == live) {
+                    action.accept(entry);
+                }
             }
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);

@@ -15,14 +15,15 @@ import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 
 /** The store as the S3 front shows it to a tenant. */
-record EngineFileIO(RenderedObjects rendered, ObjectStore store, TableId table) implements FileIO {
+record EngineFileIO(RenderedObjects rendered, ObjectStore store, TableId table, String userAgent) implements FileIO {
     @Override
     public InputFile newInputFile(String location) {
         String path = location.substring(TablePaths.uri(table, "").length());
         if (!path.startsWith(RenderedObjects.DIRECTORY)) {
             return new TableFileIO(store, table).newInputFile(location);
         }
-        FoundObject found = rendered.resolve(table, path).orElseThrow(() -> new NotFoundException("no %s", location));
+        FoundObject found =
+                rendered.resolve(table, path, userAgent).orElseThrow(() -> new NotFoundException("no %s", location));
         return found.bytes() == null
                 ? new StoreInputFile(store, found.object())
                 : new InMemoryInputFile(location, found.bytes().toByteArray());

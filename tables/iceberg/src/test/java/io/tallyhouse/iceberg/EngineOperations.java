@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg;
 
 import io.tallyhouse.iceberg.commit.CommitRequest;
+import io.tallyhouse.iceberg.compat.PlainRetry;
 import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.model.Failure;
@@ -37,18 +38,19 @@ final class EngineOperations implements TableOperations {
     private final TableRef table;
     private final FileIO io;
     private final SparkGuards guards;
+    private PlainRetry retry = PlainRetry.OFF;
     private TableMetadata current;
     private CommitRequest lastRequest;
 
     EngineOperations(IcebergService node, ObjectStore store, TableRef table) {
-        this(node, store, table, SparkGuards.NONE);
+        this(node, store, table, SparkGuards.NONE, "");
     }
 
-    EngineOperations(IcebergService node, ObjectStore store, TableRef table, SparkGuards guards) {
+    EngineOperations(IcebergService node, ObjectStore store, TableRef table, SparkGuards guards, String userAgent) {
         this.guards = guards;
         this.node = node;
         this.table = table;
-        this.io = new EngineFileIO(node.renderedObjects(), store, table.id());
+        this.io = new EngineFileIO(node.renderedObjects(), store, table.id(), userAgent);
         refresh();
     }
 
@@ -70,7 +72,7 @@ final class EngineOperations implements TableOperations {
         lastRequest = CommitRequest.of(UpdateTableRequestParser.fromJson(json), Optional.empty())
                 .with(guards);
         current = parse(node.loader()
-                .afterCommit(node.committer().commit(table, lastRequest), List.of())
+                .afterCommit(node.committer().commit(table, retry.applyTo(lastRequest)), List.of())
                 .with(guards));
     }
 
@@ -81,7 +83,8 @@ final class EngineOperations implements TableOperations {
 
     @Override
     public TableMetadata refresh() {
-        TableListing listing = node.loader().load(table, guards);
+        TableListing listing = node.loader().load(table).with(retry.forLoad(guards));
+        retry = retry.afterLoad();
         if (current == null || !current.metadataFileLocation().equals(listing.metadataLocation())) {
             current = parse(listing);
         }
@@ -93,9 +96,11 @@ final class EngineOperations implements TableOperations {
         try {
             send(UpdateRequirements.forUpdateTable(base, next.changes()), next.changes());
         } catch (RequestException refusal) {
-            throw refusal.failure() == Failure.CONFLICT
-                    ? new CommitFailedException("%s", refusal.getMessage())
-                    : refusal;
+            if (refusal.failure() != Failure.CONFLICT) {
+                throw refusal;
+            }
+            retry = PlainRetry.afterConflict(lastRequest);
+            throw new CommitFailedException("%s", refusal.getMessage());
         }
     }
 

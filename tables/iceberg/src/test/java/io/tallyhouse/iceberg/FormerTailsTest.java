@@ -70,7 +70,7 @@ class FormerTailsTest {
     private Optional<String> hashOfServed(String hash) {
         return lake.node
                 .renderedObjects()
-                .resolve(table.id(), new PromisedNames.ListName(2, 0, false).tail("", hash))
+                .resolve(table.id(), new PromisedNames.ListName(2, 0, false).tail("", hash), "")
                 .map(found -> Hashing.farmHashFingerprint64()
                         .hashBytes(found.bytes().toByteArray())
                         .toString());

@@ -133,7 +133,7 @@ class HoldsTest {
             })
     void aNameThatWasNeverPromisedIsAbsentAndWritesNothing(String name) {
         lake.append(table, 1);
-        assertThat(lake.node.renderedObjects().resolve(table.id(), RenderedObjects.DIRECTORY + name))
+        assertThat(lake.node.renderedObjects().resolve(table.id(), RenderedObjects.DIRECTORY + name, ""))
                 .isEmpty();
         assertThat(lake.rendered(table)).isEmpty();
     }
@@ -148,7 +148,7 @@ class HoldsTest {
                                 8,
                                 _ -> lake.newNode()
                                         .renderedObjects()
-                                        .resolve(table.id(), PromisedNames.list(snapshots, 0))
+                                        .resolve(table.id(), PromisedNames.list(snapshots, 0), "")
                                         .orElseThrow()))
                         .distinct())
                 .hasSize(1);

@@ -180,7 +180,7 @@ class LargeRenderingsTest {
     }
 
     private void render(IcebergService node, TableRef table) {
-        assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(1, 0)))
+        assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(1, 0), ""))
                 .isPresent();
     }
 

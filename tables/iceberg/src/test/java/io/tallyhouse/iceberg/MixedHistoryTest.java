@@ -58,7 +58,7 @@ class MixedHistoryTest {
             if (random.nextInt(4) == 0) {
                 assertThat(lake.newNode()
                                 .renderedObjects()
-                                .resolve(table.id(), PromisedNames.list(lake.head(table), 0)))
+                                .resolve(table.id(), PromisedNames.list(lake.head(table), 0), ""))
                         .isPresent();
             }
             if (random.nextInt(20) == 0) {

@@ -51,7 +51,7 @@ class RandomHoldsTest {
                 case 4 -> loads.add(new Load(lake.engine(table), livePaths(), now));
                 case 5 -> {
                     long snapshotId = Math.max(1, lake.head(table) - random.nextInt(12));
-                    var _ = other.renderedObjects().resolve(table.id(), PromisedNames.list(snapshotId, 0));
+                    var _ = other.renderedObjects().resolve(table.id(), PromisedNames.list(snapshotId, 0), "");
                 }
                 default -> scans += collectAndScan(table, Duration.ofMinutes(random.nextInt(600)));
             }
@@ -104,7 +104,7 @@ class RandomHoldsTest {
     private Table throughColdNode(Table engine, TableRef table) {
         TableMetadata loaded = TableMetadataParser.fromJson(
                 TableMetadataParser.toJson(EngineOperations.of(engine).current()));
-        FileIO io = new EngineFileIO(lake.newNode().renderedObjects(), lake.store, table.id());
+        FileIO io = new EngineFileIO(lake.newNode().renderedObjects(), lake.store, table.id(), "");
         return new BaseTable(new StaticTableOperations(loaded, io, null), "cold");
     }
 

@@ -242,7 +242,7 @@ class RenderingCostTest {
     }
 
     private void renderHead(IcebergService node) {
-        assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(lake.head(table), 0)))
+        assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(lake.head(table), 0), ""))
                 .isPresent();
     }
 

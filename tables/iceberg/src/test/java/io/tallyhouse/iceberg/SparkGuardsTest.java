@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.iceberg.render.ManifestLists;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import java.nio.ByteBuffer;
@@ -15,14 +17,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.DeleteFiles;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.ReplacePartitions;
 import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.ScanTaskParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
@@ -37,6 +44,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A guarded client's commits must leave the table as a plain client's would. Real Spark is in {@code SparkIT}. */
 class SparkGuardsTest {
+    private static final String JAVA = "aws-sdk-java/2.54.17 md/io#sync ua/2.1 lang/java#25.0.3";
+    private static final String FLINK = JAVA + " md/scala/2.12.20";
+    private static final String SPARK = JAVA + " md/scala/2.13.17";
     private static final int NAME = 3;
     private static final ByteBuffer BOUND = Conversions.toByteBuffer(Types.StringType.get(), "a");
 
@@ -99,9 +109,9 @@ class SparkGuardsTest {
                 List.of());
         String list = new PromisedNames.ListName(1, 0, true).path();
 
-        assertThat(lake.node.renderedObjects().resolve(table.id(), list))
+        assertThat(lake.node.renderedObjects().resolve(table.id(), list, ""))
                 .isPresent()
-                .isEqualTo(lake.newNode().renderedObjects().resolve(table.id(), list));
+                .isEqualTo(lake.newNode().renderedObjects().resolve(table.id(), list, ""));
     }
 
     @ParameterizedTest
@@ -139,7 +149,7 @@ class SparkGuardsTest {
     }
 
     @Test
-    void norMayItDropAPartitionOfNegativeZero() {
+    void sparkCanEmptyAPartitionOfNegativeZeroButNotMisjudgeIt() {
         Schema schema = new Schema(Types.NestedField.optional(1, "p", Types.DoubleType.get()));
         table = lake.memory.createTable(
                 schema, PartitionSpec.builderFor(schema).identity("p").build(), Map.of());
@@ -151,6 +161,123 @@ class SparkGuardsTest {
 
         assertThatThrownBy(() -> deleteAsSpark(Expressions.lessThan("p", 0.0)))
                 .hasMessageContaining("may have misjudged");
+        KnownBug.stillFails("may have misjudged", () -> deleteAsSpark(Expressions.alwaysTrue()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"append", "drop", "mark", "append only"})
+    void aDynamicOverwritesChecksSeeANullPartition(String conflict) {
+        DataFile ofNull = file(null);
+        lake.commit(table, Operation.APPEND, List.of(ofNull), List.of());
+        ReplacePartitions overwrite = guarded()
+                .newReplacePartitions()
+                .addFile(file(null))
+                .validateFromSnapshot(1)
+                .validateNoConflictingData()
+                .validateNoConflictingDeletes();
+        switch (conflict) {
+            case "append" -> lake.commit(table, Operation.APPEND, List.of(file(null)), List.of());
+            case "drop" -> lake.engine(table).newDelete().deleteFile(ofNull).commit();
+            case "mark" -> deleteByPosition(ofNull);
+            default -> overwrite.validateAppendOnly();
+        }
+
+        assertThatThrownBy(overwrite::commit).isInstanceOf(ValidationException.class);
+    }
+
+    /** The job plans while an equality delete keeps the partition under its true spec. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRewriteSeesChangedDeletesAfterItsPartitionIsRelisted(boolean byPosition) {
+        DataFile older = file(null);
+        DataFile newer = file(null);
+        DeleteFile byKey = lake.deleteFile(table, older).ofEqualityDeletes(1).build();
+        lake.commit(table, Operation.APPEND, List.of(older), List.of());
+        lake.commit(table, Operation.OVERWRITE, List.of(newer, byKey), List.of());
+        RewriteFiles overtaken = guarded()
+                .newRewrite()
+                .validateFromSnapshot(2)
+                .dataSequenceNumber(2)
+                .deleteFile(byPosition ? newer : older)
+                .addFile(file(null));
+
+        lake.commit(table, Operation.OVERWRITE, List.of(), List.of(byKey));
+        if (byPosition) {
+            deleteByPosition(newer);
+        }
+        guarded().newAppend().appendFile(file(1)).commit();
+
+        assertThatThrownBy(overtaken::commit).isInstanceOf(ValidationException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA, FLINK})
+    void otherEnginesReadAndReplaceNullPartitionsAsIfUnguarded(String userAgent) {
+        Table engine = client(userAgent);
+        engine.newAppend().appendFile(file(null)).appendFile(file(1)).commit();
+        assertThat(MemoryLake.tasks(engine.newScan().includeColumnStats()))
+                .hasSize(2)
+                .allSatisfy(task -> {
+                    assertThat(ScanTaskParser.toJson(task)).contains("\"spec-id\":0");
+                    assertThat(task.file().lowerBounds().containsKey(NAME)).isEqualTo(userAgent.equals(JAVA));
+                });
+        DataFile replacement = file(null);
+
+        engine.newDelete().deleteFromRowFilter(Expressions.equal("day", 1)).commit();
+        engine.newReplacePartitions().addFile(replacement).commit();
+
+        assertThat(MemoryLake.paths(engine.newScan())).containsExactly(replacement.location());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {JAVA, SPARK})
+    void aWriterCausesOnlyItsOwnSeriesToBeRendered(String userAgent) {
+        Table engine = client(userAgent);
+        for (int day = 0; day < 3; day++) {
+            engine.newAppend()
+                    .set(userAgent.equals(SPARK) ? "spark.app.id" : "app", "1")
+                    .appendFile(file(day))
+                    .commit();
+        }
+
+        assertThat(Stream.of(ManifestLists.FIRST_NOTE_NAME, "guarded-" + ManifestLists.FIRST_NOTE_NAME))
+                .filteredOn(name -> lake.catalog
+                        .tables()
+                        .latestRendering(table.id(), name, 3)
+                        .isPresent())
+                .singleElement()
+                .matches(name -> name.startsWith("guarded") == userAgent.equals(SPARK));
+    }
+
+    @Test
+    void aSparkThatIsTakenForAnotherEngineMayNotDropNulls() {
+        lake.commit(table, Operation.APPEND, List.of(file(null), file(1)), List.of());
+        BiFunction<String, Expression, DeleteFiles> delete = (userAgent, condition) ->
+                client(userAgent).newDelete().set("spark.app.id", "local-1").deleteFromRowFilter(condition);
+
+        assertThatThrownBy(delete.apply(FLINK, Expressions.notEqual("day", 1))::commit)
+                .hasMessageContaining("may have misjudged");
+        assertThatThrownBy(delete.apply(
+                        JAVA, Expressions.and(Expressions.equal("day", 1), Expressions.notEqual("name", "b")))::commit)
+                .hasMessageContaining("may have misjudged");
+        delete.apply(FLINK, Expressions.equal("day", 1)).commit();
+        assertThat(MemoryLake.tasks(guarded().newScan())).hasSize(1);
+    }
+
+    @Test
+    void aJavaProgramSeesOnlyTheTablesOwnSpecs() {
+        KnownBug.stillFails(
+                "the specs",
+                () -> assertThat(client(JAVA).specs()).as("the specs").containsOnlyKeys(0));
+    }
+
+    /** The delete file does not say which data files it names. */
+    private void deleteByPosition(DataFile beside) {
+        lake.commit(
+                table,
+                Operation.DELETE,
+                List.of(lake.deleteFile(table, beside).ofPositionDeletes().build()),
+                List.of());
     }
 
     private void deleteAsSpark(Expression condition) {
@@ -162,7 +289,11 @@ class SparkGuardsTest {
     }
 
     private Table guarded() {
-        return new BaseTable(new EngineOperations(lake.node, lake.store, table, SparkGuards.ALL), "guarded");
+        return client(SPARK);
+    }
+
+    private Table client(String userAgent) {
+        return new BaseTable(new EngineOperations(lake.node, lake.store, table, SparkGuards.ALL, userAgent), "guarded");
     }
 
     /** One of its two names is null. */

@@ -184,7 +184,8 @@ class TailsTest {
 
     private List<FoundObject> read(IcebergService node, List<String> paths) {
         return paths.stream()
-                .map(path -> node.renderedObjects().resolve(table.id(), path).orElseThrow())
+                .map(path ->
+                        node.renderedObjects().resolve(table.id(), path, "").orElseThrow())
                 .toList();
     }
 

@@ -18,6 +18,7 @@ import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.iceberg.commit.CommitRequest;
 import io.tallyhouse.iceberg.commit.NewTables;
 import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
+import io.tallyhouse.iceberg.compat.PlainRetry;
 import io.tallyhouse.iceberg.compat.PyIceberg;
 import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.TableListing;
@@ -68,8 +69,10 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         if (!snapshots.equals("all") && !snapshots.equals("refs")) {
             throw Failure.INVALID.because("snapshots is 'all' or 'refs'");
         }
+        RetryCookie retry = RetryCookie.of(request);
+        SparkGuards guards = retry.state().forLoad(guards(request));
         TableListing listing = SparkGuards.raisedIfNeeded(
-                backend.onTable(request, table -> iceberg.loader().load(table, guards(request))), request::header);
+                backend.onTable(request, iceberg.loader()::load).with(guards), request::header);
         long period = now.toEpochMilli() / Math.max(1, holdDuration().toMillis() / TAGS_PER_HOLD);
         String tag = "\"%s\""
                 .formatted(Hashing.murmur3_128()
@@ -86,6 +89,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                                 ? Json.write(listing::writeReferencedMetadata)
                                 : iceberg.loader().metadataJson(listing),
                         access(request.client(), listing, true, now));
+        retry.set(response, retry.state().afterLoad());
         return new ReplacementCookie(request).noteLoad(response.header("ETag", tag), listing.snapshotId());
     }
 
@@ -95,17 +99,17 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 .with(guards(request))
                 .afterLoading(cookie.loadedSnapshotId())
                 .byPyIceberg(PyIceberg.namedIn(request::header));
-        if (!commit.replacesAnyHead() && !commit.createsTable()) {
-            return apply(request, commit);
-        }
+        RetryCookie retry = RetryCookie.of(request);
+        Response answer;
         try {
-            return cookie.noteEnd(apply(request, commit));
+            answer = retry.set(apply(request, retry.state().applyTo(commit)), PlainRetry.OFF);
         } catch (RequestException refusal) {
             if (refusal.failure() != Failure.CONFLICT) {
                 throw refusal;
             }
-            return cookie.noteEnd(Response.error(refusal));
+            answer = retry.set(Response.error(refusal), PlainRetry.afterConflict(commit));
         }
+        return commit.replacesAnyHead() || commit.createsTable() ? cookie.noteEnd(answer) : answer;
     }
 
     private Response apply(Request request, CommitRequest commit) {
@@ -113,7 +117,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         Applied applied =
                 commit.createsTable() ? completeStaged(request, commit, meant) : auditedChange(request, commit, meant);
         TableListing listing =
-                iceberg.loader().afterCommit(applied, commit.keys()).with(commit.guards());
+                iceberg.loader().afterCommit(applied, commit.keys()).with(guards(request));
         return reply(
                 iceberg.loader().metadataJson(listing),
                 Json.object().put(METADATA_LOCATION, listing.metadataLocation()));

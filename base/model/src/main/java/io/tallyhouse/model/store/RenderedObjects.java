@@ -12,6 +12,7 @@ public interface RenderedObjects {
      * The file, rendered now if need be. The key of the object that holds its bytes may differ.
      *
      * @param path relative to the table's location, starting with {@link #DIRECTORY}
+     * @param userAgent the reader's, or empty. Engines with different faults are given different manifest lists
      */
-    Optional<FoundObject> resolve(TableId table, String path);
+    Optional<FoundObject> resolve(TableId table, String path, String userAgent);
 }

@@ -4,7 +4,6 @@ import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.iceberg.metadata.TableListing;
-import io.tallyhouse.iceberg.render.ManifestLists;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.TableRef;
@@ -12,6 +11,7 @@ import io.tallyhouse.model.catalog.Tables;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataUpdate.AddSnapshot;
@@ -28,7 +28,8 @@ import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
  */
 record BlindAppend(List<ManifestFile> parent) {
     /** Empty for a commit that must find the head where it left it. */
-    static Optional<BlindAppend> of(TableListing head, CommitRequest request, Tables tables, ManifestLists lists) {
+    static Optional<BlindAppend> of(
+            TableListing head, CommitRequest request, Tables tables, LongFunction<List<ManifestFile>> manifests) {
         if (!Definitions.allowsBlindAppends(head.definition()) || !onlyAppends(request)) {
             return Optional.empty();
         }
@@ -40,8 +41,7 @@ record BlindAppend(List<ManifestFile> parent) {
                     .filter(id -> Objects.equals(
                                     snapshot.schemaId(), head.definition().getCurrentSchemaId())
                             || !new LaterSnapshots(tables, head).mayHaveReplacedTable(id))
-                    .map(id -> new BlindAppend(
-                            id == 0 ? List.of() : lists.of(head, id).manifests()));
+                    .map(id -> new BlindAppend(manifests.apply(id)));
         } catch (RequestException failure) {
             if (IcebergRefusals.isGone(failure)) {
                 return Optional.empty();

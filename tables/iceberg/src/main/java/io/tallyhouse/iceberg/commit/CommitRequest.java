@@ -11,6 +11,7 @@ import io.tallyhouse.model.catalog.Summaries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdate.AddSnapshot;
 import org.apache.iceberg.MetadataUpdate.AssignUUID;
@@ -19,6 +20,7 @@ import org.apache.iceberg.MetadataUpdate.SetCurrentSchema;
 import org.apache.iceberg.MetadataUpdate.SetDefaultPartitionSpec;
 import org.apache.iceberg.MetadataUpdate.SetDefaultSortOrder;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirement.AssertCurrentSchemaID;
 import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
@@ -77,6 +79,32 @@ public record CommitRequest(
 
     public CommitRequest with(SparkGuards sendersGuards) {
         return new CommitRequest(requirements, updates, keys, loadedId, sendersGuards, pyIceberg);
+    }
+
+    /** Whether it has a dynamic overwrite. */
+    public boolean replacesPartitions() {
+        return !snapshotsWith(SnapshotSummary.REPLACE_PARTITIONS_PROP).isEmpty();
+    }
+
+    /** Whether it has a delete or an overwrite that is not of Spark's SQL. */
+    public boolean removesOutsideSpark() {
+        return snapshotsBySpark().isEmpty()
+                && updates(AddSnapshot.class).stream()
+                        .map(added -> added.snapshot().operation())
+                        .anyMatch(operation ->
+                                DataOperations.DELETE.equals(operation) || DataOperations.OVERWRITE.equals(operation));
+    }
+
+    List<org.apache.iceberg.Snapshot> snapshotsBySpark() {
+        return snapshotsWith("spark.app.id");
+    }
+
+    private List<org.apache.iceberg.Snapshot> snapshotsWith(String summaryKey) {
+        return updates(AddSnapshot.class).stream()
+                .map(AddSnapshot::snapshot)
+                .filter(snapshot ->
+                        snapshot.summary() != null && snapshot.summary().containsKey(summaryKey))
+                .toList();
     }
 
     public boolean createsTable() {

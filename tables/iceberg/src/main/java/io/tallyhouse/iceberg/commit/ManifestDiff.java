@@ -1,7 +1,7 @@
 package io.tallyhouse.iceberg.commit;
 
-import com.google.protobuf.ByteString;
-import io.tallyhouse.iceberg.compat.NullPartitionLists;
+import static io.tallyhouse.iceberg.commit.SentManifests.OBJECT_BYTES;
+
 import io.tallyhouse.iceberg.render.ConflictMarks;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
@@ -12,19 +12,13 @@ import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
-import io.tallyhouse.model.store.FoundObject;
-import io.tallyhouse.model.store.ObjectStore;
-import io.tallyhouse.model.store.StoreInputFile;
-import io.tallyhouse.model.store.TableFileIO;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.CoreInternals;
@@ -33,8 +27,6 @@ import org.apache.iceberg.FileContent;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.inmemory.InMemoryInputFile;
-import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.util.ContentFileUtil;
 
 /**
@@ -42,58 +34,28 @@ import org.apache.iceberg.util.ContentFileUtil;
  * and takes nothing from them but files: the engine's counts and summaries are never used, nor are its manifests kept.
  */
 final class ManifestDiff {
-    /** Estimates of the heap that parsed things take, beside their own bytes. */
-    private static final int OBJECT_BYTES = 200;
-
-    private static final int MANIFEST_BYTES = 1000;
     private static final int MAX_CHANGED_MANIFESTS = 20_000;
 
     private final TableId table;
     private final TableLayout layout;
-    private final TableFileIO io;
-    private final Function<String, Optional<FoundObject>> tails;
+    private final SentManifests sent;
     private final ImportMemory.Share memory;
     private final Consumer<ContentFile<?>> formerFiles;
-    private final UntrustedAvro avro;
     private final Map<String, FileEntry> formerDeletes = new HashMap<>();
     private int manifestsRead;
 
-    /**
-     * @param tails the manifests that we have shown without storing them, by path
-     * @param formerFiles is given each file of the manifests that the compared snapshots dropped
-     */
+    /** @param formerFiles is given each file of the manifests that the compared snapshots dropped */
     ManifestDiff(
             TableId table,
             TableLayout layout,
-            ObjectStore store,
-            Function<String, Optional<FoundObject>> tails,
+            SentManifests sent,
             ImportMemory.Share memory,
             Consumer<ContentFile<?>> formerFiles) {
         this.formerFiles = formerFiles;
-        this.tails = tails;
+        this.sent = sent;
         this.table = table;
         this.layout = layout;
-        this.io = new TableFileIO(store, table);
         this.memory = memory;
-        this.avro = new UntrustedAvro(memory);
-    }
-
-    List<ManifestFile> readList(String location) {
-        Map<String, ManifestFile> byPath = new LinkedHashMap<>();
-        avro.forEachPiece(open(location), piece -> {
-            memory.take(piece.getLength());
-            for (ManifestFile manifest : CoreInternals.readList(piece)) {
-                int summaries = manifest.partitions() == null
-                        ? 0
-                        : manifest.partitions().size();
-                memory.take(MANIFEST_BYTES + (long) summaries * OBJECT_BYTES);
-                ManifestFile original = NullPartitionLists.original(manifest);
-                if (byPath.put(original.path(), original) != null) {
-                    throw Failure.INVALID.because("manifest '%s' is listed twice".formatted(manifest.path()));
-                }
-            }
-        });
-        return List.copyOf(byPath.values());
     }
 
     /** Fills in the files that the snapshot with this id adds and removes. */
@@ -170,8 +132,8 @@ final class ManifestDiff {
                         "one commit may change at most " + MAX_CHANGED_MANIFESTS + " manifests");
             }
             PartitionSpec spec = layout.spec(manifest.partitionSpecId());
-            avro.forEachPiece(
-                    open(manifest.path()),
+            sent.forEachPiece(
+                    manifest.path(),
                     piece -> CoreInternals.forEachLive(manifest, piece, spec, entry -> {
                         if ((entry.file().content() == FileContent.DATA)
                                 != (manifest.content() == ManifestContent.DATA)) {
@@ -182,19 +144,5 @@ final class ManifestDiff {
                         }
                     }));
         }
-    }
-
-    private InputFile open(String location) {
-        StoreInputFile file = io.newInputFile(location);
-        Optional<ByteString> unstored = tails.apply(
-                        location.substring(TablePaths.uri(table, "").length()))
-                .map(FoundObject::bytes);
-        if (unstored.isPresent()) {
-            return new InMemoryInputFile(location, unstored.get().toByteArray());
-        }
-        if (!file.exists()) {
-            throw Failure.INVALID.because("manifest file '%s' does not exist".formatted(location));
-        }
-        return file.fetchedIfSmall();
     }
 }

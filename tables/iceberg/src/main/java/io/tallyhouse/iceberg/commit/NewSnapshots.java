@@ -102,7 +102,8 @@ final class NewSnapshots {
     }
 
     /** Reads the manifests. A table cannot be left without a snapshot, so removing "main" makes an empty one. */
-    List<SnapshotDraft> read(ManifestDiff diff, List<ManifestFile> current, IntUnaryOperator schemaIds) {
+    List<SnapshotDraft> read(
+            SentManifests sent, ManifestDiff diff, List<ManifestFile> current, IntUnaryOperator schemaIds) {
         List<SnapshotDraft> drafts = new ArrayList<>();
         List<ManifestFile> parent = current;
         for (org.apache.iceberg.Snapshot snapshot : added) {
@@ -110,7 +111,7 @@ final class NewSnapshots {
             if (snapshot.schemaId() != null && !isBlind) {
                 draft.setSchemaId(schemaIds.applyAsInt(snapshot.schemaId()));
             }
-            List<ManifestFile> child = diff.readList(snapshot.manifestListLocation());
+            List<ManifestFile> child = sent.of(snapshot);
             diff.compare(parent, child, snapshot.sequenceNumber(), draft);
             if (overtakenBy > 0) {
                 renumber(draft, drafts.isEmpty() ? current : List.of());

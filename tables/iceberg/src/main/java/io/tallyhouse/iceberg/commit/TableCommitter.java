@@ -92,7 +92,7 @@ public final class TableCommitter {
                 TableListing head = listings.of(table.id(), now).with(request.guards());
                 Translation.Result result = translate(head, now, request, share);
                 isProposed = true;
-                return new Applied(table.id(), propose(table, head, result));
+                return new Applied(table.id(), propose(table, result));
             } catch (RequestException refusal) {
                 if (!IcebergRefusals.isFinal(refusal)) {
                     throw refusal;
@@ -123,7 +123,7 @@ public final class TableCommitter {
         return new Translation(head, request, store, layouts, lists).run(catalog.tables(), share);
     }
 
-    private Optional<TableDescription> propose(TableRef table, TableListing head, Translation.Result result) {
+    private Optional<TableDescription> propose(TableRef table, Translation.Result result) {
         Commit commit = result.commit();
         // A key is kept even if nothing changes, or its resend could undo a later change.
         if (commit.getSnapshotsCount() > 0
@@ -131,7 +131,7 @@ public final class TableCommitter {
                 || commit.getRaiseFloorTo() > 0
                 || commit.getKeysCount() > 0) {
             holdForCleanUp(table.id(), result.expired());
-            return Optional.of(lists.commit(table, head, commit))
+            return Optional.of(lists.commit(table, result.seen(), commit))
                     .filter(CommitResult::hasHeld)
                     .map(CommitResult::getHeld);
         }

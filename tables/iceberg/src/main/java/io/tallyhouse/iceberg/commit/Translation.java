@@ -5,6 +5,7 @@ import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.compat.DoubledZeros;
 import io.tallyhouse.iceberg.compat.GuardedCommits;
 import io.tallyhouse.iceberg.compat.MisjudgedDeletes;
+import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.compat.UnappliedDeletes;
 import io.tallyhouse.iceberg.compat.UnreadDrops;
 import io.tallyhouse.iceberg.metadata.Layouts;
@@ -28,7 +29,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.MetadataUpdate.AddSnapshot;
 import org.apache.iceberg.MetadataUpdate.RemovePartitionSpecs;
 import org.apache.iceberg.MetadataUpdate.SetCurrentSchema;
 import org.apache.iceberg.SnapshotRef;
@@ -41,8 +44,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns an engine's request into the catalog's commit, against one version of the table. */
 final class Translation {
-    /** @param expired the snapshots that the commit expires */
-    record Result(Commit commit, List<Long> expired) {}
+    /**
+     * @param seen the head, with the guards of the lists that the sender built on
+     * @param expired the snapshots that the commit expires
+     */
+    record Result(Commit commit, TableListing seen, List<Long> expired) {}
 
     private final TableListing listing;
     private final CommitRequest request;
@@ -61,7 +67,10 @@ final class Translation {
     }
 
     Result run(Tables tables, ImportMemory.Share memory) {
-        Optional<BlindAppend> blind = BlindAppend.of(listing, request, tables, lists);
+        SentManifests sent = new SentManifests(listing, lists, store, memory);
+        Supplier<TableListing> seen = Suppliers.memoize(() -> seenBySender(sent));
+        Optional<BlindAppend> blind = BlindAppend.of(listing, request, tables, id -> manifests(seen.get(), id));
+        Supplier<List<ManifestFile>> current = () -> manifests(seen.get(), listing.snapshotId());
         TableId table = listing.table();
         Definition present = listing.definition();
         request.requirements().stream()
@@ -75,7 +84,7 @@ final class Translation {
         DefinitionChange.Builder change = DefinitionChange.newBuilder().setNext(present);
         Optional<DefinitionEdit> edit = editDefinition(change, snapshots);
         Definition.Builder next = change.getNextBuilder();
-        Unlisting.applyTo(next, request, base, this::currentManifests);
+        Unlisting.applyTo(next, request, base, current);
         RefEdit refs = new RefEdit(listing, request, snapshots);
         refs.applyTo(next);
         commit.addAllRenderings(new StatisticsEdit(listing, snapshots, store).apply(request, next));
@@ -92,19 +101,15 @@ final class Translation {
             TableLayout layout = edit.isPresent() ? layouts.after(table, change.build()) : layouts.of(table, present);
             commit.setHoldsHead(true);
             UnreadDrops drops = new UnreadDrops(request.pyIceberg(), layout.schema());
-            GuardedCommits guarded = new GuardedCommits(tables, listing, layout);
-            ManifestDiff diff = new ManifestDiff(
-                    table, layout, store, path -> lists.tailManifest(table, present, path), memory, file -> {
-                        drops.note(file);
-                        guarded.note(file);
-                    });
+            ManifestDiff diff = new ManifestDiff(table, layout, sent, memory, drops::note);
             commit.addAllSnapshots(snapshots.read(
+                    sent,
                     diff,
-                    blind.map(BlindAppend::parent).orElseGet(this::currentManifests),
+                    blind.map(BlindAppend::parent).orElseGet(current),
                     clientsId -> knownSchema(
                             edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change)));
             if (!snapshots.replacesTable()) {
-                guarded.complete(commit.getSnapshotsBuilderList());
+                checkGuards(new GuardedCommits(seen.get(), layout), sent, commit.getSnapshotsList());
                 MisjudgedDeletes misjudged = new MisjudgedDeletes(tables, listing);
                 commit.getSnapshotsBuilderList()
                         .forEach(draft -> misjudged.keepThoseThatApply(draft, diff.formerDeletes()));
@@ -128,7 +133,30 @@ final class Translation {
         if (!expired.isEmpty()) {
             commit.setRaiseFloorTo(expired.getLast() + 1);
         }
-        return new Result(commit.build(), expired);
+        return new Result(commit.build(), seen.get(), expired);
+    }
+
+    /** Comparing a commit with the other series of lists would give the same changes, but read every manifest. */
+    private TableListing seenBySender(SentManifests sent) {
+        boolean isLikely = request.guards().coverManifests()
+                && (request.replacesPartitions() || !request.snapshotsBySpark().isEmpty());
+        boolean isGuarded = request.updates(AddSnapshot.class).stream()
+                .findFirst()
+                .flatMap(first -> sent.isBuiltOnGuarded(first.snapshot()))
+                .orElse(isLikely);
+        return listing.with(isGuarded ? SparkGuards.ALL : SparkGuards.NONE);
+    }
+
+    private void checkGuards(GuardedCommits guarded, SentManifests sent, List<SnapshotDraft> drafts) {
+        guarded.refuseIfBlind(
+                request,
+                drafts,
+                request.updates(AddSnapshot.class).stream().anyMatch(added -> sent.keepsRelisted(added.snapshot())));
+        if (request.guards().coverManifests()) {
+            request.snapshotsBySpark().stream()
+                    .filter(snapshot -> DataOperations.DELETE.equals(snapshot.operation()))
+                    .forEach(delete -> sent.forEachDropped(delete, guarded.layout(), guarded::refuseIfUnguarded));
+        }
     }
 
     /** An engine sends a merge or an upsert that matched no row as an append. A stream's rows do not depend on the table. */
@@ -173,10 +201,8 @@ final class Translation {
         return schemaId;
     }
 
-    private List<ManifestFile> currentManifests() {
-        return listing.snapshotId() == 0
-                ? List.of()
-                : lists.of(listing, listing.snapshotId()).manifests();
+    private List<ManifestFile> manifests(TableListing seen, long snapshotId) {
+        return snapshotId == 0 ? List.of() : lists.of(seen, snapshotId).manifests();
     }
 
     private void require(UpdateRequirement requirement) {

@@ -6,7 +6,11 @@ import io.tallyhouse.model.catalog.BoundOrder;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
@@ -33,6 +37,17 @@ public final class GuardedEntries {
                         .clearColumns()
                         .addAllColumns(Lists.transform(file.getColumnsList(), GuardedEntries::guarded))
                         .build();
+    }
+
+    /** Whether a file's statistics tell of nulls in a way that a guarded manifest would not. */
+    static boolean showsNulls(ContentFile<?> file) {
+        Map<Integer, Long> nulls = Objects.requireNonNullElse(file.nullValueCounts(), Map.of());
+        Map<Integer, Long> values = Objects.requireNonNullElse(file.valueCounts(), Map.of());
+        Map<Integer, ByteBuffer> bounds = Objects.requireNonNullElse(file.lowerBounds(), Map.of());
+        return nulls.entrySet().stream()
+                .filter(column -> column.getValue() > 0)
+                .anyMatch(column ->
+                        bounds.containsKey(column.getKey()) || column.getValue().equals(values.get(column.getKey())));
     }
 
     private static boolean misleads(ColumnMetrics column) {

@@ -64,7 +64,7 @@ public record NullPartitionLists(ObjectStore store, TableId table, TableLayout l
      * Whether files with these null fields are shown under a void spec. Under a wholly void one, the partition's equality
      * deletes would apply to the whole table.
      */
-    static boolean canRelist(PartitionSpec spec, long nullFields, BooleanSupplier hasEqualityDeletes) {
+    private static boolean canRelist(PartitionSpec spec, long nullFields, BooleanSupplier hasEqualityDeletes) {
         return nullFields != 0
                 && spec.fields().size() <= VoidSpecs.MAX_FIELDS
                 && !(nullFields == realFields(spec) && hasEqualityDeletes.getAsBoolean());
@@ -85,7 +85,6 @@ public record NullPartitionLists(ObjectStore store, TableId table, TableLayout l
                     () -> manifests.stream().anyMatch(manifest -> hasEqualityDeletes(list, manifest, spec));
             if (canRelist(spec, nulls, hasEqualityDeletes)) {
                 int voidId = VoidSpecs.id(spec.specId(), (int) nulls);
-                // With no ranges, a client also looks here for a file that it removes under its true spec.
                 manifests.forEach(manifest ->
                         moved.put(manifest.path(), CoreInternals.underSpec(manifest, manifest.path() + ALIAS, voidId)));
             }

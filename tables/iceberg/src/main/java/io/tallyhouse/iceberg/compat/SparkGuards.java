@@ -8,13 +8,12 @@ import io.tallyhouse.model.catalog.Definitions;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * How far what a client is shown departs from the plain metadata, so that Spark 4.1 with Iceberg 1.12 gives right
- * answers. Spark's requests look like those of any other user of Iceberg's Java library, so all of them get guards unless
- * they ask not to. See journal/design/spark-guards.md.
+ * answers. Spark's requests look like those of any other user of Iceberg's Java library, so all of them are offered guards unless
+ * they ask not to be, and {@link ListReader} tells them apart later. See journal/design/spark-guards.md.
  */
 public enum SparkGuards {
     NONE,
@@ -27,12 +26,10 @@ public enum SparkGuards {
 
     public static final String HEADER = "Tallyhouse-Spark-Guards";
 
-    private static final Pattern UP_TO_1_10 = Pattern.compile("^Apache Iceberg 1\\.([0-9]|10)\\.");
-
     /** Those that a request asks for, or else those that its sender needs. */
     public static SparkGuards of(Function<String, Optional<String>> headers, boolean mayWrite) {
         return headers.apply(HEADER).map(SparkGuards::parse).orElseGet(() -> {
-            if (!JavaLibrary.isNamedIn(headers) || mayBeOlderTrino(headers)) {
+            if (!JavaLibrary.isNamedIn(headers)) {
                 return NONE;
             }
             return mayWrite ? ALL : SELECTS;
@@ -51,17 +48,6 @@ public enum SparkGuards {
 
     public boolean coverManifests() {
         return this == ALL;
-    }
-
-    /**
-     * Trino 476 fails on a file of a wholly void spec, and cannot send our header before 481. It asks for vended credentials, and
-     * has an older Iceberg than any Spark 4.1.
-     */
-    private static boolean mayBeOlderTrino(Function<String, Optional<String>> headers) {
-        return headers.apply("X-Iceberg-Access-Delegation").isPresent()
-                && headers.apply("X-Client-Version")
-                        .filter(UP_TO_1_10.asPredicate())
-                        .isPresent();
     }
 
     private static SparkGuards parse(String value) {

@@ -10,8 +10,8 @@ public final class PromisedNames {
     /** The manifest list of every stand-in for an expired snapshot. */
     public static final String EMPTY_LIST = RenderedObjects.DIRECTORY + "snap-empty.avro";
 
-    static final String SUFFIX = ".avro";
-    static final String GUARDED_SUFFIX = ".guarded.avro";
+    public static final String SUFFIX = ".avro";
+    public static final String GUARDED_SUFFIX = ".guarded.avro";
 
     private static final String EITHER_SUFFIX = "(\\.guarded)?\\.avro";
 

@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.metadata;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.tallyhouse.iceberg.compat.PlainRetry;
 import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
@@ -35,6 +36,8 @@ public record TableListing(
         Map<Integer, String> sortOrders,
         Optional<String> nameMapping,
         SparkGuards guards) {
+    private static final int FIRST_PARTITION_FIELD_ID = 1000;
+
     public TableListing with(SparkGuards others) {
         return new TableListing(
                 table, definition, line, tagged, writerMarkers, schemas, specs, sortOrders, nameMapping, others);
@@ -47,8 +50,14 @@ public record TableListing(
                 line.isEmpty() ? 0 : line.getFirst().id());
     }
 
+    /** A client takes no notice of a load that names the file it has, so a {@link PlainRetry} relies on these two names. */
     public String metadataLocation() {
-        return TablePaths.uri(table, version().path());
+        boolean wasEverPartitioned = definition.getLastPartitionId() >= FIRST_PARTITION_FIELD_ID;
+        return TablePaths.uri(
+                table,
+                guards.coverManifests() && wasEverPartitioned
+                        ? version().guardedPath()
+                        : version().path());
     }
 
     public long snapshotId() {

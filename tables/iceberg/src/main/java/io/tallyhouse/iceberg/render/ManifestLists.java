@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.SnapshotHolds;
+import io.tallyhouse.iceberg.compat.ListReader;
 import io.tallyhouse.iceberg.compat.NullPartitionLists;
 import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.Histories;
@@ -62,6 +63,10 @@ public final class ManifestLists {
     /** Guarded lists as they are served. */
     private final Cache<StoredObject, FoundObject> served;
 
+    /** A load does not tell which series its client will be given. */
+    private final Cache<TableId, Boolean> lastReadGuarded =
+            Caffeine.newBuilder().maximumSize(NOTES).build();
+
     /** Those that came with a load or a commit, whose lists an engine is about to read. */
     private final Cache<Series.Key, Rendering> notes =
             Caffeine.newBuilder().maximumSize(NOTES).build();
@@ -92,17 +97,22 @@ public final class ManifestLists {
         return of(new Series(head), snapshotId);
     }
 
-    public static String plainNoteName(TableListing head) {
-        return new Series(head.with(SparkGuards.NONE)).noteName();
+    /** The name of the note that a load should bring along. */
+    public String likelyNoteName(TableListing head) {
+        return likelySeries(head).noteName();
     }
 
-    public static String noteName(String plainName, boolean isGuarded) {
-        return isGuarded ? "guarded-" + plainName : plainName;
+    private Series likelySeries(TableListing head) {
+        return new Series(
+                head.with(lastReadGuarded.getIfPresent(head.table()) == null ? SparkGuards.NONE : SparkGuards.ALL));
     }
 
     /** Takes a note that the catalog has, so that reading its list need not ask for it. */
     public void expect(TableListing head, Rendering note) {
-        Series series = new Series(head);
+        expect(likelySeries(head), note);
+    }
+
+    private void expect(Series series, Rendering note) {
         if (note.getName().equals(series.noteName())) {
             notes.put(series.key(note.getSnapshotId()), note);
         }
@@ -120,10 +130,18 @@ public final class ManifestLists {
     }
 
     /** The file that a client gets under this name. */
-    public FoundObject file(TableId table, TableDescription now, PromisedNames.ListName name) {
-        Series series = new Series(table, now.getDefinition(), name.edition(), name.isGuarded());
+    public FoundObject file(TableId table, TableDescription now, PromisedNames.ListName name, ListReader reader) {
+        boolean isGuarded = name.isGuarded() && reader != ListReader.WITHOUT_SCALA;
+        if (isGuarded) {
+            lastReadGuarded.put(table, true);
+        } else {
+            lastReadGuarded.invalidate(table);
+        }
+        Series series = new Series(table, now.getDefinition(), name.edition(), isGuarded);
         ManifestList list = ofAnyAge(series, now, name.snapshotId());
-        FoundObject file = series.isGuarded() ? served.getIfPresent(list.file().object()) : list.file();
+        FoundObject file = isGuarded && reader == ListReader.MAYBE_SPARK
+                ? served.getIfPresent(list.file().object())
+                : list.file();
         if (file == null) {
             file = new NullPartitionLists(renderings.store(), table, layouts.of(table, series.definition()))
                     .relisted(list)
@@ -168,7 +186,7 @@ public final class ManifestLists {
         CommitResult result = catalog.commits().commit(table, withNote.build());
         // If an earlier copy of the request landed, the snapshot has that copy's note.
         if (result.getKnownKeysCount() == 0) {
-            note.ifPresent(landed -> expect(head, landed.getRendering()));
+            note.ifPresent(landed -> expect(series, landed.getRendering()));
         }
         return result;
     }

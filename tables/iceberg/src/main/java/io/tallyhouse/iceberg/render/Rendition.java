@@ -89,6 +89,10 @@ final class Rendition {
         return new Rendition(series, layout, then, isWide, ContentFiles::new);
     }
 
+    boolean isGuarded() {
+        return series.isGuarded();
+    }
+
     /** It tells whether the list's manifests keep to an earlier schema. */
     String listPrefix(long snapshotId) {
         return "list-" + snapshotId + mark;

@@ -25,7 +25,7 @@ record Series(TableId table, Definition definition, int edition, boolean isGuard
     }
 
     String noteName() {
-        return ManifestLists.noteName(ManifestLists.FIRST_NOTE_NAME + noteSuffix(), isGuarded);
+        return (isGuarded ? "guarded-" : "") + ManifestLists.FIRST_NOTE_NAME + noteSuffix();
     }
 
     PromisedNames.ListName listName(long snapshotId) {

@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg.render;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhouse.iceberg.metadata.Lineage;
+import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
@@ -261,7 +262,8 @@ final class SnapshotRenderer {
     }
 
     private OpenManifest<?> start(Shelf shelf, String namePrefix) {
-        OutputFile file = uploads.inBackground(renderings.newFile(table, namePrefix, ".avro"));
+        String suffix = rendition.isGuarded() ? PromisedNames.GUARDED_SUFFIX : PromisedNames.SUFFIX;
+        OutputFile file = uploads.inBackground(renderings.newFile(table, namePrefix, suffix));
         return OpenManifest.of(shelf, rendition, file, SnapshotIds.shown(snapshot), Map.of());
     }
 

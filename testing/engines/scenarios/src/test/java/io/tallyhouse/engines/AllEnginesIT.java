@@ -45,7 +45,7 @@ class AllEnginesIT {
         }
     }
 
-    /** Flink and Trino would fail on what guards Spark. The first says so, and the second is recognised. */
+    /** Flink and Trino would fail on the lists that guard Spark, and send no header to say so. */
     private static void changeANullPartition(Lake lake, Spark spark, Flink flink, Trino trino) {
         spark.sql("CREATE TABLE sparse (id BIGINT, name STRING) PARTITIONED BY (name)");
         spark.sql("INSERT INTO sparse VALUES (1, NULL), (2, NULL), (3, NULL), (4, 'a'), (5, 'b')");
@@ -57,8 +57,24 @@ class AllEnginesIT {
         for (Engine engine : List.of(spark, flink, trino)) {
             assertThat(engine.rows("sparse")).containsExactly("3|null", "4|a", "6|null", "7|null");
         }
-        trino.sql("ALTER TABLE sparse EXECUTE optimize");
+        trino.sql("ALTER TABLE sparse EXECUTE optimize WHERE name IS NULL");
         assertThat(Lake.rows(lake.table("sparse"))).containsExactly("3|null", "4|a", "6|null", "7|null");
+        assertThat(trino.sql("SELECT partition.name, record_count FROM \"sparse$partitions\""))
+                .containsExactlyInAnyOrder("null|3", "a|1");
+        assertThat(trino.sql("SELECT partition.name FROM \"sparse$files\" WHERE content = 0"))
+                .containsExactlyInAnyOrder("null", "a");
+        flink.sql("INSERT OVERWRITE sparse VALUES (8, CAST(NULL AS STRING))");
+        assertThat(spark.rows("sparse")).containsExactly("4|a", "8|null");
+
+        trino.sql(
+                "CREATE TABLE dated WITH (partitioning = ARRAY['month(d)']) AS SELECT * FROM (VALUES (1, DATE '1970-02-01'), (2, DATE '1970-02-01'), (3, NULL)) t(id, d)");
+        trino.sql("DELETE FROM dated WHERE id <> 2");
+        assertThat(trino.sql("SELECT DISTINCT partition.d_month FROM \"dated$files\""))
+                .contains("1");
+        assertThat(trino.sql("SELECT partition.d_month FROM \"dated$partitions\""))
+                .contains("1");
+        trino.sql("ALTER TABLE dated SET PROPERTIES partitioning = ARRAY[]");
+        assertThat(flink.sql("SELECT id FROM dated")).containsExactly("2");
     }
 
     private static void assertSameEverywhere(Table table, List<Engine> engines, long lastId) {

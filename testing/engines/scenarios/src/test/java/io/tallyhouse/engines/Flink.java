@@ -34,8 +34,7 @@ final class Flink implements Engine {
                 settings);
         sql("""
                 CREATE CATALOG tallyhouse WITH ('type' = 'iceberg', 'catalog-type' = 'rest', 'uri' = '%s',
-                  'warehouse' = '%s', 'credential' = '%s', 'cache-enabled' = 'false',
-                  'header.Tallyhouse-Spark-Guards' = 'none', 'default-database' = 'app')
+                  'warehouse' = '%s', 'credential' = '%s', 'cache-enabled' = 'false', 'default-database' = 'app')
                 """, lake.node().url(), lake.tenant().name(), lake.credential());
         sql("USE CATALOG tallyhouse");
     }

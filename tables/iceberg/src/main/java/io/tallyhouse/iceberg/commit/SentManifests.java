@@ -1,0 +1,129 @@
+package io.tallyhouse.iceberg.commit;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.iceberg.compat.NullPartitionLists;
+import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.iceberg.metadata.TableListing;
+import io.tallyhouse.iceberg.render.ManifestLists;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.FoundObject;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.RenderedObjects;
+import io.tallyhouse.model.store.StoreInputFile;
+import io.tallyhouse.model.store.TableFileIO;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.InputFile;
+
+/** Reads the manifest lists and manifests that one commit names, within its share of memory. */
+final class SentManifests {
+    /** Estimates of the heap that parsed things take, beside their own bytes. */
+    static final int OBJECT_BYTES = 200;
+
+    private static final int MANIFEST_BYTES = 1000;
+
+    private final TableListing head;
+    private final ManifestLists rendered;
+    private final TableFileIO io;
+    private final ImportMemory.Share memory;
+    private final UntrustedAvro avro;
+    private final Map<String, List<ManifestFile>> lists = new HashMap<>();
+
+    SentManifests(TableListing head, ManifestLists rendered, ObjectStore store, ImportMemory.Share memory) {
+        this.head = head;
+        this.rendered = rendered;
+        this.io = new TableFileIO(store, head.table());
+        this.memory = memory;
+        this.avro = new UntrustedAvro(memory);
+    }
+
+    /** With their true names and specs. */
+    List<ManifestFile> of(Snapshot snapshot) {
+        return asSent(snapshot).stream().map(NullPartitionLists::original).toList();
+    }
+
+    /** Whether the snapshot was built on a guarded list. Empty if it has kept nothing that tells. */
+    Optional<Boolean> isBuiltOnGuarded(Snapshot snapshot) {
+        String ours = TablePaths.uri(head.table(), RenderedObjects.DIRECTORY);
+        return asSent(snapshot).stream()
+                .filter(manifest ->
+                        manifest.partitionSpecId() < 0 || manifest.path().startsWith(ours))
+                .map(manifest ->
+                        manifest.partitionSpecId() < 0 || manifest.path().endsWith(PromisedNames.GUARDED_SUFFIX))
+                .findFirst();
+    }
+
+    boolean keepsRelisted(Snapshot snapshot) {
+        return asSent(snapshot).stream().anyMatch(manifest -> manifest.partitionSpecId() < 0);
+    }
+
+    /** Passes each data file that the snapshot lists as deleted, and the spec under which it does. */
+    void forEachDropped(Snapshot snapshot, TableLayout layout, ObjIntConsumer<ContentFile<?>> action) {
+        for (ManifestFile sent : asSent(snapshot)) {
+            if (sent.content() == ManifestContent.DATA && Objects.equals(sent.snapshotId(), snapshot.snapshotId())) {
+                ManifestFile manifest = NullPartitionLists.original(sent);
+                PartitionSpec spec = layout.spec(manifest.partitionSpecId());
+                forEachPiece(
+                        manifest.path(),
+                        piece -> CoreInternals.forEachDeleted(
+                                manifest, piece, spec, file -> action.accept(file, sent.partitionSpecId())));
+            }
+        }
+    }
+
+    void forEachPiece(String location, Consumer<InputFile> action) {
+        avro.forEachPiece(open(location), action);
+    }
+
+    private List<ManifestFile> asSent(Snapshot snapshot) {
+        return lists.computeIfAbsent(snapshot.manifestListLocation(), this::readList);
+    }
+
+    private List<ManifestFile> readList(String location) {
+        Map<String, ManifestFile> byPath = new LinkedHashMap<>();
+        avro.forEachPiece(open(location), piece -> {
+            memory.take(piece.getLength());
+            for (ManifestFile manifest : CoreInternals.readList(piece)) {
+                int summaries = manifest.partitions() == null
+                        ? 0
+                        : manifest.partitions().size();
+                memory.take(MANIFEST_BYTES + (long) summaries * OBJECT_BYTES);
+                if (byPath.put(manifest.path(), manifest) != null) {
+                    throw Failure.INVALID.because("manifest '%s' is listed twice".formatted(manifest.path()));
+                }
+            }
+        });
+        return List.copyOf(byPath.values());
+    }
+
+    private InputFile open(String location) {
+        StoreInputFile file = io.newInputFile(location);
+        Optional<ByteString> unstored = rendered.tailManifest(
+                        head.table(),
+                        head.definition(),
+                        location.substring(TablePaths.uri(head.table(), "").length()))
+                .map(FoundObject::bytes);
+        if (unstored.isPresent()) {
+            return new InMemoryInputFile(location, unstored.get().toByteArray());
+        }
+        if (!file.exists()) {
+            throw Failure.INVALID.because("manifest file '%s' does not exist".formatted(location));
+        }
+        return file.fetchedIfSmall();
+    }
+}
