@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from .costs import Cost
 
 # A suite's use comes in bursts, and tests have time limits, so the cores are not booked to the full.
-CORE_HEADROOM = 1.1
+CORE_HEADROOM = 1.25
 LEAST_CORES = 0.5
 
 

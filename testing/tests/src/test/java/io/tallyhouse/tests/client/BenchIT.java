@@ -36,10 +36,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("own-cores-6") // Generators must be ready by a time on the clock.
 class BenchIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(3);
