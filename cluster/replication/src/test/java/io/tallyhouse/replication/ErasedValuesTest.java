@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.RawDisk;
 import io.tallyhouse.replication.platform.Disk;
+import io.tallyhouse.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,6 +95,47 @@ class ErasedValuesTest {
             cluster.network.leave("b");
 
             eventually().until(() -> !Files.exists(incoming));
+        }
+    }
+
+    @Test
+    void damagedRowsAreMendedFromAPeerThatStandsAtTheLastExpiredEntry() throws IOException {
+        try (ReplicaCluster cluster = ReplicaCluster.ofThree(directory, QUICK)) {
+            cluster.makeLeader("a");
+            cluster.fill("a", 20);
+            writeSecret(cluster);
+            eventually().untilAsserted(() -> assertThat(filesWithSecret()).allMatch(file -> file.endsWith(".sst")));
+            List.of("a", "b", "c").forEach(cluster.network::leave);
+            cluster.running().forEach(ReplicaNode::stop);
+
+            // Later entries stay in the log.
+            List.of("a", "b", "c").forEach(id -> cluster.node(id).settings = new Settings(Map.of()));
+            cluster.start("a", "b");
+            cluster.makeLeader("a");
+            eventually()
+                    .until(() -> cluster.node("a")
+                            .replicas()
+                            .status(GROUP)
+                            .join()
+                            .filter(status -> status.learners().contains("c"))
+                            .isPresent());
+            cluster.fill("b", 20);
+            assertThat(cluster.countOn("b")).isEqualTo(41);
+            eventually().until(() -> cluster.node("b").commandsApplied.get() >= 20);
+            cluster.running().forEach(ReplicaNode::stop);
+            // A start records how far the rows were flushed.
+            cluster.start("a", "b");
+            assertThat(cluster.countOn("b")).isEqualTo(41);
+            cluster.running().forEach(ReplicaNode::stop);
+            cluster.node("b").damage(".sst");
+            cluster.start("b", "c");
+
+            eventually().until(() -> Files.exists(directory.resolve("b/groups/1/rows.damaged")));
+            eventually()
+                    .ignoreExceptions()
+                    .until(() ->
+                            cluster.node("c").replicas().rebuild(GROUP).join().isPresent());
+            assertThat(cluster.countOn("c")).isEqualTo(41 + LedgerMachine.JUMP);
         }
     }
 

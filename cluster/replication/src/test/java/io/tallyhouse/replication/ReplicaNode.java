@@ -22,7 +22,9 @@ final class ReplicaNode {
     final String id;
     final Path directory;
     private final InProcessNetwork network;
-    private final Settings settings;
+    /** For the next start. */
+    Settings settings;
+
     private volatile ReplicationService service;
     private boolean running;
     FaultyPlatform platform;

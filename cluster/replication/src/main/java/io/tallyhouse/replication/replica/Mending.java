@@ -77,6 +77,6 @@ final class Mending {
         return !peer.getDamaged()
                 && (!peer.getOutdated() || replica.isChosenOnceSound())
                 && MemberPlan.everyone(peer.getEffective()).anyMatch(context.self()::equals)
-                && (index >= log.state().getFlushedIndex() || log.termAt(Math.max(1, index)) != 0);
+                && (index >= log.state().getFlushedIndex() || StoredReplica.canReplayFrom(log, index));
     }
 }

@@ -66,15 +66,20 @@ record StoredReplica(RowStore rows, List<Entry> tail) {
         long index = copy.getIndex();
         boolean fits = index >= log.state().getFlushedIndex()
                 ? copy.getTerm() >= log.termAt(Math.min(index, log.lastIndex()))
-                : log.firstIndex() <= index + 1
-                        && log.lastIndex() >= log.state().getFlushedIndex()
-                        && (index == 0 || log.termAt(index) == copy.getTerm());
+                : canReplayFrom(log, index)
+                        // Only committed entries are dropped, so the last of them needs no comparing.
+                        && (index < log.firstIndex() || log.termAt(index) == copy.getTerm());
         if (fits) {
             log.update(state -> state.setFlushedIndex(Math.min(index, state.getFlushedIndex())));
             log.syncNow();
             files.accept();
             files.setRowsAside();
         }
+    }
+
+    /** Whether the log leads from rows at this index to all that the replica had flushed. */
+    static boolean canReplayFrom(GroupLog log, long index) {
+        return log.firstIndex() <= index + 1 && log.lastIndex() >= log.state().getFlushedIndex();
     }
 
     void describe(Standing.Builder standing) {
