@@ -14,6 +14,7 @@ import io.tallyhouse.catalog.table.proto.ObjectWrite;
 import io.tallyhouse.catalog.table.proto.PathRow;
 import io.tallyhouse.catalog.table.proto.TableRow;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.RenderedObjects;
 import java.util.ArrayList;
@@ -26,9 +27,7 @@ public final class KnownObjects {
     /** Refuses an object that was seen in the store but that the collector may have taken since. */
     public static void requireStillStored(TableView table, String path, long writtenWallMs, long checkedAtIndex) {
         if (writtenWallMs < table.row.getFenceWallMs()) {
-            throw Failure.INVALID.because(
-                    "file '%s' was uploaded too long ago to be committed; upload it again under a new name"
-                            .formatted(path));
+            throw Failure.INVALID.because("file '%s' %s".formatted(path, Commits.STALE_UPLOAD));
         }
         // A forgotten object kept its write time, so a newer upload cannot be one. Nor can a file that was unknown
         // at its check, unless something has been both added and forgotten since.

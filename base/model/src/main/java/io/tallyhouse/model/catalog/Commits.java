@@ -14,6 +14,9 @@ import java.util.concurrent.CompletableFuture;
  * been applied, and may be resent with the same key; any other failure changed nothing.
  */
 public interface Commits {
+    /** Ends the refusal of a file that the collector may have taken for an orphan. */
+    String STALE_UPLOAD = "was uploaded too long ago to be committed; upload it again under a new name";
+
     /**
      * Checks that each added file is in the store with the stated size, then lands the commit. A known request key
      * wins over every refusal. A small commit whose files are all known uploads has no step that blocks.

@@ -10,6 +10,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.NarrowFiles;
 import io.tallyhouse.model.catalog.PartitionId;
@@ -226,12 +227,18 @@ public final class Compactor {
         try {
             return work.get();
         } catch (RuntimeException problem) {
-            if (problem instanceof RequestException refusal && !LASTING_FAILURES.contains(refusal.failure())) {
+            if (problem instanceof RequestException refusal && !isLasting(refusal)) {
                 throw refusal;
             }
             LOG.error("Cannot compact a partition of table {}", table, problem);
             context.metrics().counter("tallyhouse.compaction.failed.partitions").increment();
             return Outcome.SETTLED;
         }
+    }
+
+    /** A merge that an outage held up writes a new file the next time. */
+    private static boolean isLasting(RequestException refusal) {
+        return LASTING_FAILURES.contains(refusal.failure())
+                && !String.valueOf(refusal.getMessage()).contains(Commits.STALE_UPLOAD);
     }
 }

@@ -51,13 +51,8 @@ public final class Logs {
                         ? ""
                         : "\n" + ThrowableProxyUtil.asString(event.getThrowableProxy()));
         world.note(text);
-        if (event.getLevel() == Level.ERROR && !isExplained(text)) {
+        if (event.getLevel() == Level.ERROR && !(text.contains("damaged") && running.mayHaveDamage())) {
             world.violated("an error was logged by " + text);
         }
-    }
-
-    /** A fault can hold up a merge for longer than a run's 2 s of grace for uploads, and it must then be refused. */
-    private boolean isExplained(String error) {
-        return (error.contains("damaged") && running.mayHaveDamage()) || error.contains("was uploaded too long ago");
     }
 }
