@@ -144,7 +144,8 @@ Our first bug for the store was a sweep that ignores a failed delete. It was not
 
 We ran 2,000 seeds, half of them with an erasure time of 8 s. They had 71,382 small commits, 794 staged ones, 7,479 merged files and 7,762 unknown outcomes in the store. None lost
 a row or gave a wrong answer. Eleven stopped because compaction logged an error: a fault had held a merge up for longer than the run's 2 s of grace, and the catalog
-rightly refused its file. The check of the logs now accepts that one message, and all eleven pass. A seed costs about half a second of CPU on a heavily loaded machine.
+rightly refused its file. We first let the check of the logs accept that message. An independent reviewer (a model) saw that this hid a defect: compaction took the refusal
+as lasting, and left the partition until it changed. It now tries again, and the check excuses nothing new. A seed costs about half a second of CPU on a heavily loaded machine.
 
 ## Not covered
 
