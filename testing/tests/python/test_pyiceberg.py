@@ -2,6 +2,7 @@
 
 import pyarrow as pa
 import pytest
+import requests
 from pyiceberg.exceptions import BadRequestError, CommitFailedException, NoSuchTableError
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.types import DoubleType
@@ -27,6 +28,25 @@ def test_native_and_engine_commits_mix(table: NativeTable) -> None:
     assert table.append(4) == 4
     assert ids_in(table.load()) == table.ids() == [1, 2, 3, 4]
     assert [snapshot.sequence_number for snapshot in table.load().snapshots()] == [1, 2, 3, 4]
+
+
+def test_a_long_history_is_compressed_only_for_clients_that_allow_it(table: NativeTable) -> None:
+    for one in range(40):
+        table.append(one)
+    engine = table.load()
+    engine.append(rows(40))
+    assert [snapshot.sequence_number for snapshot in engine.snapshots()] == list(range(1, 42))
+
+    tenant = table.tenant
+    url = f"{tenant.url}/v1/{tenant.name}/namespaces/{NAMESPACE}/tables/{table.name}"
+    codings = {"gzip": "gzip", "br, GZIP ; q=0.05": "gzip", "identity": None, "gzip;q=0": None, "gzip;q=0.000": None}
+    documents = []
+    for accepted, coding in codings.items():
+        headers = {"Authorization": f"Bearer {tenant.token}", "Accept-Encoding": accepted}
+        reply = requests.get(url, headers=headers, timeout=60)
+        assert reply.headers.get("Content-Encoding") == coding
+        documents.append(reply.json()["metadata"])
+    assert documents == documents[:1] * len(codings)
 
 
 def test_overwrites(table: NativeTable) -> None:

@@ -3,7 +3,6 @@ package io.tallyhouse.iceberg;
 import io.tallyhouse.iceberg.commit.ImportMemory;
 import io.tallyhouse.iceberg.commit.TableCommitter;
 import io.tallyhouse.iceberg.metadata.DefinitionJson;
-import io.tallyhouse.iceberg.metadata.EncodedListings;
 import io.tallyhouse.iceberg.metadata.Histories;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.Mappings;
@@ -29,19 +28,19 @@ public final class IcebergService {
     private final RenderedObjects renderedObjects;
 
     public IcebergService(Catalog catalog, ObjectStore store, Settings settings, LongSupplier nanos) {
-        // History gets half of the memory, three other caches an eighth each, and definitions the last eighth.
-        long historyBytes = settings.get(IcebergSettings.CACHE_BYTES) / 2;
-        long cacheBytes = historyBytes / 4;
+        // Lists, plans and definitions get an eighth of the memory each. History gets what holds leave of the rest.
+        long cacheBytes = settings.get(IcebergSettings.CACHE_BYTES) / 8;
+        long historyBytes = 5 * cacheBytes - cacheBytes / 8;
         DefinitionJson parts = new DefinitionJson(catalog.tables(), cacheBytes / 2);
         Layouts layouts = new Layouts(parts, cacheBytes / 4);
-        Histories histories =
-                new Histories(catalog.tables(), historyBytes, settings.get(IcebergSettings.LISTED_SNAPSHOTS));
+        Histories histories = new Histories(
+                catalog.tables(), historyBytes, settings.get(IcebergSettings.LISTED_SNAPSHOTS), cacheBytes);
         TableListings listings = new TableListings(parts, histories, new Mappings(catalog.tables(), cacheBytes / 4));
         Renderings renderings = new Renderings(catalog, store);
         ManifestLists lists = new ManifestLists(catalog, renderings, layouts, histories, cacheBytes);
         ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));
         RecentHolds holds = new RecentHolds(catalog.pins().holdDuration(), nanos, cacheBytes / 8);
-        loader = new TableLoader(catalog, listings, lists, holds, new EncodedListings(cacheBytes - cacheBytes / 8));
+        loader = new TableLoader(catalog, listings, lists, holds);
         committer = new TableCommitter(catalog, store, listings, layouts, lists, holds, memory);
         views = new Views(catalog);
         planner = new ScanPlanner(catalog, listings, layouts, cacheBytes);

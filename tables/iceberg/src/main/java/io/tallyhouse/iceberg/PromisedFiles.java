@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.CoreInternals;
-import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.view.ViewMetadataParser;
 
 /** Renders a file that a load has named when it is first read. */
@@ -102,10 +101,9 @@ final class PromisedFiles implements RenderedObjects {
             Definition definition = catalog.tables().definition(table, version.definitionVersion());
             String json = now.getHead().getIsView()
                     ? ViewMetadataParser.toJson(Views.metadata(table, definition))
-                    : JsonUtil.generate(
-                            listings.of(table, version, definition, now.getWriterMarkersList())
-                                    .with(guards)::writeMetadata,
-                            false);
+                    : listings.of(table, version, definition, now.getWriterMarkersList())
+                            .with(guards)
+                            .metadataJson();
             try (OutputStream out = file.create()) {
                 out.write(json.getBytes(UTF_8));
             } catch (IOException problem) {

@@ -3,7 +3,6 @@ package io.tallyhouse.iceberg;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
-import io.tallyhouse.iceberg.metadata.EncodedListings;
 import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.iceberg.metadata.TableListings;
@@ -39,15 +38,12 @@ public final class TableLoader {
     private final TableListings listings;
     private final ManifestLists lists;
     private final RecentHolds holds;
-    private final EncodedListings encoded;
 
-    TableLoader(
-            Catalog catalog, TableListings listings, ManifestLists lists, RecentHolds holds, EncodedListings encoded) {
+    TableLoader(Catalog catalog, TableListings listings, ManifestLists lists, RecentHolds holds) {
         this.catalog = catalog;
         this.listings = listings;
         this.lists = lists;
         this.holds = holds;
-        this.encoded = encoded;
     }
 
     /** Holds the current snapshot. Its manifest list is rendered only if it is read. */
@@ -100,11 +96,6 @@ public final class TableLoader {
                 .filter(now -> now.getHead().getState() != TableState.DROPPED)
                 .flatMap(now -> unlessGone(() -> noted(listings.of(table, now))))
                 .orElseGet(() -> dropped(table, keys)));
-    }
-
-    /** The bytes are shared, and must not be changed. */
-    public byte[] metadataJson(TableListing listing) {
-        return encoded.of(listing);
     }
 
     private TableListing dropped(TableId table, List<RequestKey> keys) {

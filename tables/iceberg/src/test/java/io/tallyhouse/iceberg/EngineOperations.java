@@ -28,7 +28,6 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
-import org.apache.iceberg.util.JsonUtil;
 
 /** What Iceberg's REST client does, without HTTP. */
 final class EngineOperations implements TableOperations {
@@ -59,7 +58,7 @@ final class EngineOperations implements TableOperations {
     }
 
     static String json(TableListing listing) {
-        return JsonUtil.generate(listing::writeMetadata, false);
+        return listing.metadataJson();
     }
 
     CommitRequest lastRequest() {

@@ -6,15 +6,30 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import io.tallyhouse.iceberg.compat.SparkGuards;
+import io.tallyhouse.iceberg.metadata.ListedSnapshot;
+import io.tallyhouse.iceberg.metadata.SnapshotIds;
+import io.tallyhouse.iceberg.metadata.SplicedText;
+import io.tallyhouse.iceberg.metadata.TableListing;
+import io.tallyhouse.iceberg.metadata.TableVersion;
+import io.tallyhouse.iceberg.metadata.WriterKeys;
+import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.AddedRowsScanTask;
 import org.apache.iceberg.ChangelogScanTask;
 import org.apache.iceberg.DataFile;
@@ -22,6 +37,7 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.DeletedDataFileScanTask;
 import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
 import org.apache.iceberg.IncrementalChangelogScan;
+import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
@@ -31,6 +47,8 @@ import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Engines resume and list changes by walking parents, so these must not mislead them. */
 class ShownHistoryTest {
@@ -252,6 +270,118 @@ class ShownHistoryTest {
         long now = engine.currentSnapshot().timestampMillis();
         assertThat(MemoryLake.paths(engine.newScan().asOfTime(now))).hasSize(1);
         assertThat(MemoryLake.paths(engine.newScan().asOfTime(now - 1))).containsExactly(file.location());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 100, 300})
+    void historyFromDeflatedBlocksIsTheSameAsFromTheCatalogsSnapshots(int retained) throws IOException {
+        Random random = new Random(retained);
+        TableRef busy = lake.create(Map.of("history.expire.max-snapshots-to-keep", Integer.toString(retained)));
+        List<IcebergService> nodes = List.of(lake.node, lake.node, lake.newNode());
+        commitRandomly(busy, random);
+        int spliced = 0;
+        for (int step = 0; step < 150; step++) {
+            changeRandomly(busy, random);
+            TableListing listing =
+                    pick(nodes, random).loader().load(busy).with(pick(List.of(SparkGuards.values()), random));
+            TableListing expected = withoutBlocks(busy, listing);
+            SplicedText all = written(listing::writeMetadata);
+
+            assertThat(listing.metadataJson()).isEqualTo(expected.metadataJson());
+            assertThat(new GZIPInputStream(new ByteArrayInputStream(all.gzip())).readAllBytes())
+                    .isEqualTo(all.plain());
+            assertThat(written(listing::writeReferencedMetadata).plain())
+                    .isEqualTo(written(expected::writeReferencedMetadata).plain());
+            spliced += all.gainsFromGzip() ? 1 : 0;
+        }
+        assertThat(spliced).isGreaterThan(30);
+    }
+
+    @Test
+    void aLongHistoryIsSentInAFractionOfItsSizeEvenAfterAnOlderVersionWasRead() {
+        TableRef busy = lake.create(Map.of());
+        for (int id = 1; id <= 1000; id++) {
+            lake.append(busy, id);
+            lake.node.loader().load(busy);
+            if (id % 16 == 0) {
+                readMetadataFile(busy, new TableVersion(id - 5, 1, 1));
+            }
+        }
+        SplicedText all = written(lake.node.loader().load(busy)::writeMetadata);
+
+        assertThat(all.gzip()).hasSizeLessThan(all.plain().length / 6);
+    }
+
+    private void changeRandomly(TableRef busy, Random random) {
+        TableListing now = lake.node.loader().load(busy);
+        ListedSnapshot any = pick(now.line(), random);
+        String tag = "tag" + random.nextInt(6);
+        switch (random.nextInt(10)) {
+            case 0 -> lake.catalog.commits().restore(busy, any.id(), List.of());
+            case 1 -> lake.collectAfter(Duration.ofHours(1), busy);
+            case 2 -> {
+                ManageSnapshots refs = lake.engine(busy).manageSnapshots();
+                (now.ref(tag).isPresent() ? refs.removeTag(tag) : refs.createTag(tag, any.shownId())).commit();
+            }
+            case 3 ->
+                readMetadataFile(
+                        busy,
+                        new TableVersion(
+                                any.id(),
+                                now.definition().getVersion(),
+                                now.version().floor()));
+            default -> IntStream.range(0, random.nextInt(20)).forEach(_ -> commitRandomly(busy, random));
+        }
+    }
+
+    private void commitRandomly(TableRef busy, Random random) {
+        Commit.Builder commit = Commit.newBuilder().setBaseSnapshotId(lake.head(busy));
+        do {
+            SnapshotDraft.Builder draft = commit.addSnapshotsBuilder()
+                    .setAlias(random.nextBoolean() ? 0 : random.nextLong(SnapshotIds.MIN_ALIAS, Long.MAX_VALUE))
+                    .putSummary(
+                            "note",
+                            pick(List.of("", "é表😀", ".avro\"},\n"), random)
+                                    .repeat(random.nextInt(40) == 0 ? 4000 : 1));
+            if (random.nextInt(30) == 0) {
+                draft.putSummary(QUERY, "job" + random.nextInt(3));
+                draft.setWriterId(WriterKeys.writerId(draft.getSummaryMap()));
+            }
+        } while (random.nextInt(4) == 0);
+        lake.memory.advance(Duration.ofMillis(random.nextInt(4)));
+        lake.catalog.commits().commit(busy, commit.build());
+    }
+
+    private void readMetadataFile(TableRef busy, TableVersion version) {
+        new EngineFileIO(lake.node.renderedObjects(), lake.store, busy.id(), "")
+                .newInputFile(TablePaths.uri(busy.id(), version.path()))
+                .getLength();
+    }
+
+    private TableListing withoutBlocks(TableRef busy, TableListing listing) {
+        UnaryOperator<ListedSnapshot> afresh =
+                snapshot -> ListedSnapshot.of(busy.id(), lake.catalog.tables().snapshot(busy, snapshot.id()), 0);
+        return new TableListing(
+                busy.id(),
+                listing.definition(),
+                listing.line().stream().map(afresh).toList(),
+                listing.tagged().stream().map(afresh).toList(),
+                listing.writerMarkers(),
+                listing.schemas(),
+                listing.specs(),
+                listing.sortOrders(),
+                listing.nameMapping(),
+                listing.guards());
+    }
+
+    private static SplicedText written(Consumer<SplicedText> writer) {
+        SplicedText text = new SplicedText();
+        writer.accept(text);
+        return text;
+    }
+
+    private static <T> T pick(List<T> choices, Random random) {
+        return choices.get(random.nextInt(choices.size()));
     }
 
     private DeleteFile deleteFrom(DataFile file) {

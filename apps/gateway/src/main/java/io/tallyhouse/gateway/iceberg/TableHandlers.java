@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
 import io.tallyhouse.catalog.names.Names;
 import io.tallyhouse.catalog.names.Names.Kind;
 import io.tallyhouse.catalog.tenants.Client;
@@ -47,7 +46,6 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     private static final int TAGS_PER_HOLD = 25;
 
     private static final String METADATA_LOCATION = "metadata-location";
-    private static final byte[] METADATA_FIELD = "\"metadata\":".getBytes(UTF_8);
 
     Response create(Request request) {
         SparkGuards guards = guards(request);
@@ -60,7 +58,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 ? names().stage(request.tenant(), name, definition, request.requestKey())
                 : names().create(request.tenant(), Kind.TABLE, name, definition, request.requestKey());
         TableListing listing = iceberg.loader().afterCreate(table).with(guards);
-        return reply(iceberg.loader().metadataJson(listing), access(request.client(), listing, !staged, now));
+        return MetadataReply.to(request, listing::writeMetadata, access(request.client(), listing, !staged, now));
     }
 
     Response load(Request request) {
@@ -84,10 +82,9 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                         .filter(tags -> tags.contains(tag))
                         .isPresent()
                 ? Response.notModified()
-                : reply(
-                        snapshots.equals("refs")
-                                ? Json.write(listing::writeReferencedMetadata)
-                                : iceberg.loader().metadataJson(listing),
+                : MetadataReply.to(
+                        request,
+                        snapshots.equals("refs") ? listing::writeReferencedMetadata : listing::writeMetadata,
                         access(request.client(), listing, true, now));
         retry.set(response, retry.state().afterLoad());
         return new ReplacementCookie(request).noteLoad(response.header("ETag", tag), listing.snapshotId());
@@ -118,9 +115,8 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 commit.createsTable() ? completeStaged(request, commit, meant) : auditedChange(request, commit, meant);
         TableListing listing =
                 iceberg.loader().afterCommit(applied, commit.keys()).with(guards(request));
-        return reply(
-                iceberg.loader().metadataJson(listing),
-                Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
+        return MetadataReply.to(
+                request, listing::writeMetadata, Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
     }
 
     private Applied auditedChange(Request request, CommitRequest commit, Optional<TableId> meant) {
@@ -195,14 +191,6 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         ObjectNode fields = Json.object().putPOJO("config", config);
         fields.set("storage-credentials", grant.storageCredentials());
         return named ? fields.put(METADATA_LOCATION, listing.metadataLocation()) : fields;
-    }
-
-    /** The metadata may be megabytes, so it is spliced into the other fields' object with one copy. */
-    private static Response reply(byte[] metadata, ObjectNode otherFields) {
-        byte[] others = Json.write(json -> json.writeTree(otherFields));
-        byte[] end = {'}'};
-        others[others.length - 1] = ',';
-        return Response.json(Bytes.concat(others, METADATA_FIELD, metadata, end));
     }
 
     private static SparkGuards guards(Request request) {

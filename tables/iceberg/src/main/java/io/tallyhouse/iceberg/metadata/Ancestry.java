@@ -2,9 +2,6 @@ package io.tallyhouse.iceberg.metadata;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Engines walk a snapshot's parents to check for conflicts, to list changes, and to find a streaming writer's last
@@ -15,14 +12,13 @@ final class Ancestry {
 
     /** The listed snapshots as engines see them, each after its parent. */
     static List<ListedSnapshot> of(TableListing listing) {
-        List<ListedSnapshot> listed = Stream.concat(listing.tagged().stream(), listing.line().stream())
-                .toList();
-        Map<Long, Long> shownIds =
-                listed.stream().collect(Collectors.toMap(ListedSnapshot::id, ListedSnapshot::shownId));
-        List<ListedSnapshot> newestFirst = new ArrayList<>();
+        List<ListedSnapshot> listed = new ArrayList<>(listing.tagged());
+        listed.addAll(listing.line());
+        List<ListedSnapshot> newestFirst = new ArrayList<>(listed.size());
         long undoneAbove = Long.MAX_VALUE;
         long nextAncestor = listing.snapshotId();
-        for (ListedSnapshot snapshot : listed.reversed()) {
+        for (int index = listed.size() - 1; index >= 0; index--) {
+            ListedSnapshot snapshot = listed.get(index);
             Lineage lineage = snapshot.lineage();
             ListedSnapshot shown = snapshot;
             if (snapshot.id() > undoneAbove) {
@@ -31,9 +27,8 @@ final class Ancestry {
                 undoneAbove = lineage.restoredId().orElse(undoneAbove);
             }
             boolean isAncestor = snapshot.id() == nextAncestor;
-            Long parent = shownIds.get(lineage.parentId());
-            if (parent != null) {
-                newestFirst.add(shown.withParent(parent));
+            if (index > 0 && listed.get(index - 1).id() == lineage.parentId()) {
+                newestFirst.add(shown.withParent(listed.get(index - 1).shownId()));
                 nextAncestor = isAncestor ? lineage.parentId() : nextAncestor;
             } else {
                 newestFirst.addAll(

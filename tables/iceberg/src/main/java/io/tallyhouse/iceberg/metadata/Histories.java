@@ -47,10 +47,10 @@ public final class Histories {
     private final long maxLineBytes;
     private final Cache<Key, History> cache;
 
-    public Histories(Tables tables, long cacheBytes, int maxListed) {
+    public Histories(Tables tables, long cacheBytes, int maxListed, long maxLineBytes) {
         this.tables = tables;
         this.maxListed = maxListed;
-        this.maxLineBytes = cacheBytes / 2;
+        this.maxLineBytes = maxLineBytes;
         this.cache = Caffeine.newBuilder()
                 .maximumWeight(cacheBytes)
                 .weigher((Key _, History history) -> weight(history))
@@ -117,6 +117,7 @@ public final class Histories {
                     .forEach(snapshot -> line.add(ListedSnapshot.of(key.table(), snapshot, key.edition())));
             next = ids.next(line.getLast().id());
             dropWhatDoesNotFit(line);
+            SnapshotBlock.seal(line);
         }
         return line;
     }
@@ -130,9 +131,9 @@ public final class Histories {
 
     private void dropWhatDoesNotFit(List<ListedSnapshot> line) {
         int from = line.size() - 1;
-        long bytes = line.getLast().weightBytes();
-        while (from > 0 && bytes + line.get(from - 1).weightBytes() <= maxLineBytes) {
-            bytes += line.get(--from).weightBytes();
+        long bytes = line.getLast().shownBytes();
+        while (from > 0 && bytes + line.get(from - 1).shownBytes() <= maxLineBytes) {
+            bytes += line.get(--from).shownBytes();
         }
         line.subList(0, from).clear();
     }

@@ -1,14 +1,15 @@
 package io.tallyhouse.iceberg.metadata;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.io.SerializedString;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.catalog.TablePaths;
-import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * A snapshot as Iceberg lists it, encoded once.
  *
  * @param id ours, and Iceberg's sequence number
- * @param fields its JSON from a leading comma on, without the ids, which the {@link Ancestry} may change. It breaks off before
- *     the suffix of its manifest list, which depends on the client
+ * @param isUndone whether it is shown without a streaming writer's keys
+ * @param textLength in characters
  */
 public record ListedSnapshot(
         long id,
@@ -27,10 +28,34 @@ public record ListedSnapshot(
         int schemaId,
         Lineage lineage,
         boolean hasEqualityDeletes,
-        SerializedString fields) {
-    private static final int OVERHEAD_BYTES = 192;
-    private static final String END = PromisedNames.SUFFIX + "\"";
-    private static final String GUARDED_END = PromisedNames.GUARDED_SUFFIX + "\"";
+        boolean isUndone,
+        int textLength,
+        Text text) {
+    static final String END = PromisedNames.SUFFIX + "\"}";
+    private static final String GUARDED_END = PromisedNames.GUARDED_SUFFIX + "\"}";
+    private static final int OVERHEAD_BYTES = 104;
+
+    /** About what a load shows of a snapshot besides its text. */
+    private static final int SHOWN_BESIDE_TEXT = 96;
+
+    /**
+     * Holds a snapshot's JSON from a leading comma on, without the ids, which the {@link Ancestry} may change. It breaks off
+     * before the suffix of the manifest list, which depends on the client.
+     */
+    public sealed interface Text permits Loose, SnapshotBlock {
+        /** The memory that it takes for one snapshot. */
+        int weightBytes();
+    }
+
+    /** The text of a snapshot that is in no block. */
+    record Loose(String fields, int weightBytes) implements Text {
+        private static final int HEADER_BYTES = 56;
+
+        /** One character outside ASCII may double a string's size. */
+        Loose(String fields) {
+            this(fields, HEADER_BYTES + fields.length() * (fields.getBytes(UTF_8).length == fields.length() ? 1 : 2));
+        }
+    }
 
     public static ListedSnapshot of(TableId table, Snapshot snapshot, int edition) {
         return of(table, snapshot, PromisedNames.list(snapshot.getId(), edition));
@@ -50,6 +75,7 @@ public record ListedSnapshot(
                     json.writeEndObject();
                 },
                 false);
+        String fields = fieldsOf(object);
         return new ListedSnapshot(
                 snapshot.getId(),
                 SnapshotIds.shown(snapshot),
@@ -58,53 +84,78 @@ public record ListedSnapshot(
                 snapshot.getSchemaId(),
                 Lineage.of(snapshot),
                 snapshot.getTotals().getEqualityDeletes() > 0,
-                fieldsOf(object));
+                false,
+                fields.length(),
+                new Loose(fields));
+    }
+
+    /** A commit's snapshots share a time, and Iceberg's time travel takes the first of equals, so only the last is logged. */
+    static boolean isLastOfItsTime(List<ListedSnapshot> line, int index) {
+        return index + 1 == line.size() || line.get(index + 1).timestampMs != line.get(index).timestampMs;
     }
 
     ListedSnapshot withIds(long newShownId, @Nullable Long newParentId) {
-        return new ListedSnapshot(
-                id, newShownId, newParentId, timestampMs, schemaId, lineage, hasEqualityDeletes, fields);
+        return with(newShownId, newParentId, isUndone, text);
     }
 
     ListedSnapshot withParent(@Nullable Long newParentId) {
-        return withIds(shownId, newParentId);
+        return Objects.equals(newParentId, shownParentId) ? this : withIds(shownId, newParentId);
+    }
+
+    ListedSnapshot withText(Text sameText) {
+        return with(shownId, shownParentId, isUndone, sameText);
     }
 
     /** A streaming writer must not take a commit that a restore has undone for its last. */
     ListedSnapshot undone() {
-        if (!lineage.hasWriterMarker()) {
-            return this;
-        }
-        JsonNode object = JsonUtil.parse("{" + fields.getValue().substring(1) + END + "}", node -> node);
-        object.required("summary").properties().removeIf(property -> WriterKeys.isOne(property.getKey()));
+        return lineage.hasWriterMarker() ? with(shownId, shownParentId, true, text) : this;
+    }
+
+    int weightBytes() {
+        return OVERHEAD_BYTES + text.weightBytes();
+    }
+
+    int shownBytes() {
+        return SHOWN_BESIDE_TEXT + textLength;
+    }
+
+    /** What comes before the text in its JSON. */
+    String opening() {
+        return "{\"snapshot-id\":" + shownId
+                + (shownParentId == null ? "" : ",\"parent-snapshot-id\":" + shownParentId);
+    }
+
+    /** One that may be in a block must come from a {@link SnapshotBlock.Opener}. */
+    String json(boolean isGuarded) {
+        String fields = ((Loose) text).fields();
+        return opening() + (isUndone ? withoutWriterKeys(fields) : fields) + (isGuarded ? GUARDED_END : END);
+    }
+
+    String logEntry() {
+        return "{\"timestamp-ms\":" + timestampMs + ",\"snapshot-id\":" + shownId + "}";
+    }
+
+    private ListedSnapshot with(long newShownId, @Nullable Long newParentId, boolean undone, Text newText) {
         return new ListedSnapshot(
                 id,
-                shownId,
-                shownParentId,
+                newShownId,
+                newParentId,
                 timestampMs,
                 schemaId,
                 lineage,
                 hasEqualityDeletes,
-                fieldsOf(object.toString()));
+                undone,
+                textLength,
+                newText);
     }
 
-    private static SerializedString fieldsOf(String object) {
-        return new SerializedString("," + object.substring(1, object.length() - END.length() - 1));
+    private static String withoutWriterKeys(String fields) {
+        JsonNode object = JsonUtil.parse("{" + fields.substring(1) + END, node -> node);
+        object.required("summary").properties().removeIf(property -> WriterKeys.isOne(property.getKey()));
+        return fieldsOf(object.toString());
     }
 
-    /** The text is kept both as characters and as UTF-8. */
-    int weightBytes() {
-        return OVERHEAD_BYTES + 2 * fields.charLength();
-    }
-
-    void writeTo(JsonGenerator json, boolean isGuarded) throws IOException {
-        json.writeStartObject();
-        json.writeNumberField("snapshot-id", shownId);
-        if (shownParentId != null) {
-            json.writeNumberField("parent-snapshot-id", shownParentId);
-        }
-        json.writeRaw(fields);
-        json.writeRaw(isGuarded ? GUARDED_END : END);
-        json.writeEndObject();
+    private static String fieldsOf(String object) {
+        return "," + object.substring(1, object.length() - END.length());
     }
 }

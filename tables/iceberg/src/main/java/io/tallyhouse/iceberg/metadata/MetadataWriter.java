@@ -1,7 +1,8 @@
 package io.tallyhouse.iceberg.metadata;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.google.common.collect.Iterables;
 import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.compat.VoidSpecs;
 import io.tallyhouse.model.catalog.Definition;
@@ -9,8 +10,8 @@ import io.tallyhouse.model.catalog.ListedStatistics;
 import io.tallyhouse.model.catalog.RefRetention;
 import io.tallyhouse.model.catalog.TablePaths;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,22 +25,35 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.JsonUtil;
 
 /** Writes a table's metadata JSON from pieces that are already encoded, which Iceberg's own writer cannot do. */
-record MetadataWriter(TableListing listing, JsonGenerator json) {
-    void write() throws IOException {
-        write(Ancestry.of(listing));
+record MetadataWriter(TableListing listing, JsonGenerator json, SplicedText out) {
+    static void writeAll(TableListing listing, SplicedText out) {
+        write(listing, Ancestry.of(listing), out);
     }
 
     /** The logs stay whole, since a client fetches the other snapshots when it needs them, but not the logs again. */
-    void writeOnlyReferenced() throws IOException {
+    static void writeOnlyReferenced(TableListing listing, SplicedText out) {
         Set<Long> referenced = Stream.concat(
                         Stream.of(SnapshotRef.MAIN_BRANCH), listing.definition().getTagsMap().keySet().stream())
                 .flatMap(name -> listing.ref(name).stream())
                 .map(ListedSnapshot::shownId)
                 .collect(Collectors.toSet());
-        write(Iterables.filter(Ancestry.of(listing), snapshot -> referenced.contains(snapshot.shownId())));
+        write(
+                listing,
+                Ancestry.of(listing).stream()
+                        .filter(snapshot -> referenced.contains(snapshot.shownId()))
+                        .toList(),
+                out);
     }
 
-    private void write(Iterable<ListedSnapshot> snapshots) throws IOException {
+    private static void write(TableListing listing, List<ListedSnapshot> snapshots, SplicedText out) {
+        try (JsonGenerator json = JsonUtil.factory().createGenerator(out)) {
+            new MetadataWriter(listing, json, out).write(snapshots);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    private void write(List<ListedSnapshot> snapshots) throws IOException {
         Definition definition = listing.definition();
         Optional<ListedSnapshot> current = listing.ref(SnapshotRef.MAIN_BRANCH);
         json.writeStartObject();
@@ -70,16 +84,24 @@ record MetadataWriter(TableListing listing, JsonGenerator json) {
         writeSnapshots(snapshots);
         writeEncoded("statistics", statistics(false));
         writeEncoded("partition-statistics", statistics(true));
-        writeLogs();
+        writeSnapshotLog(listing.line());
+        writeMetadataLog();
         json.writeEndObject();
     }
 
     private void writeEncoded(String field, Collection<String> values) throws IOException {
         json.writeArrayFieldStart(field);
         for (String value : values) {
-            json.writeRawValue(value);
+            nextElement().write(value.getBytes(UTF_8));
         }
         json.writeEndArray();
+    }
+
+    /** Lets the generator write a comma if one is due. What follows is written past it. */
+    private SplicedText nextElement() throws IOException {
+        json.writeRawValue("");
+        json.flush();
+        return out;
     }
 
     private void writeRefs() throws IOException {
@@ -109,10 +131,23 @@ record MetadataWriter(TableListing listing, JsonGenerator json) {
         json.writeEndObject();
     }
 
-    private void writeSnapshots(Iterable<ListedSnapshot> snapshots) throws IOException {
+    private void writeSnapshots(List<ListedSnapshot> snapshots) throws IOException {
+        boolean isGuarded = listing.guards().coverManifests();
+        SnapshotBlock.Opener opener = new SnapshotBlock.Opener();
         json.writeArrayFieldStart("snapshots");
-        for (ListedSnapshot snapshot : snapshots) {
-            snapshot.writeTo(json, listing.guards().coverManifests());
+        int index = 0;
+        while (index < snapshots.size()) {
+            SnapshotBlock block = SnapshotBlock.wholeAt(snapshots, index);
+            if (block != null) {
+                nextElement().splice(block.json(isGuarded));
+                index += SnapshotBlock.SIZE;
+            } else {
+                nextElement()
+                        .write(opener.loose(snapshots.get(index))
+                                .json(isGuarded)
+                                .getBytes(UTF_8));
+                index++;
+            }
         }
         json.writeEndArray();
     }
@@ -125,22 +160,25 @@ record MetadataWriter(TableListing listing, JsonGenerator json) {
                 .toList();
     }
 
-    /** A commit's snapshots share a time, and Iceberg's time travel takes the first of equals. */
-    private Collection<ListedSnapshot> lastOfEachTime() {
-        Map<Long, ListedSnapshot> byTime = new LinkedHashMap<>();
-        listing.line().forEach(snapshot -> byTime.put(snapshot.timestampMs(), snapshot));
-        return byTime.values();
-    }
-
-    private void writeLogs() throws IOException {
+    private void writeSnapshotLog(List<ListedSnapshot> line) throws IOException {
         json.writeArrayFieldStart("snapshot-log");
-        for (ListedSnapshot snapshot : lastOfEachTime()) {
-            json.writeStartObject();
-            json.writeNumberField("timestamp-ms", snapshot.timestampMs());
-            json.writeNumberField("snapshot-id", snapshot.shownId());
-            json.writeEndObject();
+        int index = 0;
+        while (index < line.size()) {
+            SnapshotBlock block = SnapshotBlock.wholeAt(line, index);
+            if (block != null && ListedSnapshot.isLastOfItsTime(line, index + SnapshotBlock.SIZE - 1)) {
+                nextElement().splice(block.log());
+                index += SnapshotBlock.SIZE;
+            } else {
+                if (ListedSnapshot.isLastOfItsTime(line, index)) {
+                    nextElement().write(line.get(index).logEntry().getBytes(UTF_8));
+                }
+                index++;
+            }
         }
         json.writeEndArray();
+    }
+
+    private void writeMetadataLog() throws IOException {
         String location = TablePaths.uri(listing.table(), "");
         json.writeArrayFieldStart("metadata-log");
         for (MetadataLog.Entry entry : MetadataLog.of(listing)) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.metadata;
 
-import com.fasterxml.jackson.core.JsonGenerator;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallyhouse.iceberg.compat.PlainRetry;
 import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.model.TableId;
@@ -8,7 +9,6 @@ import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TablePaths;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
-import org.apache.iceberg.util.JsonUtil;
 
 /**
  * One version of a table as Iceberg shows it. Using it needs no I/O.
@@ -90,13 +89,19 @@ public record TableListing(
         return snapshot(name.equals(SnapshotRef.MAIN_BRANCH) ? snapshotId() : definition.getTagsOrDefault(name, 0));
     }
 
-    public void writeMetadata(JsonGenerator json) throws IOException {
-        new MetadataWriter(this, json).write();
+    public void writeMetadata(SplicedText out) {
+        MetadataWriter.writeAll(this, out);
     }
 
     /** With only the snapshots that "main" and tags point at. */
-    public void writeReferencedMetadata(JsonGenerator json) throws IOException {
-        new MetadataWriter(this, json).writeOnlyReferenced();
+    public void writeReferencedMetadata(SplicedText out) {
+        MetadataWriter.writeOnlyReferenced(this, out);
+    }
+
+    public String metadataJson() {
+        SplicedText out = new SplicedText();
+        writeMetadata(out);
+        return new String(out.plain(), UTF_8);
     }
 
     /** The definition alone, for Iceberg's own checks and builder. */
@@ -112,6 +117,6 @@ public record TableListing(
                 sortOrders,
                 Optional.empty(),
                 SparkGuards.NONE);
-        return TableMetadataParser.fromJson(JsonUtil.generate(bare::writeMetadata, false));
+        return TableMetadataParser.fromJson(bare.metadataJson());
     }
 }
