@@ -50,8 +50,6 @@ class KitIT {
 
         TestNode node = CLUSTER.nodes().getFirst();
         System.setProperty("uri", node.url().toString());
-        // One test counts a table's partition specs, to which the guards add some.
-        System.setProperty("header.Tallyhouse-Spark-Guards", "none");
         // The server hands out all of these. Should it not, the SDK still looks nowhere else.
         System.setProperty("aws.endpointUrl", node.s3Url().toString());
         System.setProperty("aws.region", "us-east-1");
