@@ -45,7 +45,7 @@ Flight recordings of the nodes, on a machine that other work kept overloaded, sh
 
 | | share of Java samples at 1,000 snapshots | what we did |
 |---|---|---|
-| Encoding replies, over half of it in growing and copying a buffer | 17% | Each version is encoded once, though it is sent three times, and is spliced into a reply with one copy. |
+| Encoding replies, over half of it in growing and copying a buffer | 17% | Each version is encoded once, though it is sent three times, and is spliced into a reply with one copy. [Deflated blocks](history-blocks.md) have since replaced this. |
 | The S3 front | 15% | Nothing: the peer pays it too. Each successful put built an exception that it never threw; that is gone. |
 | Raft and applying entries | 13% | Two log entries a commit, where there were three. |
 | Rendering the new list | 12% | Below. |
