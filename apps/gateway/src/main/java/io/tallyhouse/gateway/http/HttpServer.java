@@ -84,6 +84,8 @@ public final class HttpServer implements AutoCloseable {
     public void close() {
         listener.close().awaitUninterruptibly();
         answers.drain();
+        // A loop that stops closes its sockets before it runs its tasks, among which the last replies may wait.
+        network.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly(DRAIN_SECONDS, TimeUnit.SECONDS));
         stopNetwork();
     }
 
