@@ -19,3 +19,9 @@ A post of one event whose body was still arriving lost it at once. Without the s
 **Cost.** A stop takes up to 5 s longer while bodies arrive, and each request changes one more counter twice. Neither was timed.
 
 **Tests.** `ConnectionTest#aStoppingNodeAnswersARequestWhoseBodyIsStillArriving` failed before the fix. `#andOneThatRunsForLong` is an expected failure.
+
+## The last reply could still be lost
+
+A whole run of the tests later failed `ConnectionTest#aStoppingNodeAnswersARequestWhoseBodyIsStillArriving` once, with no reply at all. A request counted as answered
+once its reply was queued on the network thread. If that thread was descheduled just then, the stop reached it first, and it closed its sockets before it ran its queue.
+The stop now waits for each network thread to run what is queued. With a pause of 500 ms planted in that thread, the same test failed without the fix and passed with it.

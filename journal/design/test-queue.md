@@ -76,3 +76,14 @@ The Python tests chose their ports by probing, which was safe only while one clu
 The unit rows come from four cores. The cluster and Python rows come from the overloaded run, which was stopped before its end.
 We cut their elapsed times by 30%, because overload makes a suite seem to need fewer cores than it does. `scripts/test --record`
 on an idle machine replaces them with measurements.
+
+## The first whole runs
+
+Beside other builds, at a load average near 200, a run took 36 minutes, and three classes that depend on prompt nodes failed: `BenchIT`, `BalancedAddressIT`
+and `SparkIT`. They now have cores of their own, with their limits unchanged, and the headroom rose from 1.1 to 1.25.
+
+On an otherwise idle machine of 32 cores, the 328 suites then took 25.5 minutes and 34,000 s of CPU, so the aim of 20 minutes is missed. That CPU alone is 17.7 minutes.
+Classes with their own cores hold most of the machine for the first ten minutes, and leave part of it idle. The next gain must come from less CPU: `DiskPairsIT`
+takes 4,000 s and `TortureIT` 2,300. The table of costs is still the first one, since a new table changes the schedule and needs a whole run of its own.
+
+An independent reviewer (a model) judged `TortureIT` weaker on eight cores than on the whole machine, because its clients get less done.
