@@ -444,6 +444,7 @@ paths:
         - {name: "null", in: query, description: "Words that mean no value, with commas between", schema: {type: string}}
         - {name: quote, in: query, description: Whether quotes enclose the cells of CSV, schema: {type: string, enum: [double, none]}}
         - {name: skip-lines, in: query, description: Lines before the header, schema: {type: integer, minimum: 0, maximum: 1000}}
+        - {name: leading-zeros, in: query, description: Whether a column of numbers takes padded ones such as 00125, schema: {type: string, enum: [refuse, drop]}}
         - {name: total-row, in: query, description: For a last line of CSV that looks like totals, schema: {type: string, enum: [skip, keep]}}
         - {name: exact, in: query, description: "Refuse a value that would be cut, replaced or read as another type of JSON", schema: {type: boolean}}
       requestBody:

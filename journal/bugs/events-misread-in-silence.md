@@ -24,6 +24,22 @@ A second tester (a model) tried those fixes before they were released, and found
 | `"02134"` became 2134 in an `int` column, and the hash `"1234e56"` a `double` | Strings had come to be read like cells, whose zeros a declared `int` takes for padding | Both are refused (`ValuesTest`) |
 | A first post of only `NULL` made later numbers text | The word was refused only beside numbers | It is refused alone too |
 
+Two of those fixes left a part of their kind open, which we knew and closed later.
+
+| how it showed | cause | fix |
+|---|---|---|
+| `eu,"great` and `us,bad"` became one row. So did stray quotes in a file with a space after every comma, or around a line of another width | A short cell was suspect only if its lines resembled each other, had no space after a delimiter, and all had the header's width | The burden is reversed: lines of the header's width are refused unless something speaks for one cell. That is a delimiter used as in prose, or an earlier sign that the file quotes its cells. Like first and last lines are refused whatever lies between |
+| The cell `02134` became 2134 in an `int` or a `float`, and `1234e56` a `double` | We took a declared type as leave to drop zeros, for the sake of months such as `01`. But people declare `zip int` too | Every column of numbers refuses codes and hashes. Two digits still land in those two types, and `leading-zeros=drop` lets longer padding through |
+
+No rule can find every stray quote, because the result is a valid file. `eu,"Great app` followed by `Thanks, Bob"` is byte for byte what
+Python's `csv.writer` makes of one note, and any quoted lines in a file of one column are too. Where a file is valid RFC 4180 and nothing
+in it tells otherwise, that reading is the right answer. Refusing all such cells would turn away ordinary addresses and notes. The new rule's price is
+that `"1 Main St` and `Boston,MA"`, as the first quoted cell of a narrow file, now need `quote=double`. Only earlier lines count as a sign of
+quoting, since the command line has sent a file's first parts before it sees the last.
+
+The manual of 0.3.0 let an `int` take any whole number in range, so refusing `00125` breaks a sender of padded numbers. We chose that over
+a silent loss, and the option is the upgrade step. Refusing `01` too would have been one rule fewer, but would stop every file with a column of months.
+
 **Tests.** `ExportedFilesTest`, `NewColumnsTest#aNumberDoesNotMakeNumbersOfTheStringsBesideIt`,
 `NewColumnsTest#noOtherDateTakesThePlaceOfAnEventTimeThatCannotBeRead` and
 `IngestCommandIT#theOptionsForAFileHoldForEachOfItsParts`.

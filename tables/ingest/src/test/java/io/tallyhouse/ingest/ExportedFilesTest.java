@@ -9,6 +9,7 @@ import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.events.Receipt;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -53,10 +54,14 @@ class ExportedFilesTest {
                 "id,region,n\n1,'12 Main St, Apt 4\nSpringfield, IL',5",
                 "id,region,n\n1,'[[1, 2\n3, 4]]',5",
                 "id,region,n\n1,'Jan, 20\nFeb, 30',5",
-                "id,region\n1,'Rooms\n12, 14'"
+                "id,region\n1,'Rooms\n12, 14'",
+                "region,id\n'Hi,\nthanks',1",
+                "region,note\neu,'Paid\n$1,200'",
+                "region,note\neu,'Tags\nred,green\nblue'",
+                "'region','note'\n'eu','1 Main St\nBoston,MA'"
             })
     void aCellOfSeveralLinesThatAreNoRecordsNeedsNoOption(String events) {
-        assertThat(send(events, "").rows()).isOne();
+        assertThat(sender.send(regions(), events).rows()).isOne();
     }
 
     @Test
@@ -133,12 +138,58 @@ class ExportedFilesTest {
                 "id,region\n1,'red\n2,27'",
                 "region;id\n'red;1\n27';20",
                 "id|a|region|b\n1|x|'red|y\n2|x|27'|z",
+                "region,note\neu,'great\nus,bad'",
+                "note;region\r\n'great;eu\r\nbad';us",
+                "region,note,who,plan\neu,'so good,al,pro\nus,a 27',bo,free",
+                "region, note\neu, 'great\nus, bad'",
+                "at,region\n2027-01-05,'red\n2027-01-06, 27'",
                 "at,region,id\n2027-01-05T12:00:00Z,'red,1\n2027-01-05T12:00:00.5Z,27',2"
             })
     void aStrayQuoteSwallowsNoRecordOfANarrowFile(String events) {
-        sender.refuses(table, events, "line 2", "quote=none");
+        StockTable regions = regions();
 
-        assertThat(send(events, "quote=none").rows()).isEqualTo(2);
+        sender.refuses(regions, events, "line 2", "quote=none");
+
+        assertThat(sender.send(regions, Sender.bytes(events), "quote=none").rows())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aStrayQuoteHidesNoLineOfAnotherWidth() {
+        sender.refuses(table, "id,region\n1,'red\n2,big, blue\n3,27'", "line 2", "quote=none");
+    }
+
+    @Test
+    void aFileThatHasShownThatItQuotesCellsIsBelieved() {
+        StockTable regions = regions();
+
+        sender.send(regions, "region,note\neu,'Paris,FR'\nus,'1 Main St\nBoston,MA'");
+
+        assertThat(Sender.rows(regions)).containsExactly("eu|Paris,FR", "us|1 Main St\nBoston,MA");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"int", "long", "float", "double", "decimal(9,0)"})
+    void noColumnOfNumbersTakesACodeUnlessItsZerosAreCalledPadding(String type) {
+        StockTable codes = sender.table(optional(1, "v", Types.fromPrimitiveString(type)));
+
+        for (String code : List.of("02134", "'02134'", " 007", "０２１３４", "-0012", "+1234567")) {
+            sender.refuses(codes, "v\n5\n" + code, "line 3, field 'v'", "leading-zeros=drop");
+        }
+        sender.refuses(codes, "v\n1234e2", "hash");
+        sender.refuses(codes, "{'v':'1234e2'}", "hash");
+        sender.send(codes, Sender.bytes("v,zip\n02134,02134"), "leading-zeros=drop");
+
+        assertThat(Sender.rows(codes)).singleElement().asString().matches("2134(\\.0)?\\|02134");
+    }
+
+    @Test
+    void anIntTakesAMonthOrAnHourOfTwoDigits() {
+        StockTable hours = sender.table(optional(1, "hour", Types.IntegerType.get()));
+
+        sender.send(hours, "hour\n00\n09");
+
+        assertThat(Sender.rows(hours)).containsExactly("0", "9");
     }
 
     @Test
@@ -310,6 +361,10 @@ class ExportedFilesTest {
                         .map(options ->
                                 Sender.post(new byte[0], "", options).options().fingerprint(new byte[0])))
                 .doesNotHaveDuplicates();
+    }
+
+    private StockTable regions() {
+        return sender.table(optional(1, "region", Types.StringType.get()));
     }
 
     private Receipt send(String events, String options) {

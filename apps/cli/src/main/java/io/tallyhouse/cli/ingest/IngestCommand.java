@@ -73,7 +73,7 @@ public final class IngestCommand extends ClientCommand {
             names = {"-o", "--option"},
             paramLabel = "NAME=VALUE",
             description =
-                    "How to read the file: format, charset, delimiter, quote, skip-lines, total-row, null, decimal-mark, date-order, timezone, epoch-unit, types, ignore, exact or partition-by.")
+                    "How to read the file: format, charset, delimiter, quote, skip-lines, total-row, null, decimal-mark, leading-zeros, date-order, timezone, epoch-unit, types, ignore, exact or partition-by.")
     Map<String, String> given = new HashMap<>();
 
     @Option(

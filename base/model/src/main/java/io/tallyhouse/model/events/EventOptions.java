@@ -40,6 +40,7 @@ import org.apache.iceberg.types.Types;
  * @param nullMarkers texts that stand for no value, besides {@link #NULL_MARKER}
  * @param dayFirst whether a date that ends with its year starts with its day
  * @param types of the columns that fields get if they have none yet
+ * @param dropsLeadingZeros whether a column of numbers takes what looks like a code
  * @param exact refuses a value that would otherwise be cut, replaced or read as another type of JSON
  */
 public record EventOptions(
@@ -56,6 +57,7 @@ public record EventOptions(
         Set<String> nullMarkers,
         Optional<Boolean> dayFirst,
         Map<String, Type> types,
+        boolean dropsLeadingZeros,
         boolean exact) {
     /** As a URL has them. */
     public static final Set<String> NAMES = Set.of(
@@ -72,6 +74,7 @@ public record EventOptions(
             "null",
             "date-order",
             "types",
+            "leading-zeros",
             "exact");
 
     /** How MySQL, PostgreSQL, ClickHouse and Hive export a null. */
@@ -128,6 +131,8 @@ public record EventOptions(
                         .splitToList(given.apply("null").orElse(""))),
                 choice(given, "date-order", Map.of("dmy", true, "mdy", false)),
                 named(given, "types", EventOptions::typedFields).orElse(Map.of()),
+                choice(given, "leading-zeros", Map.of("drop", true, "refuse", false))
+                        .orElse(false),
                 choice(given, "exact", Map.of("true", true, "false", false)).orElse(false));
     }
 

@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.time.LocalTime;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types;
 
 /**
@@ -30,9 +32,13 @@ import org.apache.iceberg.types.Types;
  */
 record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
     static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
+    private static final Set<TypeID> NUMBER_TYPES =
+            EnumSet.of(TypeID.INTEGER, TypeID.LONG, TypeID.FLOAT, TypeID.DOUBLE, TypeID.DECIMAL);
     private static final Pattern WITH_COMMA = Pattern.compile("[-+]?(\\d[\\d.]*,[\\d,.]*\\d|,\\d+)([eE][-+]?\\d+)?");
     private static final Pattern MAYBE_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
     private static final Pattern CODE = Pattern.compile("[-+]?0\\d[\\d.,]*([eE][-+]?\\d+)?|\\+\\d{7,}");
+    /** As months, days, hours, minutes and seconds are written. */
+    private static final Pattern TWO_DIGITS = Pattern.compile("[-+]?0\\d([.,]\\d*+)?");
     /** No program writes a number so. */
     private static final Pattern HASH = Pattern.compile("\\d{2,}+[eE]\\d++");
 
@@ -47,9 +53,9 @@ record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
     }
 
     Object read(Value value, Type type) {
-        checkArgument(
-                !wouldLoseItsPrefix(value, type),
-                "its leading zero or plus sign would be lost; a code or phone number needs a string column");
+        if (value.kind() != Kind.NUMBER && NUMBER_TYPES.contains(type.typeId()) && !Numbers.isPlain(value.text())) {
+            checkIsNoCode(value, type);
+        }
         return switch (type) {
             case Types.StringType _ -> utf8(value.isNested() ? value.text() : spelling(value, Kind.STRING));
             case Types.BooleanType _ -> bool(spelling(value, Kind.BOOLEAN).strip());
@@ -120,15 +126,18 @@ record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
                         || (semicolons && MAYBE_THOUSANDS.matcher(cell).matches()));
     }
 
-    private static boolean wouldLoseItsPrefix(Value value, Type type) {
-        boolean mayBeCode = switch (type.typeId()) {
-            // These may have been guessed from postcodes that happened to have no zero.
-            case LONG, DOUBLE, DECIMAL -> value.kind() != Kind.NUMBER;
-            // These were declared, so a cell's zeros are padding.
-            case INTEGER, FLOAT -> value.kind() == Kind.STRING;
-            default -> false;
-        };
-        return mayBeCode && isCode(Numbers.inAscii(value.text().strip()));
+    private void checkIsNoCode(Value value, Type type) {
+        String text = Numbers.inAscii(value.text().strip());
+        // The other types may have been guessed from codes that happened to have no zero.
+        boolean isPartOfATime = value.kind() == Kind.CELL
+                && (type instanceof Types.IntegerType || type instanceof Types.FloatType)
+                && TWO_DIGITS.matcher(text).matches();
+        checkArgument(
+                !isCode(text) || isPartOfATime || options.dropsLeadingZeros(),
+                "its leading zero or plus sign would be lost; a code or phone number needs a string column, and for a padded number set leading-zeros=drop");
+        checkArgument(
+                !HASH.matcher(text).matches(),
+                "it looks like a hash, which needs a string column; if it is a number, give its exponent a sign");
     }
 
     /** Whether a number with these points and commas can be read. */
@@ -143,9 +152,6 @@ record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
             return value.text();
         }
         String text = Numbers.inAscii(spelling(value, Kind.NUMBER).strip());
-        checkArgument(
-                value.kind() != Kind.STRING || !HASH.matcher(text).matches(),
-                "it looks like a hash, which needs a string column; if it is a number, send it without quotes");
         if (options.decimalMark().isEmpty()) {
             checkArgument(
                     !isAmbiguous(text),

@@ -16,8 +16,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +38,17 @@ final class CsvRecords implements Closeable {
 
     private static final int SAMPLE_LINES = 1000;
     private static final Pattern NUMBER = Pattern.compile("\\d[\\d.]*+");
+    /** A date or a time of day, once its numbers are zeros. */
+    private static final Pattern TIME_FORM = Pattern.compile("0[-/]0[-/]0|0:0");
+    /** Those that end a line of prose or group thousands. */
+    private static final Pattern PUNCTUATION = Pattern.compile("[,;][\r\n]|(?<=\\d),\\d{3}(?!\\d)");
 
     private final Parser parser;
     private final char delimiter;
     private final EventOptions options;
     private boolean headerHasQuotes;
+    private boolean writerQuotesCells;
+    private boolean isPadded;
     private boolean lastHadQuotes;
     private long nextLine = 1;
 
@@ -86,6 +92,7 @@ final class CsvRecords implements Closeable {
     }
 
     void trimSpaces() {
+        isPadded = true;
         int trim = CsvParser.Feature.TRIM_SPACES.getMask();
         parser.overrideFormatFeatures(trim, trim);
     }
@@ -115,6 +122,8 @@ final class CsvRecords implements Closeable {
                 lastHadQuotes = true;
                 headerHasQuotes |= header.isEmpty();
                 spansLines |= LINE_BREAK.matchesAnyOf(cell);
+                writerQuotesCells |=
+                        headerHasQuotes || cell.indexOf('"') >= 0 || (!spansLines && cell.indexOf(delimiter) >= 0);
                 nextLine += CharMatcher.is('\n').countIn(cell);
                 if (delimiter == '\t' && options.quoted().isEmpty() && !headerHasQuotes) {
                     checkBetweenTabs(record, name, cell, header.size());
@@ -122,8 +131,8 @@ final class CsvRecords implements Closeable {
             }
         }
         nextLine++;
-        if (spansLines && options.quoted().isEmpty() && isRecordOnEachLine(record)) {
-            throw Failure.INVALID.because("line %d: a quoted cell runs over lines that each look like a record; %s"
+        if (spansLines && options.quoted().isEmpty() && mayBeSeveralRecords(record)) {
+            throw Failure.INVALID.because("line %d: a quoted cell runs over lines that look like records; %s"
                     .formatted(record.line(), ADVICE));
         }
         return hasText;
@@ -140,30 +149,40 @@ final class CsvRecords implements Closeable {
         }
     }
 
-    private boolean isRecordOnEachLine(Event record) {
-        int width = record.fields().size();
-        List<String> lines = record.fields().stream()
+    /** Two stray quotes make valid CSV of the lines between them, so only the look of those lines can tell. */
+    private boolean mayBeSeveralRecords(Event record) {
+        List<String> cells = record.fields().stream()
                 .map(cell -> cell.value() == null ? "" : cell.value().text())
-                .collect(Collectors.joining(String.valueOf(delimiter)))
+                .toList();
+        int delimiters = cells.size() - 1;
+        Predicate<String> isFull = line -> CharMatcher.is(delimiter).countIn(line) == delimiters;
+        List<String> lines = String.join(String.valueOf(delimiter), cells)
                 .lines()
-                .filter(line -> !line.isEmpty())
+                .filter(line -> !line.isBlank() || isFull.test(line))
                 .limit(SAMPLE_LINES)
                 .toList();
-        if (width == 1
-                || lines.size() < 2
-                || lines.stream().anyMatch(line -> CharMatcher.is(delimiter).countIn(line) != width - 1)) {
+        if (delimiters == 0 || lines.size() < 2 || !isFull.test(lines.getFirst()) || !isFull.test(lines.getLast())) {
             return false;
         }
-        boolean isProse = lines.stream().anyMatch(line -> line.contains(delimiter + " "));
-        return delimiter == '|'
-                || (lines.size() - 1) * (width - 1) >= TELLING_DELIMITERS
-                || (!isProse && haveLikeCells(lines.getFirst(), lines.getLast()));
+        boolean isProse = !isPadded && lines.stream().filter(isFull).anyMatch(line -> line.contains(delimiter + " "));
+        if (sharedForms(lines.getFirst(), lines.getLast())
+                .anyMatch(form -> !isProse || TIME_FORM.matcher(form).find())) {
+            return true;
+        }
+        return lines.stream().allMatch(isFull)
+                && (delimiter == '|'
+                        || (lines.size() - 1) * delimiters >= TELLING_DELIMITERS
+                        || (!isProse && !writerQuotesCells && cells.stream().anyMatch(this::hasBareDelimiter)));
     }
 
-    /** Whether two cells in the same place differ at most in their numbers, as the ids or times of records do. */
-    private boolean haveLikeCells(String one, String other) {
-        return Streams.zip(forms(one), forms(other), (left, right) -> !left.isBlank() && left.equals(right))
-                .anyMatch(Boolean::booleanValue);
+    private boolean hasBareDelimiter(String cell) {
+        return PUNCTUATION.matcher(cell).replaceAll("").indexOf(delimiter) >= 0;
+    }
+
+    /** Of cells in the same place that differ at most in their numbers, as the ids or times of records do. */
+    private Stream<String> sharedForms(String one, String other) {
+        return Streams.zip(forms(one), forms(other), (left, right) -> left.equals(right) ? left : "")
+                .filter(form -> !form.isBlank());
     }
 
     private Stream<String> forms(String line) {
