@@ -10,8 +10,11 @@ A rewrite that began while a null partition had an equality delete, and committe
 **Fix.** The overwrite gets one 409, and its retry is shown plain lists, on which its own checks work. A relisted manifest now keeps its ranges, so Iceberg does not look in it for a file of the true spec.
 The rewrite then fails with `Missing required files to delete`.
 
-The server knows a retry by the manifests that it has kept, and by the cookie only if it has kept none. So by reading, one case is left.
-One client would have to run two dynamic overwrites of a table at once, with the second replacing every manifest just after the null partition was emptied.
+The server knows a retry by the manifests that it has kept, and by the cookie only if it has kept none. At first the cookie said only that some retry had loaded plain lists.
+A second dynamic overwrite of the same client could then pass for that retry, if it replaced every manifest just after the null partition was emptied. It landed over a conflicting delete.
+Now the cookie names the refused snapshot, whose id Iceberg keeps across retries. The refusal and the load are two cookies, so that a late reply to another thread's load cannot bring back a refusal that the retry's own load has cleared.
+We also weighed naming plain lists in every load until the retry lands. That is simpler, but a retry that fails its own checks never comes back, and the client's other jobs would stay unguarded.
+`SparkGuardsTest#soDoTheyWhileAnotherOverwriteOfTheSameClientRetries` failed before this change.
 
 **Tests.** `SparkGuardsTest#aDynamicOverwritesChecksSeeANullPartition` and `#aRewriteSeesChangedDeletesAfterItsPartitionIsRelisted` failed in all six cases without the fix.
 `SparkNullsContract#aSerializableDynamicOverwriteSeesAConflictInANullPartition` uses real Spark and real cookies.

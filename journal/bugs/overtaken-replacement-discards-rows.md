@@ -54,11 +54,14 @@ Now a slot is marked as shared when a replacement begins in it after another has
 `EmptyReplacementIT#isRefusedThoughItsClientEndedASecondAndBeganAThird` and `#andThoughSeveralOthersLandedMeanwhile` failed before this change.
 The one needless 409 after an abandoned replacement can now come later, after others have landed. Nine replacements in a row in Spark, with and without a query, got none.
 
-One case is still open. If a replacement of the table has been refused, and the client begins another while an earlier one still runs or retries, the earlier one is checked against the newer load.
-`EmptyReplacementIT#andThoughASecondWasRefusedAndItsClientBeganAThird` shows it, and is expected to fail. No cookie can mend it: its requests are those of a client that abandoned the first and runs the refused one again,
-which must land, as `#isRefusedThoughItsCookieIsLost` requires. Counting refusals does not tell them apart either, since the client sends each refused commit several times.
-By reading, the mark is also missed if the second begins before the first one's load is answered, and overwritten by the answer to a commit that was sent before it. Only the token for each load would end all of these.
-The harm is bounded: the rows that go are ones that the same client's newest replacement has loaded and means to discard.
+That left one case. If a replacement had been refused, and the client began another while an earlier one still ran, the earlier one was checked against the newer load.
+Those are also the requests of a client that abandoned the first and runs the refused one again. We had wanted that to land, and so called the case beyond repair. Counting refusals does not tell the two apart, since the client sends each refused commit several times.
+But a refusal is better than a loss, so now nothing ends a shared slot but its lapse. The price is that the needless 409 repeats. To leave a way out, such a replacement always lands on a table with no data files, and the message says so.
+That also made one rule of the overtaken and the cookieless case. `EmptyReplacementIT#andThoughASecondWasRefusedAndItsClientBeganAThird` failed before this change.
+
+By reading, the mark is still missed if the second replacement begins before the first one's load is answered. Those requests are the same as a program's that calls `viewExists` before each replacement, which is plain use.
+The rows that can then go are ones that the same client's newest replacement has loaded and means to discard, and the result is that of the replacements run one after another. The manual states it as an exception.
+Only the token for each load would end it. We left that unbuilt, because the client stops renewing a table's token when its cache drops it, which could fail long jobs.
 
 `EmptyReplacementIT#isRefusedIfTheTableHadRows` failed before the fix. The cost is that such a replacement, too, needs a gap between commits, and that a client may send about 3 KB of cookies.
 

@@ -40,6 +40,7 @@ final class EngineOperations implements TableOperations {
     private PlainRetry retry = PlainRetry.OFF;
     private TableMetadata current;
     private CommitRequest lastRequest;
+    private Runnable beforeNextCommit = () -> {};
 
     EngineOperations(IcebergService node, ObjectStore store, TableRef table) {
         this(node, store, table, SparkGuards.NONE, "");
@@ -63,6 +64,14 @@ final class EngineOperations implements TableOperations {
 
     CommitRequest lastRequest() {
         return lastRequest;
+    }
+
+    /** What another thread of the same client does between a commit's load and its request. */
+    void beforeNextCommit(Runnable otherThread) {
+        beforeNextCommit = () -> {
+            beforeNextCommit = () -> {};
+            otherThread.run();
+        };
     }
 
     /** Refusals come through as they are. */
@@ -92,6 +101,7 @@ final class EngineOperations implements TableOperations {
 
     @Override
     public void commit(TableMetadata base, TableMetadata next) {
+        beforeNextCommit.run();
         try {
             send(UpdateRequirements.forUpdateTable(base, next.changes()), next.changes());
         } catch (RequestException refusal) {

@@ -185,6 +185,24 @@ class SparkGuardsTest {
         assertThatThrownBy(overwrite::commit).isInstanceOf(ValidationException.class);
     }
 
+    /** Neither keeps a manifest, so only the cookie says which lists each has seen. */
+    @Test
+    void soDoTheyWhileAnotherOverwriteOfTheSameClientRetries() {
+        DataFile ofNull = file(null);
+        lake.commit(table, Operation.APPEND, List.of(ofNull), List.of());
+        Table client = guarded();
+        Runnable isRefused = () -> assertThatThrownBy(client.newReplacePartitions()
+                        .addFile(file(null))
+                        .validateFromSnapshot(1)
+                        .validateNoConflictingDeletes()::commit)
+                .isInstanceOf(ValidationException.class);
+        lake.engine(table).newDelete().deleteFile(ofNull).commit();
+
+        EngineOperations.of(client).beforeNextCommit(isRefused);
+        isRefused.run();
+        assertThat(MemoryLake.tasks(lake.engine(table).newScan())).isEmpty();
+    }
+
     /** The job plans while an equality delete keeps the partition under its true spec. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

@@ -105,10 +105,6 @@ public final class Response {
         return this;
     }
 
-    public boolean isFailure() {
-        return message.status().code() >= HttpResponseStatus.BAD_REQUEST.code();
-    }
-
     String cause() {
         return cause;
     }

@@ -75,12 +75,12 @@ public final class ReplacementCookie {
     }
 
     /**
-     * The loads stay, since the client sends a refused commit again, and may have another under way. Only a refusal ends a
-     * shared slot: the replacement that lands leaves the other running, and an abandoned one must not refuse all that follow.
+     * The loads stay, since the client sends a refused commit again, and may have another under way. A shared slot ends only when it
+     * lapses, since nothing tells a replacement that still runs from one that was abandoned.
      */
     Response noteEnd(Response answer) {
         return ownSlot()
-                .filter(slot -> !isShared(slot) || answer.isFailure())
+                .filter(slot -> !isShared(slot))
                 .map(slot -> set(answer, slot, table + ENDED, LIFE_SECONDS))
                 .orElse(answer);
     }

@@ -168,7 +168,7 @@ public record CommitRequest(
         return requirements.stream().filter(type::isInstance).map(type::cast).toList();
     }
 
-    <T extends MetadataUpdate> List<T> updates(Class<T> type) {
+    public <T extends MetadataUpdate> List<T> updates(Class<T> type) {
         return updates.stream().filter(type::isInstance).map(type::cast).toList();
     }
 

@@ -62,18 +62,17 @@ final class NewSnapshots {
                 ? Math.max(
                         0, listing.lastSequenceNumber() + 1 - added.getFirst().sequenceNumber())
                 : 0;
-        if (!request.discardsLaterRows()
+        LaterSnapshots later = new LaterSnapshots(tables, listing);
+        if (removesMain && request.replacesAnyHead() && request.setsWholeDefinition()) {
+            if (request.loadedId().map(later::mayHaveChangedRows).orElse(true)) {
+                requireNoRows(tables);
+            }
+        } else if (!request.discardsLaterRows()
                 && loadedByReplacement(request)
-                        .filter(new LaterSnapshots(tables, listing)::mayHaveChangedRows)
+                        .filter(later::mayHaveChangedRows)
                         .isPresent()) {
             throw Failure.CONFLICT.because(
                     "Requirement failed: branch main has changed: rows were committed while the replacement was being written");
-        }
-        if (removesMain
-                && request.replacesAnyHead()
-                && request.setsWholeDefinition()
-                && request.loadedId().isEmpty()) {
-            requireNoRows(tables);
         }
         checkLine(before);
         checkSchema(request);
@@ -132,22 +131,19 @@ final class NewSnapshots {
         if (overtakenBy > 0) {
             return Optional.of(added.getFirst().sequenceNumber() - 1);
         }
-        if (!added.isEmpty() || !request.replacesAnyHead()) {
-            return Optional.empty();
-        }
         // With no snapshot of its own it removes "main", unless the table that it loaded had none.
-        return removesMain ? request.loadedId().filter(_ -> request.setsWholeDefinition()) : Optional.of(0L);
+        return added.isEmpty() && request.replacesAnyHead() && !removesMain ? Optional.of(0L) : Optional.empty();
     }
 
-    /** If nothing says what a replacement loaded, any row may have overtaken it. */
     private void requireNoRows(Tables tables) {
         if (tables.snapshot(TableRef.byId(listing.table()), listing.snapshotId())
                         .getTotals()
                         .getDataFiles()
                 > 0) {
             throw Failure.CONFLICT.because(
-                    "Requirement failed: the replacement does not say which snapshot it loaded, so it could"
-                            + " discard newer rows. Run it again with the server's cookies passed on, assert the snapshot of 'main', or empty the table first");
+                    "Requirement failed: rows were committed that this replacement may not have loaded. Empty the table first,"
+                            + " assert the snapshot of 'main', or run it again from a client that passes the server's cookies on"
+                            + " and has no unfinished replacement of this table");
         }
     }
 

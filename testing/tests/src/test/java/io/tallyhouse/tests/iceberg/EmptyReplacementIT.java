@@ -8,7 +8,6 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
-import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.net.HttpCookie;
 import java.net.URI;
@@ -107,6 +106,10 @@ class EmptyReplacementIT {
 
         assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
         assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+        if (!meanwhile.startsWith("other")) {
+            // For all that the server knows, a second replacement still runs.
+            deleteAllRows();
+        }
         replacement().commitTransaction();
         assertThat(Clicks.readIds(table)).isEmpty();
     }
@@ -134,10 +137,7 @@ class EmptyReplacementIT {
         assertThat(send("POST", "tables", "", EMPTY_REPLACEMENT, new Cookies())).isEqualTo(409);
         assertThat(Clicks.readIds(table)).containsExactly(1L);
 
-        catalog.loadTable(table.name())
-                .newDelete()
-                .deleteFromRowFilter(Expressions.alwaysTrue())
-                .commit();
+        deleteAllRows();
         assertThat(send("POST", "tables", "", EMPTY_REPLACEMENT, new Cookies())).isEqualTo(200);
     }
 
@@ -162,6 +162,7 @@ class EmptyReplacementIT {
 
         assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
         assertThat(Clicks.readIds(table)).containsExactly(2L);
+        deleteAllRows();
         replacement().commitTransaction();
         assertThat(Clicks.readIds(table)).isEmpty();
     }
@@ -193,9 +194,11 @@ class EmptyReplacementIT {
         assertThatThrownBy(second::commitTransaction).isInstanceOf(CommitFailedException.class);
         replacement();
 
-        KnownBug.stillFails(
-                "to raise a throwable",
-                () -> assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class));
+        assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
+        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+        assertThatThrownBy(replacement()::commitTransaction).hasMessageContaining("Empty the table first");
+        deleteAllRows();
+        replacement().commitTransaction();
     }
 
     @Test
@@ -239,6 +242,13 @@ class EmptyReplacementIT {
 
         replacement().commitTransaction();
         assertThat(Clicks.readIds(table)).isEmpty();
+    }
+
+    private void deleteAllRows() {
+        catalog.loadTable(table.name())
+                .newDelete()
+                .deleteFromRowFilter(Expressions.alwaysTrue())
+                .commit();
     }
 
     private Transaction replacement() {
