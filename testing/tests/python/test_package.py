@@ -28,6 +28,7 @@ def run(*command: str | Path, environment: dict[str, str] | None = None) -> str:
 def unpacked(tmp_path: Path) -> Iterator[Path]:
     directory = tmp_path / "else where"
     archive = run(ROOT / "scripts/package", directory).strip()
+    assert Path(archive).stat().st_size < 180_000_000
     run("tar", "--extract", "--strip-components=1", "--file", archive, "--directory", directory)
     yield directory
     shutil.rmtree(directory)
