@@ -18,7 +18,7 @@ from .costs import Cost, Costs
 from .machine import Booking, Machine
 from .processes import PAGES_PER_MB, ProcessTable
 from .results import Verdict, judge
-from .suites import Kind, Suite
+from .suites import Suite
 
 POLL_SECONDS = 0.25
 STACK_DUMP_SECONDS = 3
@@ -83,7 +83,7 @@ class Job:
             return None
         code = self.supervisor.returncode = os.waitstatus_to_exitcode(status)
         timed_out = self._timed_out_at is not None
-        verdict = judge(self._output, code, timed_out=timed_out, has_tests=self._suite.kind != Kind.LINT)
+        verdict = judge(self._suite, self._output, code, timed_out=timed_out)
         seconds, cpu_seconds = time.monotonic() - self._began, usage.ru_utime + usage.ru_stime
         cost = Cost(math.ceil(seconds), math.ceil(cpu_seconds), self._memory_mb, verdict.tests)
         return Result(self._suite, self._output, verdict, cost)

@@ -1,8 +1,11 @@
 """Judges a suite that has ended, from its exit code and its report in JUnit's XML."""
 
 from dataclasses import dataclass
+from fnmatch import fnmatchcase
 from pathlib import Path
 from xml.etree import ElementTree
+
+from .suites import Kind, Suite
 
 FAILURE_LINES = 8
 LOG_LINES = 20
@@ -21,20 +24,25 @@ class Verdict:
         return self.passed + self.skipped + len(self.failures)
 
 
-def judge(output: Path, exit_code: int, *, timed_out: bool, has_tests: bool) -> Verdict:
+def judge(suite: Suite, output: Path, exit_code: int, *, timed_out: bool) -> Verdict:
     verdict = Verdict(0, 0, [])
+    unmatched = list(suite.methods)
     for report in output.glob("TEST-*.xml"):
         try:
             for case in ElementTree.parse(report).iter("testcase"):
                 _count(case, verdict)
+                name = f"{case.get('classname')}.{case.get('name')}"
+                unmatched = [method for method in unmatched if not fnmatchcase(name, f"*{method}*")]
         except ElementTree.ParseError as problem:
             verdict.failures.append(f"{report.name} is unreadable: {problem}")
     if timed_out:
         verdict.failures.append("timed out; its log ends with the stacks of its threads")
     elif exit_code != 0 and not verdict.failures:
         verdict.failures.append("\n".join([f"exited with {exit_code}", *log_lines(output)[-LOG_LINES:]]))
-    elif has_tests and not (verdict.passed or verdict.known_bugs or verdict.failures):
+    elif suite.kind != Kind.LINT and not (verdict.passed or verdict.known_bugs or verdict.failures):
         verdict.failures.append("ran no test")
+    elif unmatched:
+        verdict.failures.append(f"has no test called {' or '.join(unmatched)}")
     return verdict
 
 
