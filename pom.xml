@@ -20,6 +20,7 @@
     <module>base/model</module>
     <module>base/runtime</module>
     <module>base/transport</module>
+    <module>base/http</module>
     <module>base/admission</module>
     <module>cluster/replication</module>
     <module>cluster/membership</module>

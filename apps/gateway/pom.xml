@@ -16,6 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>
+      <artifactId>tallyhouse-http</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-admission</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -33,19 +38,6 @@
       <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-iceberg</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-epoll</artifactId>
-      <classifier>linux-x86_64</classifier>
     </dependency>
     <dependency>
       <groupId>com.nimbusds</groupId>

@@ -16,21 +16,13 @@
   <dependencies>
     <dependency>
       <groupId>io.tallyhouse</groupId>
-      <artifactId>tallyhouse-admission</artifactId>
+      <artifactId>tallyhouse-http</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-codec-http</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-epoll</artifactId>
-      <classifier>linux-x86_64</classifier>
+      <groupId>io.tallyhouse</groupId>
+      <artifactId>tallyhouse-admission</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.tallyhouse</groupId>

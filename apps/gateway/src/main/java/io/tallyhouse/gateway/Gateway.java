@@ -12,8 +12,8 @@ import io.tallyhouse.gateway.admin.TenantRoutes;
 import io.tallyhouse.gateway.auth.Attribution;
 import io.tallyhouse.gateway.auth.ClientSecrets;
 import io.tallyhouse.gateway.auth.Guard;
+import io.tallyhouse.gateway.http.ApiSession;
 import io.tallyhouse.gateway.http.Dispatcher;
-import io.tallyhouse.gateway.http.HttpServer;
 import io.tallyhouse.gateway.http.Route;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
@@ -31,12 +31,16 @@ import io.tallyhouse.gateway.routes.PinRoutes;
 import io.tallyhouse.gateway.routes.TableRoutes;
 import io.tallyhouse.gateway.routes.TagRoutes;
 import io.tallyhouse.gateway.writes.CommitRoutes;
+import io.tallyhouse.http.HttpPort;
+import io.tallyhouse.http.HttpServer;
+import io.tallyhouse.http.PortLimits;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.store.UploadReceipts;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.transport.Tls;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -45,17 +49,25 @@ public final class Gateway implements AutoCloseable {
     /** What the gateway signs with, checks callers with, and encrypts with. */
     public record Security(ClusterSecret cluster, Guard guard, TenantPermits permits, Tls tls) {}
 
-    private final Routes routes;
-    private final HttpServer server;
+    /** Room for a filter with a long list of values. */
+    private static final int MAX_URL_BYTES = 64 << 10;
 
-    private Gateway(Routes routes, HttpServer server) {
+    private static final Duration STRANGER_WAIT = Duration.ofSeconds(60);
+
+    private final Routes routes;
+    private final Dispatcher dispatcher;
+    private final PortLimits limits;
+
+    private Gateway(Routes routes, Dispatcher dispatcher, Settings settings) {
         this.routes = routes;
-        this.server = server;
+        this.dispatcher = dispatcher;
+        Duration idle = settings.get(GatewaySettings.IDLE);
+        this.limits =
+                new PortLimits(MAX_URL_BYTES, settings.get(GatewaySettings.MAX_CONNECTIONS), idle, idle, STRANGER_WAIT);
     }
 
     /** @param more the routes of features that need more than the backend has */
-    public static Gateway start(
-            InetSocketAddress address,
+    public static Gateway create(
             Backend backend,
             NodeView node,
             Security security,
@@ -94,26 +106,20 @@ public final class Gateway implements AutoCloseable {
                 settings.get(GatewaySettings.MAX_BODY_BYTES),
                 settings.get(GatewaySettings.BUFFER_BYTES),
                 metrics);
-        return new Gateway(
-                routes,
-                new HttpServer(
-                        address,
-                        security.tls(),
-                        dispatcher,
-                        settings.get(GatewaySettings.IDLE),
-                        settings.get(GatewaySettings.MAX_CONNECTIONS)));
+        return new Gateway(routes, dispatcher, settings);
     }
 
-    public InetSocketAddress address() {
-        return server.address();
+    public HttpPort listen(HttpServer server, InetSocketAddress address) {
+        return server.listen(address, limits, () -> new ApiSession(dispatcher));
     }
 
     public List<Route> routes() {
         return routes.all();
     }
 
+    /** Close the server first. */
     @Override
     public void close() {
-        server.close();
+        dispatcher.close();
     }
 }

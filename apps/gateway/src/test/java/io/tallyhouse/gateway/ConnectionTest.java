@@ -10,7 +10,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
-import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -270,13 +269,14 @@ class ConnectionTest {
     void andOneThatRunsForLong() throws IOException {
         try (Socket slow = open(post("/wait", acme, ""))) {
             waitBegan.join();
-
-            gateway.close();
+            CompletableFuture<Void> stop = CompletableFuture.runAsync(gateway::close, Thread::startVirtualThread);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+            gate.complete(null);
+            String reply = new String(slow.getInputStream().readAllBytes(), UTF_8);
+            stop.join();
             start(Map.of());
 
-            String reply = new String(slow.getInputStream().readAllBytes(), UTF_8);
-            KnownBug.stillFails(
-                    "the reply", () -> assertThat(reply).as("the reply").startsWith("HTTP/1.1"));
+            assertThat(reply).startsWith("HTTP/1.1 204").containsIgnoringCase("connection: close");
         }
     }
 

@@ -22,6 +22,8 @@ import io.tallyhouse.gateway.http.Route;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.routes.Paging;
 import io.tallyhouse.gateway.routes.QueryRoutes;
+import io.tallyhouse.http.HttpPort;
+import io.tallyhouse.http.HttpServer;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.store.CredentialIssuer;
 import io.tallyhouse.model.store.MemoryObjectStore;
@@ -67,7 +69,9 @@ public final class TestGateway implements AutoCloseable {
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private final TableShards tables;
     private final Backend backend;
+    private final HttpServer server = new HttpServer(Tls.NONE);
     private final Gateway gateway;
+    private final HttpPort port;
     private final AdmissionTimers pulse;
 
     /** Serves only the gateway's own routes. */
@@ -102,8 +106,7 @@ public final class TestGateway implements AutoCloseable {
         Guard guard = new Guard(
                 new Tokens(SECRET, settings.get(GatewaySettings.TOKEN_LIFETIME), permits, backend.clock()),
                 new OperatorTokens(List.of(ADMIN_TOKEN)));
-        gateway = Gateway.start(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        gateway = Gateway.create(
                 backend,
                 new NodeView(cluster, groups, () -> true, List::of, cluster::status, () -> "up 1\n"),
                 new Gateway.Security(SECRET, guard, permits, Tls.NONE),
@@ -114,6 +117,7 @@ public final class TestGateway implements AutoCloseable {
                         .toList(),
                 settings,
                 metrics);
+        port = gateway.listen(server, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     }
 
     private static final class NoMemory implements KeyringMemory {
@@ -160,7 +164,7 @@ public final class TestGateway implements AutoCloseable {
     }
 
     public URI url() {
-        return URI.create("http://127.0.0.1:" + gateway.address().getPort());
+        return URI.create("http://127.0.0.1:" + port.address().getPort());
     }
 
     public ApiCaller anonymous() {
@@ -214,6 +218,7 @@ public final class TestGateway implements AutoCloseable {
     @Override
     public void close() {
         http.shutdownNow();
+        server.close();
         gateway.close();
         pulse.close();
         backend.home().close();

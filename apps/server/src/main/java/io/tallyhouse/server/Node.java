@@ -30,6 +30,7 @@ import io.tallyhouse.gateway.routes.Paging;
 import io.tallyhouse.gateway.routes.QueryRoutes;
 import io.tallyhouse.gateway.writes.EventRoutes;
 import io.tallyhouse.gateway.writes.FileRoutes;
+import io.tallyhouse.http.HttpServer;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.ingest.FileIngest;
 import io.tallyhouse.ingest.Ingest;
@@ -57,6 +58,7 @@ import io.tallyhouse.transport.AddressBook;
 import io.tallyhouse.transport.ClockSync;
 import io.tallyhouse.transport.ClusterClock;
 import io.tallyhouse.transport.NettyTransport;
+import io.tallyhouse.transport.Tls;
 import io.tallyhouse.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -215,9 +217,7 @@ public final class Node implements AutoCloseable {
         Gateway.Security security = secrets.forPorts(signing, home.tenants(), clock.checked());
         SignedCredentials credentials = new SignedCredentials(signing);
         IcebergService iceberg = new IcebergService(catalog, objects, settings, System::nanoTime);
-        own(S3Server.start(
-                config.s3ListenAddress(),
-                security.tls(),
+        S3Server s3 = new S3Server(
                 objects,
                 iceberg.renderedObjects(),
                 credentials,
@@ -226,7 +226,7 @@ public final class Node implements AutoCloseable {
                 admission,
                 settings,
                 clock.checked(),
-                metrics));
+                metrics);
         Ingest ingest =
                 own(new Ingest(catalog, objects, Admission::runOnBehalfOf, admission::runInTurn, settings, metrics));
         LocalQueryService queries = new LocalQueryService(new QueryLedger(groups), objects, clock, settings);
@@ -245,8 +245,7 @@ public final class Node implements AutoCloseable {
                 admission);
 
         NodeView view = view(cluster, groups, store);
-        own(Gateway.start(
-                config.httpListenAddress(),
+        Gateway gateway = own(Gateway.create(
                 backend,
                 view,
                 security,
@@ -260,7 +259,14 @@ public final class Node implements AutoCloseable {
                         new AuditRoutes(new Audit(catalog, objects, clock)::page, cluster::stoppedAnywhere)),
                 settings,
                 metrics));
+        listen(s3, gateway, security.tls());
         sql.startWorker(own(queries), cluster, metrics);
+    }
+
+    private void listen(S3Server s3, Gateway gateway, Tls tls) {
+        HttpServer server = own(new HttpServer(tls));
+        s3.listen(server, config.s3ListenAddress());
+        gateway.listen(server, config.httpListenAddress());
     }
 
     @Override

@@ -5,16 +5,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -22,13 +13,13 @@ import java.util.stream.Stream;
 
 /** The transport's event loops, and sockets that run on them. */
 final class IoThreads implements AutoCloseable {
-    private static final boolean EPOLL = Epoll.isAvailable();
+
     private static final int CONNECT_TIMEOUT_MS = 1_000;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(256 << 10, 1 << 20);
 
     private final EventLoopGroup group =
-            threads("transport", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 6));
-    private final EventLoopGroup raft = threads("raft", 1);
+            EventLoops.start("transport", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 6));
+    private final EventLoopGroup raft = EventLoops.start("raft", 1);
 
     EventLoop next() {
         return group.next();
@@ -42,7 +33,7 @@ final class IoThreads implements AutoCloseable {
     Bootstrap dialler(EventLoop thread) {
         return new Bootstrap()
                 .group(thread)
-                .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+                .channel(EventLoops.diallingSocket())
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .option(ChannelOption.TCP_NODELAY, true)
@@ -52,7 +43,7 @@ final class IoThreads implements AutoCloseable {
     ServerBootstrap acceptor() {
         return new ServerBootstrap()
                 .group(group)
-                .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channel(EventLoops.listeningSocket())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK);
@@ -64,12 +55,5 @@ final class IoThreads implements AutoCloseable {
                 .map(threads -> threads.shutdownGracefully(0, 2, TimeUnit.SECONDS))
                 .toList()
                 .forEach(Future::awaitUninterruptibly);
-    }
-
-    private static EventLoopGroup threads(String name, int count) {
-        return new MultiThreadIoEventLoopGroup(
-                count,
-                new DefaultThreadFactory(name, true),
-                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 }

@@ -75,7 +75,7 @@ public final class RequestFlow {
      *
      * @return false if it must be {@link #run} instead
      */
-    public boolean begin(EventLoop loop, Runnable done) {
+    public boolean begin(EventLoop loop) {
         Executor onLoop = task -> {
             if (loop.inEventLoop()) {
                 task.run();
@@ -96,14 +96,7 @@ public final class RequestFlow {
             served = CompletableFuture.failedFuture(problem);
         }
         var _ = served.whenCompleteAsync(
-                (_, failure) -> {
-                    try {
-                        end(failure instanceof CompletionException wrapper ? wrapper.getCause() : failure);
-                    } finally {
-                        // As a task of its own, so that pipelined requests do not deepen the stack.
-                        loop.execute(done);
-                    }
-                },
+                (_, failure) -> end(failure instanceof CompletionException wrapper ? wrapper.getCause() : failure),
                 onLoop);
         return true;
     }
@@ -133,6 +126,7 @@ public final class RequestFlow {
     private CompletableFuture<Pass> admit(Call call) {
         tenant = call.grant().table().tenant();
         takeSeat();
+        exchange.identified();
         operation = Operation.of(exchange.request(), call.target());
         checkNames(call.target());
         long neededBytes = RequestMemory.estimateBytes(operation, exchange.request());
@@ -195,10 +189,14 @@ public final class RequestFlow {
         if (memoryBytes > 0) {
             dispatcher.memory().giveBack(tenant, memoryBytes);
         }
-        if (failure != null) {
-            refuse(S3Exception.from(failure));
+        try {
+            if (failure != null) {
+                refuse(S3Exception.from(failure));
+            }
+            dispatcher.record(operation, exchange.status(), System.nanoTime() - startNanos);
+        } finally {
+            exchange.finish();
         }
-        dispatcher.record(operation, exchange.status(), System.nanoTime() - startNanos);
     }
 
     private void refuse(S3Exception refusal) {

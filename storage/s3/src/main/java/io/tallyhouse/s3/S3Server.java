@@ -1,19 +1,11 @@
 package io.tallyhouse.s3;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhouse.admission.Admission;
+import io.tallyhouse.http.HttpPort;
+import io.tallyhouse.http.HttpServer;
+import io.tallyhouse.http.PortLimits;
 import io.tallyhouse.model.access.Permits;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
@@ -21,27 +13,20 @@ import io.tallyhouse.model.store.UploadReceipts;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.s3.auth.Authenticator;
 import io.tallyhouse.s3.auth.SignedCredentials;
-import io.tallyhouse.s3.http.S3ChannelInitializer;
-import io.tallyhouse.transport.Tls;
+import io.tallyhouse.s3.http.S3Session;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.time.InstantSource;
-import java.util.concurrent.TimeUnit;
 
 /** Serves an {@link ObjectStore} to tenants by the S3 protocol. It keeps no state, so any node can take any call. */
-public final class S3Server implements AutoCloseable {
-    private static final int CORES_PER_EVENT_LOOP = 4;
+public final class S3Server {
+    private static final int MAX_LINE_BYTES = 16 << 10;
 
-    private final EventLoopGroup eventLoops;
-    private final Channel listener;
+    private final S3Dispatcher dispatcher;
+    private final PortLimits limits;
+    private final MeterRegistry meters;
 
-    private S3Server(EventLoopGroup eventLoops, Channel listener) {
-        this.eventLoops = eventLoops;
-        this.listener = listener;
-    }
-
-    public static S3Server start(
-            InetSocketAddress address,
-            Tls tls,
+    public S3Server(
             ObjectStore store,
             RenderedObjects rendered,
             SignedCredentials credentials,
@@ -51,38 +36,20 @@ public final class S3Server implements AutoCloseable {
             Settings settings,
             InstantSource clock,
             MeterRegistry meters) {
-        S3Dispatcher dispatcher = new S3Dispatcher(
+        this.dispatcher = new S3Dispatcher(
                 new Authenticator(credentials, permits, clock), store, rendered, receipts, admission, settings, meters);
-        S3ChannelInitializer acceptor = new S3ChannelInitializer(tls, dispatcher, admission, settings, meters);
-        EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
-                Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP),
-                new DefaultThreadFactory("s3-io"),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-        ChannelFuture bound = new ServerBootstrap()
-                .group(eventLoops)
-                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(acceptor)
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            stop(eventLoops);
-            throw new IllegalStateException("cannot serve S3 on " + address, bound.cause());
-        }
-        return new S3Server(eventLoops, bound.channel());
+        Duration stall = settings.get(S3Settings.STALL);
+        this.limits = new PortLimits(
+                MAX_LINE_BYTES, settings.get(S3Settings.MAX_CONNECTIONS), settings.get(S3Settings.IDLE), stall, stall);
+        this.meters = meters;
     }
 
-    public InetSocketAddress address() {
-        return (InetSocketAddress) listener.localAddress();
-    }
-
-    /** Drops every connection. Clients resend what was under way to another node. */
-    @Override
-    public void close() {
-        stop(eventLoops);
-    }
-
-    private static void stop(EventLoopGroup eventLoops) {
-        var _ = eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    public HttpPort listen(HttpServer server, InetSocketAddress address) {
+        HttpPort port = server.listen(
+                address,
+                limits,
+                () -> new S3Session(dispatcher, dispatcher.admission().newSeat(), limits.stall()));
+        Gauge.builder("s3.connections", port::connectionCount).register(meters);
+        return port;
     }
 }

@@ -10,6 +10,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.AdmissionTimers;
+import io.tallyhouse.http.HttpPort;
+import io.tallyhouse.http.HttpServer;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.SecretId;
@@ -69,7 +71,8 @@ public final class Front implements AutoCloseable {
 
     final S3Client client;
     private final AdmissionTimers pulse;
-    private final S3Server server;
+    private final HttpServer server = new HttpServer(Tls.NONE);
+    private final HttpPort port;
     private final List<S3Client> clients = new ArrayList<>();
 
     Front() {
@@ -83,18 +86,17 @@ public final class Front implements AutoCloseable {
                 .map(FoundObject::stored);
         Admission admission = new Admission(new Settings(settings), System::nanoTime, meters);
         pulse = new AdmissionTimers(admission);
-        server = S3Server.start(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                Tls.NONE,
-                store,
-                rendered,
-                ISSUER,
-                _ -> permit,
-                RECEIPTS,
-                admission,
-                new Settings(settings),
-                InstantSource.system(),
-                meters);
+        port = new S3Server(
+                        store,
+                        rendered,
+                        ISSUER,
+                        _ -> permit,
+                        RECEIPTS,
+                        admission,
+                        new Settings(settings),
+                        InstantSource.system(),
+                        meters)
+                .listen(server, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         client = client(credentials(TABLE, Access.READ_WRITE), _ -> {});
     }
 
@@ -118,12 +120,11 @@ public final class Front implements AutoCloseable {
     }
 
     URI endpoint() {
-        return URI.create("http://127.0.0.1:" + server.address().getPort());
+        return URI.create("http://127.0.0.1:" + port.address().getPort());
     }
 
     public Socket connect() throws IOException {
-        Socket socket =
-                new Socket(server.address().getAddress(), server.address().getPort());
+        Socket socket = new Socket(port.address().getAddress(), port.address().getPort());
         socket.setSoTimeout(30_000);
         return socket;
     }

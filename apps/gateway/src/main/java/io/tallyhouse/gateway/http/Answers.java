@@ -1,6 +1,5 @@
 package io.tallyhouse.gateway.http;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.handler.codec.http.HttpMethod;
@@ -20,7 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -34,9 +32,6 @@ final class Answers {
     private static final int MAX_THREADLESS_BYTES = 16 << 10;
 
     private static final int LONG_THREADS_PER_TENANT = 96;
-    private static final Duration DRAIN = Duration.ofSeconds(2);
-    private static final Duration DRAIN_OF_BODIES = Duration.ofSeconds(5);
-    private static final Duration DRAIN_POLL = Duration.ofMillis(5);
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 3, 5, 10, 25, 50, 100, 250, 1000, 5000)
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
@@ -52,33 +47,18 @@ final class Answers {
     private final SharedBudget longRequests =
             SharedBudget.withShare(LONG_THREADS_PER_TENANT, "too many long requests are in progress");
     private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
-    private final AtomicInteger unanswered = new AtomicInteger();
-    private final AtomicInteger arrivingBodies = new AtomicInteger();
-
     private final MeterRegistry metrics;
-    private volatile boolean stopping;
 
     Answers(MeterRegistry metrics) {
 
         this.metrics = metrics;
     }
 
-    void bodyBegan() {
-        arrivingBodies.incrementAndGet();
-    }
-
-    /** After {@link #start}, if it is whole, so that a stop never finds the request in neither count. */
-    void bodyEnded() {
-        arrivingBodies.decrementAndGet();
-    }
-
     /** Call it on {@code network}. It calls {@code reply} once, on any thread, but never from within this call. */
     void start(HttpExchange exchange, Executor network, Consumer<Response> reply) {
-        unanswered.incrementAndGet();
         Consumer<Response> done = response -> {
             record(exchange, response);
             reply.accept(response);
-            unanswered.decrementAndGet();
         };
         CompletableFuture<Void> turn = exchange.pass().turn();
         if (turn.state() == CompletableFuture.State.SUCCESS) {
@@ -112,24 +92,13 @@ final class Answers {
         }
     }
 
-    /** Gives the requests in progress a moment to finish, so that a planned stop leaves few outcomes unknown. */
-    void drain() {
-        stopping = true;
-        awaitNone(arrivingBodies, DRAIN_OF_BODIES);
-        awaitNone(unanswered, DRAIN);
+    void close() {
         threads.shutdownNow();
         longThreads.shutdownNow();
     }
 
-    private static void awaitNone(AtomicInteger count, Duration limit) {
-        long startNanos = System.nanoTime();
-        while (count.get() > 0 && System.nanoTime() - startNanos < limit.toNanos()) {
-            Uninterruptibles.sleepUninterruptibly(DRAIN_POLL);
-        }
-    }
-
     private boolean needsNoThread(HttpExchange exchange) {
-        return !stopping && exchange.bodyBytes() <= MAX_THREADLESS_BYTES && exchange.isCallerConfirmed();
+        return exchange.bodyBytes() <= MAX_THREADLESS_BYTES && exchange.isCallerConfirmed();
     }
 
     private void onThread(HttpExchange exchange, Executor network, Consumer<Response> done) {
@@ -154,7 +123,7 @@ final class Answers {
     }
 
     private Response answerInTurn(HttpExchange exchange) {
-        return finish(exchange, stopping ? Response.error(stopping()) : onBehalf(exchange, () -> answer(exchange)));
+        return finish(exchange, onBehalf(exchange, () -> answer(exchange)));
     }
 
     private Response answer(HttpExchange exchange) {
@@ -195,7 +164,7 @@ final class Answers {
         }
     }
 
-    private static RequestException stopping() {
+    static RequestException stopping() {
         return Failure.UNAVAILABLE.because("this node is stopping");
     }
 

@@ -12,6 +12,7 @@ import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.gateway.auth.Guard;
 import io.tallyhouse.gateway.auth.SignedIn;
 import io.tallyhouse.gateway.http.Route.Audience;
+import io.tallyhouse.http.ServerExchange;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.SharedBudget;
@@ -51,7 +52,8 @@ public final class Dispatcher {
     }
 
     /** Runs on a network thread, so it must not block. */
-    HttpExchange admit(HttpRequest head, ConnectionAccount connection) {
+    HttpExchange admit(ServerExchange wire, ConnectionAccount connection) {
+        HttpRequest head = wire.head();
         int question = head.uri().indexOf('?');
         String path = question < 0 ? head.uri() : head.uri().substring(0, question);
         Routes.Match match =
@@ -65,11 +67,12 @@ public final class Dispatcher {
         SignedIn caller = null;
         if (route.audience() == Audience.OPERATOR) {
             guard.requireOperator(authorization);
-            connection.operator();
+            wire.identified();
         } else if (route.audience() == Audience.TENANT) {
             caller = guard.identify(authorization);
             Client client = caller.client();
             connection.tenant(client.tenant().id());
+            wire.identified();
             admission.check(client.tenant().id(), route.work(), HttpUtil.getContentLength(head, 0L));
             String prefix = match.parameters().get("prefix");
             if (prefix != null && !prefix.equals(client.tenant().name())) {
@@ -79,7 +82,7 @@ public final class Dispatcher {
             client.require(route.role());
         }
         long limit = route.audience() == Audience.ANYONE ? MAX_ANONYMOUS_BODY_BYTES : maxBodyBytes;
-        return new HttpExchange(head, route, match.parameters(), caller, limit, budget);
+        return new HttpExchange(wire, route, match.parameters(), caller, limit, budget);
     }
 
     /** Also on a network thread, once the body has arrived. */
@@ -110,6 +113,11 @@ public final class Dispatcher {
         if (status >= 400 && tenant != 0 && head != null) {
             admission.refusals().note(tenant, id, head.method().name(), head.uri(), status, response.cause());
         }
+    }
+
+    /** Interrupts the handlers that have outlasted the server. */
+    public void close() {
+        answers.close();
     }
 
     Answers answers() {

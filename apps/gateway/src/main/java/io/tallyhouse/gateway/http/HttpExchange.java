@@ -11,6 +11,7 @@ import io.tallyhouse.admission.Work;
 import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.gateway.auth.SignedIn;
 import io.tallyhouse.gateway.http.Route.Audience;
+import io.tallyhouse.http.ServerExchange;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.Permit;
@@ -35,6 +36,7 @@ final class HttpExchange {
     private static final Duration DRAFT_WAIT = Duration.ofMillis(20);
 
     private final long startNanos = System.nanoTime();
+    private final ServerExchange wire;
     private final HttpRequest head;
     private final Route route;
     private final Map<String, String> encodedPath;
@@ -49,13 +51,14 @@ final class HttpExchange {
     private Pass pass = Pass.FREE;
 
     HttpExchange(
-            HttpRequest head,
+            ServerExchange wire,
             Route route,
             Map<String, String> encodedPath,
             @Nullable SignedIn caller,
             long maxBodyBytes,
             SharedBudget budget) {
-        this.head = head;
+        this.wire = wire;
+        this.head = wire.head();
         this.route = route;
         this.encodedPath = encodedPath;
         this.client = caller == null ? null : caller.client();
@@ -88,7 +91,8 @@ final class HttpExchange {
                 encodedPath,
                 question < 0 ? Map.of() : UrlEncoding.decodePairs(head.uri().substring(question + 1)),
                 head.headers(),
-                body.bytes());
+                body.bytes(),
+                wire::isStopping);
     }
 
     /** Takes the whole request to its queue. The operator and health checks never wait. */

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -36,18 +37,21 @@ public final class Request {
     private final Map<String, String> query;
     private final HttpHeaders headers;
     private final byte[] body;
+    private final BooleanSupplier stopping;
 
     Request(
             @Nullable Client client,
             Map<String, String> encodedPath,
             Map<String, String> query,
             HttpHeaders headers,
-            byte[] body) {
+            byte[] body,
+            BooleanSupplier stopping) {
         this.client = client;
         this.encodedPath = encodedPath;
         this.query = query;
         this.headers = headers;
         this.body = body;
+        this.stopping = stopping;
     }
 
     /** Runs one of Iceberg's parsers or builders on a caller's input, and turns its complaint into a refusal. */
@@ -118,6 +122,11 @@ public final class Request {
 
     public Optional<String> header(String name) {
         return Optional.ofNullable(headers.get(name));
+    }
+
+    /** A handler that is only waiting for news should then answer with what it has. */
+    public boolean isNodeStopping() {
+        return stopping.getAsBoolean();
     }
 
     public byte[] body() {

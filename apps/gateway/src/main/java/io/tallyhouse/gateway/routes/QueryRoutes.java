@@ -118,7 +118,9 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         long waitMs = waitMs(request);
         Stopwatch waited = Stopwatch.createStarted();
         QueryRecord latest = known;
-        while (QueryStates.isOpen(latest.getQuery()) && waited.elapsed().toMillis() < waitMs) {
+        while (QueryStates.isOpen(latest.getQuery())
+                && waited.elapsed().toMillis() < waitMs
+                && !request.isNodeStopping()) {
             long ageMs = backend.clock().millis() - known.getQuery().getSubmittedAtMs();
             long pauseMs = Math.min(
                     Math.clamp(ageMs / 10, 2, MAX_POLL_MS),

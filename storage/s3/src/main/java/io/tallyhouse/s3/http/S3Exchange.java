@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -16,11 +15,12 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
 import io.tallyhouse.admission.Pass;
 import io.tallyhouse.admission.RecentRefusals;
+import io.tallyhouse.http.ServerExchange;
 import io.tallyhouse.s3.S3Error;
 import io.tallyhouse.s3.Xml;
 import java.io.InputStream;
@@ -30,30 +30,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP request and its reply, as blocking calls. A reply is either sent whole, or begun, written and ended. On the
- * socket's event loop, sending does not wait, and {@link #finish} does instead.
+ * socket's event loop, sending does not wait.
  */
 public final class S3Exchange {
+    private static final AsciiString REQUEST_ID = AsciiString.cached("x-amz-request-id");
+
     private final String id = RecentRefusals.newRequestId();
-    private final HttpRequest request;
-    private final SocketChannel channel;
-    private final Duration stall;
+    private final ServerExchange wire;
     private final ClientTimeout patience;
     private final RequestBody body;
     private final HttpHeaders replyHeaders = new DefaultHttpHeaders();
     private @Nullable HttpResponseStatus status;
-    private boolean reusable;
-    private @Nullable ChannelFuture written;
     private Pass pass = Pass.FREE;
     private Runnable accessCheck = () -> {};
 
-    S3Exchange(HttpRequest request, SocketChannel channel, Inbound inbound, Duration stall) {
-        this.request = request;
-        this.channel = channel;
-        this.stall = stall;
+    S3Exchange(ServerExchange wire, Duration stall) {
+        this.wire = wire;
         this.patience = new ClientTimeout(stall);
-        this.body = new RequestBody(
-                inbound, patience, this::pace, HttpUtil.is100ContinueExpected(request) ? this::invite : null);
-        this.reusable = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
+        this.body = new RequestBody(wire, patience, this::pace);
     }
 
     public String id() {
@@ -61,11 +55,11 @@ public final class S3Exchange {
     }
 
     public HttpRequest request() {
-        return request;
+        return wire.head();
     }
 
     public @Nullable String header(CharSequence name) {
-        return request.headers().get(name);
+        return request().headers().get(name);
     }
 
     public InputStream body() {
@@ -128,33 +122,21 @@ public final class S3Exchange {
         pass = charged;
     }
 
+    public void identified() {
+        wire.identified();
+    }
+
     public void closeAfterReply() {
-        reusable = false;
+        wire.closeAfterReply();
     }
 
-    /** The only way left to say that a reply which has begun is not whole. */
     public void abort() {
-        reusable = false;
-        var _ = channel.close();
+        wire.abort();
     }
 
-    /** Whether {@link #finish} would not block. */
-    boolean canFinishAtOnce() {
-        return body.hasArrived() && (written == null || written.isDone());
-    }
-
-    /**
-     * Tells whether another request may follow. An unread body is taken first even if none may: closing on it would
-     * reset the connection, and the client would see that instead of our reply.
-     */
-    boolean finish() {
-        if (written != null && channel.isActive() && !hasLeft(written)) {
-            abort();
-        }
-        if (!reusable && channel.isActive()) {
-            var _ = channel.shutdownOutput();
-        }
-        return body.discard(stall) && reusable;
+    public void finish() {
+        body.release();
+        wire.finish();
     }
 
     /** A stream cannot be refused halfway, so it sleeps off its tenant's debt. */
@@ -168,37 +150,28 @@ public final class S3Exchange {
         }
     }
 
-    private void invite() {
-        transmit(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), 0);
-    }
-
     private void settle(HttpResponseStatus replyStatus) {
         status = replyStatus;
-        replyHeaders.set("x-amz-request-id", id);
-        reusable = reusable && (body.hasArrived() || !announcesBody());
-        if (!reusable) {
-            replyHeaders.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        replyHeaders.set(REQUEST_ID, id);
+        // Skipping the rest could take as long as storing it.
+        if (!wire.hasBodyArrived()) {
+            wire.closeAfterReply();
         }
-    }
-
-    private boolean announcesBody() {
-        return HttpUtil.isTransferEncodingChunked(request) || HttpUtil.getContentLength(request, 0L) > 0;
     }
 
     private void transmit(HttpObject message, int bytes) {
         pace(bytes);
+        ChannelFuture written = wire.write(message);
+        if (wire.loop().inEventLoop()) {
+            return;
+        }
         long startNanos = System.nanoTime();
-        written = channel.writeAndFlush(message);
         // The piece earns its time beforehand, as we cannot see it leave bit by bit.
         patience.waited(0, bytes);
-        if (!channel.eventLoop().inEventLoop() && !hasLeft(written)) {
+        if (!written.awaitUninterruptibly(patience.remainingNanos(), TimeUnit.NANOSECONDS) || !written.isSuccess()) {
             abort();
             throw S3Error.REQUEST_TIMEOUT.because("the client stopped reading");
         }
         patience.waited(System.nanoTime() - startNanos, 0);
-    }
-
-    private boolean hasLeft(ChannelFuture write) {
-        return write.awaitUninterruptibly(patience.remainingNanos(), TimeUnit.NANOSECONDS) && write.isSuccess();
     }
 }

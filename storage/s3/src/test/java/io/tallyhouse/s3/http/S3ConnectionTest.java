@@ -225,7 +225,10 @@ class S3ConnectionTest {
             try (Socket second = beginUpload(small, KEY);
                     Socket excess = small.connect()) {
                 assertThat(readUntilClosed(silent)).isEmpty();
-                assertThat(readUntilClosed(excess)).isEmpty();
+                awaitConnections(small, 3);
+                try (Socket _ = small.connect()) {
+                    assertThat(readUntilClosed(excess)).isEmpty();
+                }
                 finishUpload(first);
                 finishUpload(second);
             }

@@ -1,0 +1,37 @@
+package io.tallyhouse.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.net.InetSocketAddress;
+
+/** One address that an {@link HttpServer} listens on, and the connections that were made to it. */
+public final class HttpPort {
+    private final Channel listener;
+    private final OpenConnections open;
+
+    HttpPort(Channel listener, OpenConnections open) {
+        this.listener = listener;
+        this.open = open;
+    }
+
+    public InetSocketAddress address() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    public int connectionCount() {
+        return open.count();
+    }
+
+    void beginStop() {
+        open.beginStop();
+        listener.close().awaitUninterruptibly();
+    }
+
+    boolean isBusy() {
+        return open.all().stream().anyMatch(HttpConnection::isBusy);
+    }
+
+    void closeConnections() {
+        open.all().stream().map(HttpConnection::close).toList().forEach(ChannelFuture::awaitUninterruptibly);
+    }
+}
