@@ -42,17 +42,23 @@ public record Backend(Catalog catalog, Home home, StorageAccess storage, Instant
      */
     public <T> T onPostedTable(
             Request request, Optional<RequestKey> key, Optional<RequestKey> binding, Function<TableRef, T> call) {
-        Optional<String> uuid = request.query("table-uuid");
-        if (uuid.isEmpty()) {
+        Optional<TableRef> byUuid = tableByUuid(request);
+        if (byUuid.isEmpty()) {
             Predicate<TableId> hasLanded = table ->
                     catalog.commits().firstAnswer(table, key.stream().toList()).isPresent();
             return binding.isEmpty()
                     ? onTable(request, call)
                     : home.names().postTo(request.tenant(), request.tableName(), binding.get(), hasLanded, call);
         }
+        return call.apply(byUuid.get());
+    }
+
+    /** Empty unless the query has a {@code table-uuid}. It never blocks. */
+    public static Optional<TableRef> tableByUuid(Request request) {
         TableName name = request.tableName();
-        return call.apply(new TableRef(
-                request.tenant().tableWithUuid(uuid.get()).orElseThrow(() -> Kind.TABLE.missing(name)), name));
+        return request.query("table-uuid")
+                .map(uuid -> new TableRef(
+                        request.tenant().tableWithUuid(uuid).orElseThrow(() -> Kind.TABLE.missing(name)), name));
     }
 
     /** Runs a change to the definition of the table or view that the path names, with an entry in the audit log. */

@@ -12,12 +12,14 @@ import java.util.function.Supplier;
 /**
  * Runs the steps of a request that usually needs no thread of its own. Only a step that may block goes to one, so the
  * same code serves a network thread and a caller that is free to wait.
+ *
+ * @param resuming goes on with the request, on its tenant's behalf, after it has waited for another thread
  */
-public record Steps(Executor blocking) {
+public record Steps(Executor blocking, Executor resuming) {
     /** Waits for the work, and lends it this thread for the steps that block. */
     public static <T> T await(Function<Steps, CompletableFuture<T>> work) {
         BlockingQueue<Runnable> steps = new LinkedBlockingQueue<>();
-        CompletableFuture<T> result = work.apply(new Steps(steps::add));
+        CompletableFuture<T> result = work.apply(new Steps(steps::add, steps::add));
         var _ = result.whenComplete((_, _) -> steps.add(() -> {}));
         while (!result.isDone()) {
             Uninterruptibles.takeUninterruptibly(steps).run();

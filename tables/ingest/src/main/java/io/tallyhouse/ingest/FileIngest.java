@@ -1,16 +1,20 @@
 package io.tallyhouse.ingest;
 
+import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.Steps;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.CommitOutcome;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableAppend;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.events.FileSink;
@@ -20,8 +24,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores and commits posted Parquet files. For a busy table that is one write to the store and one command, and no read:
@@ -30,7 +35,7 @@ import java.util.stream.Gatherers;
  */
 public final class FileIngest implements FileSink, AutoCloseable {
     private static final Duration LONGEST_WRITING_TIME = Duration.ofHours(1);
-    private static final int MAX_LAYOUT_CHANGES = 8;
+
     private static final int UPLOADS_AT_ONCE = 16;
 
     /** Files in the store, and the layout that they were made for. */
@@ -57,19 +62,14 @@ public final class FileIngest implements FileSink, AutoCloseable {
     }
 
     @Override
-    public Receipt append(TableRef table, byte[] parquet, boolean trustFooter, Optional<RequestKey> key) {
-        List<RequestKey> keys = key.map(List::of).orElse(List.of());
-        try {
-            return land(table, parquet, trustFooter, keys);
-        } catch (RequestException refusal) {
-            if (refusal.failure() == Failure.UNAVAILABLE || refusal.failure() == Failure.UNKNOWN) {
-                throw refusal;
-            }
-            writable.forget(table);
-            // A post that has landed gets its first answer, whatever would be wrong with it now.
-            CommitResult first = catalog.commits().firstAnswerOrRefuse(table, keys, refusal);
-            return new Receipt(first.getSnapshotId(), posted.rows(table.id(), parquet));
-        }
+    public CompletableFuture<Receipt> append(
+            TableRef table, byte[] parquet, boolean trustFooter, Optional<RequestKey> key, Steps steps) {
+        Post post = new Post(table, parquet, trustFooter, key.map(List::of).orElse(List.of()), steps);
+        TableAppend append = new TableAppend(catalog.tables(), table, steps);
+        return writable.rememberedVersion(table)
+                .map(version -> append.land(post, version))
+                .orElseGet(() -> steps.begin(() -> allowAndLand(append, post)))
+                .thenApply(outcome -> new Receipt(outcome.orThrow().getSnapshotId(), post.rows));
     }
 
     @Override
@@ -77,72 +77,101 @@ public final class FileIngest implements FileSink, AutoCloseable {
         posted.close();
     }
 
-    private Receipt land(TableRef table, byte[] parquet, boolean trustFooter, List<RequestKey> keys) {
-        long version =
-                writable.rememberedVersion(table).orElseGet(() -> beforeCommit(() -> writable.allowWrites(table)));
-        Stored stored = null;
-        for (int attempt = 0; attempt < MAX_LAYOUT_CHANGES; attempt++) {
-            TableLayout layout = catalog.tables().layout(table.id(), version);
-            try {
-                if (stored == null || !stored.suits(layout)) {
-                    stored = store(table.id(), layout, posted.prepare(table.id(), layout, parquet, trustFooter));
-                }
-                return commit(table, layout, stored, keys);
-            } catch (RequestException refusal) {
-                if (refusal.failure() != Failure.INVALID
-                        && refusal.failure() != Failure.CONFLICT
-                        && refusal.failure() != Failure.TOO_LARGE) {
-                    throw refusal;
-                }
-                version = catalog.tables().head(table).getDefinitionVersion();
-                if (version <= layout.definition().getVersion()) {
-                    throw refusal;
-                }
-            }
-        }
-        throw Failure.UNAVAILABLE.because("the table's definition keeps changing");
-    }
-
-    private Stored store(TableId table, TableLayout layout, List<NewObject> files) {
-        List<KnownUpload> uploads = beforeCommit(() -> files.size() == 1
-                ? List.of(files.getFirst().store(store, table))
-                : files.stream()
-                        .gather(Gatherers.mapConcurrent(UPLOADS_AT_ONCE, file -> file.store(store, table)))
-                        .toList());
-        return new Stored(layout, files.stream().map(NewObject::entry).toList(), uploads);
-    }
-
-    private Receipt commit(TableRef table, TableLayout layout, Stored stored, List<RequestKey> keys) {
-        Commit commit = Commit.newBuilder()
-                .addSnapshots(SnapshotDraft.newBuilder().addAllAdd(stored.files()))
-                .addAllKnownUploads(stored.uploads())
-                .setDefinitionVersion(layout.definition().getVersion())
-                .addAllKeys(keys)
-                .build();
-        long rows = stored.files().stream().mapToLong(FileEntry::getRecordCount).sum();
+    private CompletableFuture<CommitOutcome> allowAndLand(TableAppend append, Post post) {
         try {
-            return new Receipt(catalog.commits().commit(table, commit).getSnapshotId(), rows);
-        } catch (RequestException refusal) {
+            return append.land(post, writable.allowWrites(append.table()));
+        } catch (RequestException failed) {
+            return CompletableFuture.completedFuture(new CommitOutcome.Landed(post.settle(beforeCommit(failed))));
+        }
+    }
+
+    /** Whatever became of a step before the commit, no row has been added. */
+    private static RequestException beforeCommit(Throwable problem) {
+        RequestException failed = Steps.refusal(problem);
+        return failed.failure() == Failure.UNKNOWN
+                ? Failure.UNAVAILABLE.because("the file could not be stored", failed)
+                : failed;
+    }
+
+    /** One thread at a time uses it. */
+    private final class Post implements TableAppend.Write {
+        private final TableRef table;
+        private final byte[] parquet;
+        private final boolean trustFooter;
+        private final List<RequestKey> keys;
+        private final Steps steps;
+        private @Nullable Stored stored;
+        private long rows;
+
+        Post(TableRef table, byte[] parquet, boolean trustFooter, List<RequestKey> keys, Steps steps) {
+            this.table = table;
+            this.parquet = parquet;
+            this.trustFooter = trustFooter;
+            this.keys = keys;
+            this.steps = steps;
+        }
+
+        @Override
+        public CompletableFuture<CommitResult> attempt(TableLayout layout) {
+            if (stored != null && stored.suits(layout)) {
+                return commit(layout, stored);
+            }
+            return steps.begin(() -> store(layout, posted.prepare(table.id(), layout, parquet, trustFooter)))
+                    .thenComposeAsync(files -> commit(layout, files), steps.resuming());
+        }
+
+        /** A post that has landed gets its first answer, whatever would be wrong with it now. */
+        @Override
+        public CommitResult settle(RequestException refusal) {
+            writable.forget(table);
+            CommitResult first = catalog.commits().firstAnswerOrRefuse(table, keys, refusal);
+            rows = posted.rows(table.id(), parquet);
+            return first;
+        }
+
+        private CompletableFuture<Stored> store(TableLayout layout, List<NewObject> files) {
+            return Steps.now(() -> upload(files)).handle((uploads, problem) -> {
+                if (problem != null) {
+                    throw beforeCommit(problem);
+                }
+                return new Stored(layout, Lists.transform(files, NewObject::entry), uploads);
+            });
+        }
+
+        /** It blocks if there are several. */
+        private CompletableFuture<List<KnownUpload>> upload(List<NewObject> files) {
+            if (files.size() == 1) {
+                return files.getFirst().store(store, table.id()).thenApply(List::of);
+            }
+            return CompletableFuture.completedFuture(files.stream()
+                    .gather(Gatherers.mapConcurrent(
+                            UPLOADS_AT_ONCE, file -> Futures.await(file.store(store, table.id()))))
+                    .toList());
+        }
+
+        private CompletableFuture<CommitResult> commit(TableLayout layout, Stored files) {
+            stored = files;
+            rows = files.files().stream().mapToLong(FileEntry::getRecordCount).sum();
+            Commit commit = Commit.newBuilder()
+                    .addSnapshots(SnapshotDraft.newBuilder().addAllAdd(files.files()))
+                    .addAllKnownUploads(files.uploads())
+                    .setDefinitionVersion(layout.definition().getVersion())
+                    .addAllKeys(keys)
+                    .build();
+            return catalog.commits()
+                    .commit(table, commit, steps)
+                    .exceptionallyCompose(problem -> steps.run(true, () -> blame(Steps.refusal(problem))));
+        }
+
+        /** Unless the key is at fault, our own file is. A final refusal would be false of a twin on another node. */
+        private CommitResult blame(RequestException refusal) {
             if (refusal.failure() != Failure.INVALID && refusal.failure() != Failure.EXPIRED) {
                 throw refusal;
             }
-            // Unless the key is at fault, our own file is. A final refusal would be false of a twin on another node.
             return catalog.commits()
                     .firstAnswer(table.id(), keys)
-                    .map(first -> new Receipt(first.getSnapshotId(), rows))
                     .orElseThrow(() -> Failure.UNAVAILABLE.because(
                             "the file was not committed: " + refusal.getMessage(), refusal));
-        }
-    }
-
-    /** Whatever became of such a step, no row has been added. */
-    private static <T> T beforeCommit(Supplier<T> step) {
-        try {
-            return step.get();
-        } catch (RequestException failed) {
-            throw failed.failure() == Failure.UNKNOWN
-                    ? Failure.UNAVAILABLE.because("the file could not be stored", failed)
-                    : failed;
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.ingest;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.KnownUpload;
@@ -7,7 +8,7 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
-import java.io.ByteArrayInputStream;
+import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.util.UUIDUtil;
 
 /** A data file that has passed every check, and is not stored yet. */
@@ -37,8 +38,9 @@ final class NewObject {
         return entry;
     }
 
-    KnownUpload store(ObjectStore store, TableId table) {
-        return known(entry, store.put(TablePaths.key(table, entry.getPath()), new ByteArrayInputStream(content)));
+    CompletableFuture<KnownUpload> store(ObjectStore store, TableId table) {
+        return store.beginPut(TablePaths.key(table, entry.getPath()), content, ByteString.EMPTY)
+                .thenApply(object -> known(entry, object));
     }
 
     /** Spares a commit from looking up a file that this node has just stored, and from reading its footer back. */

@@ -3,7 +3,6 @@ package io.tallyhouse.gateway.auth;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import io.netty.handler.codec.http.HttpMethod;
-import io.tallyhouse.admission.Work;
 import io.tallyhouse.catalog.tenants.Actor;
 import io.tallyhouse.catalog.tenants.AuditLog;
 import io.tallyhouse.gateway.http.Handler;
@@ -22,9 +21,9 @@ public record Attribution(Guard guard, AuditLog log) {
         return switch (route.audience()) {
             case ANYONE -> handler;
             case OPERATOR -> request -> Actor.OPERATOR.doing(() -> asOperator(route, request));
-            // A commit is not audited, and should not pay for the binding.
+            // A write of rows is not audited, and should not pay for the binding.
             case TENANT ->
-                route.work() == Work.COMMIT
+                handler instanceof Handler.NonBlocking
                         ? handler
                         : request -> Actor.of(request.client()).doing(() -> handler.handle(request));
         };

@@ -78,10 +78,7 @@ final class Answers {
 
     private void run(HttpExchange exchange, Executor network, Consumer<Response> done) {
         if (exchange.route().handler() instanceof Handler.NonBlocking handler && needsNoThread(exchange)) {
-            Steps steps = new Steps(step -> threads.execute(() -> onBehalf(exchange, () -> {
-                step.run();
-                return exchange;
-            })));
+            Steps steps = new Steps(onBehalf(exchange, threads), onBehalf(exchange, network));
             var _ = Steps.now(() -> onBehalf(exchange, () -> handler.start(exchange.request(), steps)))
                     .whenCompleteAsync(
                             (response, problem) -> done.accept(
@@ -135,6 +132,13 @@ final class Answers {
         } catch (RuntimeException | Error problem) {
             return failure(exchange, problem);
         }
+    }
+
+    private static Executor onBehalf(HttpExchange exchange, Executor executor) {
+        return step -> executor.execute(() -> onBehalf(exchange, () -> {
+            step.run();
+            return exchange;
+        }));
     }
 
     private static <T> T onBehalf(HttpExchange exchange, Supplier<T> work) {
