@@ -1166,7 +1166,12 @@ paths:
               type: object
               required: [sql]
               properties:
-                sql: {type: string, description: At most 256 KiB}
+                sql: {type: string, description: 'At most 256 KiB, with its parameters'}
+                parameters:
+                  type: array
+                  items: {}
+                  description: Values for `?` or `$1`. An object has a SQL `type` and a `value`.
+                time-zone: {type: string, description: A name such as Europe/Berlin. The default is UTC.}
                 namespace: {type: string, description: Where tables named without one are looked for}
                 describe-only: {type: boolean, description: Give the result's columns and run nothing}
       responses:

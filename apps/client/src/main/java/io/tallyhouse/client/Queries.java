@@ -1,33 +1,66 @@
 package io.tallyhouse.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.client.http.RoutePath;
+import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A tenant's SQL. */
 public final class Queries {
+    private static final Pattern SETS =
+            Pattern.compile("(?is)(?:\\s++|--[^\\n\\r]*+|/\\*.*?\\*/)*+(?:SET|RESET|USE)\\b");
+
     private final Rest rest;
     private final RoutePath route;
     private final String namespace;
+    private final String timeZone;
 
-    Queries(Rest rest, RoutePath route, String namespace) {
+    Queries(Rest rest, RoutePath route, String namespace, String timeZone) {
         this.rest = rest;
         this.route = route;
         this.namespace = namespace;
+        this.timeZone = timeZone;
     }
 
     /** Makes statements look here for the tables that they name without a namespace. */
     public Queries in(String defaultNamespace) {
-        return new Queries(rest, route, defaultNamespace);
+        return new Queries(rest, route, defaultNamespace, timeZone);
+    }
+
+    /** Makes statements work in this time zone instead of UTC. It also lets them be SET or USE; see {@link #after}. */
+    public Queries inTimeZone(String zone) {
+        return new Queries(rest, route, namespace, zone);
+    }
+
+    /** Waits for a SET, RESET or USE, and returns a handle with its settings. Any other statement leaves them as they are. */
+    public Queries after(Query query) {
+        if (!changesSettings(query.sql())) {
+            return this;
+        }
+        JsonNode settings = query.rows().rows().findFirst().orElseThrow();
+        return new Queries(
+                rest, route, settings.required(0).asText(), settings.required(1).asText());
+    }
+
+    public static boolean changesSettings(String sql) {
+        return SETS.matcher(sql).lookingAt();
     }
 
     /** Returns once the statement is durably queued. However often the request is resent, it makes one query. */
     public Query submit(String sql) {
-        return submit(sql, false);
+        return submit(sql, List.of());
+    }
+
+    /** @param parameters for {@code ?} or {@code $1}: nulls, booleans, numbers, strings, lists, or maps of a {@code type} and a {@code value} */
+    public Query submit(String sql, List<?> parameters) {
+        return submit(sql, parameters, false);
     }
 
     /** Submits a statement, and waits until it has finished. */
@@ -39,7 +72,11 @@ public final class Queries {
 
     /** A query whose result has the statement's columns and no rows. The statement is not run. */
     public Query describe(String sql) {
-        return submit(sql, true);
+        return describe(sql, List.of());
+    }
+
+    public Query describe(String sql, List<?> parameters) {
+        return submit(sql, parameters, true);
     }
 
     public Query byId(String id) {
@@ -55,9 +92,30 @@ public final class Queries {
         return rest.items(route, "queries").map(json -> RestJson.as(QueryStatus.class, json));
     }
 
-    private Query submit(String sql, boolean describeOnly) {
+    private Query submit(String sql, List<?> parameters, boolean describeOnly) {
         Map<String, Object> body =
                 new TreeMap<>(Map.of("sql", sql, "namespace", namespace, "describe-only", describeOnly));
+        if (!parameters.isEmpty()) {
+            body.put("parameters", exact(parameters));
+        }
+        if (!timeZone.isEmpty()) {
+            body.put("time-zone", timeZone);
+        }
         return new Query(rest, route, rest.send("POST", route, body, Resend.WITH_KEY));
+    }
+
+    /** As a JSON number, a decimal would be read as a double. */
+    private static List<?> exact(List<?> values) {
+        return values.stream()
+                .map(value -> value instanceof BigDecimal number
+                        ? decimal(number)
+                        : value instanceof List<?> list ? exact(list) : value)
+                .toList();
+    }
+
+    private static Object decimal(BigDecimal number) {
+        int scale = Math.max(number.scale(), 0);
+        int digits = Math.max(number.precision() - number.scale(), 0) + scale;
+        return Map.of("type", "DECIMAL(%d,%d)".formatted(digits, scale), "value", number.toPlainString());
     }
 }

@@ -3,6 +3,7 @@ package io.tallyhouse.client;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Streams;
@@ -38,6 +39,10 @@ public final class Query {
 
     public String id() {
         return latest.queryId();
+    }
+
+    String sql() {
+        return Strings.nullToEmpty(latest.sql());
     }
 
     public QueryStatus status() {

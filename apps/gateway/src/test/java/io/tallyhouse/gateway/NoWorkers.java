@@ -1,10 +1,12 @@
 package io.tallyhouse.gateway;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.queries.QueryService;
 import io.tallyhouse.catalog.queries.QueryService.Place;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
+import java.util.List;
 
 /** Queries are queued for real, and nobody runs them. */
 record NoWorkers(QueryLedger ledger) implements QueryService {
@@ -20,6 +22,11 @@ record NoWorkers(QueryLedger ledger) implements QueryService {
     @Override
     public boolean surelyOnlyReads(String sql) {
         return sql.startsWith("SELECT");
+    }
+
+    @Override
+    public String withParameters(String sql, List<JsonNode> values, int maxChars) {
+        return sql;
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.tallyhouse.catalog.queries;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
+import java.util.List;
 import java.util.Optional;
 
 /** What the routes need beyond the {@link QueryLedger}: the parts that know of workers and stored results. */
@@ -21,6 +23,9 @@ public interface QueryService {
     QueryLedger ledger();
 
     Lifetimes lifetimes();
+
+    /** The statement with each placeholder replaced by its value. It is refused if it grows past the limit. */
+    String withParameters(String sql, List<JsonNode> values, int maxChars);
 
     /** False for a write, and for a statement that is too long to tell cheaply. */
     boolean surelyOnlyReads(String sql);

@@ -1,29 +1,28 @@
 package io.tallyhouse.cli.sql;
 
-import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The query that the user is waiting for. It is cancelled if the program is told to stop. */
 final class Foreground implements AutoCloseable {
-    private final Queries queries;
+
     private final Thread onExit = new Thread(this::exit);
     private @Nullable Query current;
     private boolean exiting;
 
-    Foreground(Queries queries) {
-        this.queries = queries;
+    Foreground() {
         Runtime.getRuntime().addShutdownHook(onExit);
     }
 
     /** Holds the lock, so that a Ctrl-C during the submission still finds the query. */
-    synchronized Query submit(String sql) {
+    synchronized Query submit(Supplier<Query> submission) {
         if (exiting) {
             throw Failure.CONFLICT.because("interrupted");
         }
-        current = queries.submit(sql);
+        current = submission.get();
         return current;
     }
 

@@ -43,6 +43,11 @@ final class QueryOutput {
         return finished;
     }
 
+    /** For a statement that succeeded and has nothing to print. */
+    void countUnshown() {
+        finished++;
+    }
+
     /** Whether any statement that was shown changed something. */
     boolean sawWrite() {
         return sawWrite;

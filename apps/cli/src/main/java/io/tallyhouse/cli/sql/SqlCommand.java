@@ -1,6 +1,7 @@
 package io.tallyhouse.cli.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.TenantOptions;
@@ -12,7 +13,9 @@ import io.tallyhouse.model.RequestException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,15 +52,34 @@ public final class SqlCommand extends ClientCommand {
     @Option(names = "--namespace", paramLabel = "N", description = "Where tables named without one are looked for.")
     String namespace = "";
 
+    @Option(names = "--time-zone", paramLabel = "Z", description = "Such as Europe/Berlin. The default is UTC.")
+    String timeZone = "UTC";
+
+    @Option(
+            names = "--parameter",
+            paramLabel = "VALUE",
+            description = "Text for the next ? or $1 of each statement. Repeat it for more.")
+    List<String> parameters = new ArrayList<>();
+
     @Option(names = "--detach", description = "Submit one statement, print its id and return. See `tallyhouse query`.")
     boolean detach;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         options.asTenant(tenant -> {
-            Queries queries = tenant.queries().in(namespace);
-            try (Foreground foreground = new Foreground(queries)) {
-                Consumer<String> run = statement -> output.show(foreground.submit(statement), spec.commandLine());
+            Queries queries = tenant.queries().in(namespace).inTimeZone(timeZone);
+            AtomicReference<Queries> session = new AtomicReference<>(queries);
+            try (Foreground foreground = new Foreground()) {
+                Consumer<String> run = statement -> {
+                    Queries before = requireNonNull(session.get());
+                    Query query = foreground.submit(() -> before.submit(statement, parameters));
+                    if (Queries.changesSettings(statement)) {
+                        session.set(before.after(query));
+                        output.countUnshown();
+                    } else {
+                        output.show(query, spec.commandLine());
+                    }
+                };
                 if (sql == null && !detach && QueryOutput.atTerminal()) {
                     new SqlShell(tenant.name(), run, foreground::cancel).serve();
                 } else if (detach) {
@@ -87,7 +109,7 @@ public final class SqlCommand extends ClientCommand {
         if (statements.size() != 1) {
             throw Failure.INVALID.because("--detach takes one statement, not " + statements.size());
         }
-        Query query = queries.submit(statements.getFirst());
+        Query query = queries.submit(statements.getFirst(), parameters);
         UnfinishedException.guard("query " + query.id() + " was submitted", () -> print(query.status()));
     }
 

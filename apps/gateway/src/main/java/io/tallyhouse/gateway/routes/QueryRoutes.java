@@ -68,7 +68,8 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     }
 
     private Response submit(Request request) {
-        Job job = job(new Fields(request.json()).allowing(Set.of("sql", "namespace", "describe-only")));
+        Job job = job(new Fields(request.json())
+                .allowing(Set.of("sql", "parameters", "namespace", "time-zone", "describe-only")));
         var _ = waitMs(request);
         TenantAccount tenant = request.tenant();
         String uuid = newId().toString();
@@ -95,22 +96,35 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                 random.getLeastSignificantBits());
     }
 
-    private static Job job(Fields body) {
+    private Job job(Fields body) {
         String sql = body.text("sql");
+        String timeZone = body.optionalText("time-zone").orElse("");
         String namespace = body.optionalText("namespace").orElse("");
         if (sql.isBlank()) {
             throw Failure.INVALID.because("the field sql is empty");
         }
-        if (Request.validated("sql", () -> Utf8.encodedLength(sql)) > MAX_SQL_BYTES
-                || namespace.length() > MAX_NAMESPACE_CHARS) {
-            throw Failure.TOO_LARGE.because("a statement has at most %d KiB, and its namespace %d characters"
-                    .formatted(MAX_SQL_BYTES >> 10, MAX_NAMESPACE_CHARS));
+        requireShort(sql);
+        if (Math.max(namespace.length(), timeZone.length()) > MAX_NAMESPACE_CHARS) {
+            throw Failure.TOO_LARGE.because(
+                    "a namespace or time zone has at most %d characters".formatted(MAX_NAMESPACE_CHARS));
+        }
+        if (body.has("parameters")) {
+            sql = queries.withParameters(sql, body.list("parameters", _ -> true, "values"), MAX_SQL_BYTES);
+            requireShort(sql);
         }
         return Job.newBuilder()
                 .setSql(sql)
                 .setNamespace(namespace)
+                .setTimeZone(timeZone)
                 .setDescribeOnly(body.flag("describe-only"))
                 .build();
+    }
+
+    private static void requireShort(String sql) {
+        if (Request.validated("sql", () -> Utf8.encodedLength(sql)) > MAX_SQL_BYTES) {
+            throw Failure.TOO_LARGE.because(
+                    "a statement has at most %d KiB, with its parameters".formatted(MAX_SQL_BYTES >> 10));
+        }
     }
 
     /** Polling at a tenth of the query's age adds about a twentieth to its time, and needs no word from its worker. */

@@ -8,8 +8,15 @@ import java.util.UUID;
  * @param id the query's id, a UUIDv7
  * @param tenantId what keeps tenants' processes apart; unlike a name, it is never reused
  * @param namespace where tables named without one are looked for, or empty
+ * @param timeZone empty if the sender keeps no session, which means UTC
  * @param readOnly whether to refuse a statement that would change anything
  * @param describeOnly whether to give a query's columns with no rows, and for any other statement nothing
  */
 public record Statement(
-        UUID id, String tenantId, String sql, String namespace, boolean readOnly, boolean describeOnly) {}
+        UUID id,
+        String tenantId,
+        String sql,
+        String namespace,
+        String timeZone,
+        boolean readOnly,
+        boolean describeOnly) {}

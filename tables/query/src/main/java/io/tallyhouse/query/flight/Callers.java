@@ -78,9 +78,13 @@ final class Callers implements CallHeaderAuthenticator {
 
     /** The JDBC driver sends the options of its URL that it does not know as headers. */
     Queries queries(CallContext call) {
-        String namespace =
-                call.getMiddleware(FlightConstants.HEADER_KEY).headers().get("namespace");
-        return tenant(call).queries().in(Objects.requireNonNullElse(namespace, ""));
+        CallHeaders headers = call.getMiddleware(FlightConstants.HEADER_KEY).headers();
+        Optional<SessionCookie> session = SessionCookie.in(headers);
+        return tenant(call)
+                .queries()
+                .in(session.flatMap(SessionCookie::namespace)
+                        .orElse(Objects.requireNonNullElse(headers.get("namespace"), "")))
+                .inTimeZone(session.map(SessionCookie::timeZone).orElse(""));
     }
 
     private Tenant tenant(String caller) {

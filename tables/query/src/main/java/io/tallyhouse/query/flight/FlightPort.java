@@ -66,6 +66,7 @@ public final class FlightPort implements AutoCloseable {
                         Location.forGrpcInsecure(address.getAddress().getHostAddress(), address.getPort()),
                         new SqlProducer(callers, new FlightStreams(memory, threads)))
                 .headerAuthenticator(callers)
+                .middleware(SessionCookie.Reply.KEY, (_, headers, _) -> new SessionCookie.Reply(headers))
                 .executor(threads)
                 .maxInboundMessageSize(MAX_REQUEST_BYTES)
                 .transportHint("grpc.builderConsumer", limits)

@@ -1,11 +1,23 @@
 package io.tallyhouse.query.flight;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.RestJson;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.syntax.Placeholders;
+import io.tallyhouse.query.engine.syntax.Sql;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightInfo;
 import org.apache.arrow.flight.FlightStream;
@@ -15,10 +27,13 @@ import org.apache.arrow.flight.sql.impl.FlightSql;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.vector.types.pojo.Schema;
 
-/** Flight SQL's statements. A prepared statement's handle is its text, so no node keeps anything for it. */
+/** Flight SQL's statements. A prepared statement's handle is its text and any bound values, so no node keeps anything for it. */
 final class SqlProducer extends CatalogProducer {
     /** A slower query is waited for in its stream, which is the only call that the JDBC driver can cancel. */
     private static final Duration WAIT_FOR_SCHEMA = Duration.ofSeconds(1);
+
+    /** It parts the two in a handle. No statement can have it. */
+    private static final char BEFORE_VALUES = '\0';
 
     SqlProducer(Callers callers, FlightStreams streams) {
         super(callers, streams);
@@ -27,10 +42,14 @@ final class SqlProducer extends CatalogProducer {
     @Override
     public void createPreparedStatement(
             FlightSql.ActionCreatePreparedStatementRequest request, CallContext call, StreamListener<Result> listener) {
-        Schema columns = Statuses.translating(
-                () -> QueryResults.schema(callers.queries(call).describe(request.getQuery()), call::isCancelled));
+        Placeholders placeholders = Statuses.translating(() -> Placeholders.in(request.getQuery()));
+        List<?> nulls = Collections.nCopies(placeholders.count(), NullNode.getInstance());
+        Schema columns = Statuses.translating(() ->
+                QueryResults.schema(callers.queries(call).describe(request.getQuery(), nulls), call::isCancelled));
         listener.onNext(new Result(Any.pack(FlightSql.ActionCreatePreparedStatementResult.newBuilder()
                         .setPreparedStatementHandle(request.getQueryBytes())
+                        .setParameterSchema(ByteString.copyFrom(
+                                FlightParameters.schema(placeholders).serializeAsMessage()))
                         .setDatasetSchema(ByteString.copyFrom(columns.serializeAsMessage()))
                         .build())
                 .toByteArray()));
@@ -46,13 +65,33 @@ final class SqlProducer extends CatalogProducer {
     @Override
     public FlightInfo getFlightInfoStatement(
             FlightSql.CommandStatementQuery command, CallContext call, FlightDescriptor descriptor) {
-        return submit(command.getQuery(), call, descriptor);
+        return submit(command.getQuery(), List.of(), call, descriptor);
     }
 
     @Override
     public FlightInfo getFlightInfoPreparedStatement(
             FlightSql.CommandPreparedStatementQuery command, CallContext call, FlightDescriptor descriptor) {
-        return submit(command.getPreparedStatementHandle().toStringUtf8(), call, descriptor);
+        ByteString handle = command.getPreparedStatementHandle();
+        return submit(sql(handle), Statuses.translating(() -> boundValues(handle)), call, descriptor);
+    }
+
+    @Override
+    public Runnable acceptPutPreparedStatementQuery(
+            FlightSql.CommandPreparedStatementQuery command,
+            CallContext call,
+            FlightStream values,
+            StreamListener<PutResult> replies) {
+        return () -> {
+            ByteString handle = ByteString.copyFromUtf8(sql(command.getPreparedStatementHandle()) + BEFORE_VALUES)
+                    .concat(ByteString.copyFrom(
+                            Statuses.translating(() -> RestJson.write(FlightParameters.values(values)))));
+            reply(
+                    FlightSql.DoPutPreparedStatementResult.newBuilder()
+                            .setPreparedStatementHandle(handle)
+                            .build()
+                            .toByteArray(),
+                    replies);
+        };
     }
 
     @Override
@@ -73,7 +112,7 @@ final class SqlProducer extends CatalogProducer {
             CallContext call,
             FlightStream values,
             StreamListener<PutResult> replies) {
-        return () -> update(command.getQuery(), call, replies);
+        return () -> update(command.getQuery(), List.of(), call, replies);
     }
 
     @Override
@@ -82,12 +121,44 @@ final class SqlProducer extends CatalogProducer {
             CallContext call,
             FlightStream values,
             StreamListener<PutResult> replies) {
-        return () -> update(command.getPreparedStatementHandle().toStringUtf8(), call, replies);
+        return () -> update(
+                sql(command.getPreparedStatementHandle()),
+                Statuses.translating(() -> FlightParameters.values(values)),
+                call,
+                replies);
     }
 
-    private FlightInfo submit(String sql, CallContext call, FlightDescriptor descriptor) {
+    private static String sql(ByteString handle) {
+        return Splitter.on(BEFORE_VALUES)
+                .split(handle.toStringUtf8())
+                .iterator()
+                .next();
+    }
+
+    private static List<JsonNode> boundValues(ByteString handle) {
+        String text = handle.toStringUtf8();
+        int end = text.indexOf(BEFORE_VALUES);
+        return end < 0
+                ? List.of()
+                : ImmutableList.copyOf(Sql.tryJson(text.substring(end + 1))
+                        .orElseThrow(() -> Failure.INVALID.because("the prepared statement's handle is damaged")));
+    }
+
+    private Query start(String sql, List<?> values, CallContext call) {
+        Query query = callers.queries(call).submit(sql, values);
+        if (Queries.changesSettings(sql)) {
+            JsonNode settings = query.rows().rows().findFirst().orElseThrow();
+            call.getMiddleware(SessionCookie.Reply.KEY)
+                    .set(new SessionCookie(
+                            Optional.of(settings.required(0).asText()),
+                            settings.required(1).asText()));
+        }
+        return query;
+    }
+
+    private FlightInfo submit(String sql, List<?> values, CallContext call, FlightDescriptor descriptor) {
         return Statuses.translating(() -> {
-            Query query = callers.queries(call).submit(sql);
+            Query query = start(sql, values, call);
             Schema columns;
             try {
                 columns =
@@ -102,14 +173,17 @@ final class SqlProducer extends CatalogProducer {
         });
     }
 
-    private void update(String sql, CallContext call, StreamListener<PutResult> replies) {
-        Long changed = Statuses.translating(
-                        () -> QueryResults.await(callers.queries(call).submit(sql), call::isCancelled))
+    private void update(String sql, List<?> values, CallContext call, StreamListener<PutResult> replies) {
+        Long changed = Statuses.translating(() -> QueryResults.await(start(sql, values, call), call::isCancelled))
                 .rowsChanged();
         byte[] reply = FlightSql.DoPutUpdateResult.newBuilder()
                 .setRecordCount(Objects.requireNonNullElse(changed, 0L))
                 .build()
                 .toByteArray();
+        reply(reply, replies);
+    }
+
+    private void reply(byte[] reply, StreamListener<PutResult> replies) {
         try (ArrowBuf buffer = streams.memory().buffer(reply.length)) {
             buffer.writeBytes(reply);
             replies.onNext(PutResult.metadata(buffer));

@@ -31,7 +31,7 @@ import org.apache.arrow.vector.complex.StructVector;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 
 /** Writes Arrow's values in Iceberg's JSON forms, so that none is rounded; but a struct is keyed by its fields' names. */
-record JsonValues(JsonGenerator json) {
+public record JsonValues(JsonGenerator json) {
     void write(ValueVector column, int row) throws IOException {
         if (column.isNull(row)) {
             json.writeNull();
@@ -88,7 +88,8 @@ record JsonValues(JsonGenerator json) {
         json.writeEndObject();
     }
 
-    private static String text(ValueVector column, int row) {
+    /** A value that is not nested, and not null. */
+    public static String text(ValueVector column, int row) {
         return switch (column) {
             case DateDayVector days -> date(days.get(row));
             case TimeMicroVector micros -> time(Duration.of(micros.get(row), ChronoUnit.MICROS));

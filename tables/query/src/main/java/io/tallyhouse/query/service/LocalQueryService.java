@@ -1,5 +1,6 @@
 package io.tallyhouse.query.service;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.queries.QueryService;
@@ -10,11 +11,13 @@ import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.query.engine.SqlEngine;
 import io.tallyhouse.query.engine.statement.Statements;
+import io.tallyhouse.query.engine.syntax.Placeholders;
 import io.tallyhouse.query.results.JsonRows;
 import io.tallyhouse.query.results.Results;
 import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.Settings;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -79,12 +82,21 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     }
 
     @Override
+    public String withParameters(String sql, List<JsonNode> values, int maxChars) {
+        return read(sql, text -> Placeholders.in(text).filled(values, maxChars));
+    }
+
+    @Override
     public boolean surelyOnlyReads(String sql) {
+        return read(sql, Statements::onlyReads);
+    }
+
+    private <T> T read(String sql, Function<String, T> reader) {
         if (sql.length() <= MAX_CHARS_READ_SIDE_BY_SIDE) {
-            return Statements.onlyReads(sql);
+            return reader.apply(sql);
         }
         synchronized (readingALongStatement) {
-            return Statements.onlyReads(sql);
+            return reader.apply(sql);
         }
     }
 

@@ -207,6 +207,7 @@ final class QueryRun {
                 Integer.toString(query.getId().getTenant()),
                 job.getSql(),
                 job.getNamespace(),
+                job.getTimeZone(),
                 !QuerySubmitters.clientOf(query).role().includes(TenantRole.WRITE),
                 job.getDescribeOnly());
         try {

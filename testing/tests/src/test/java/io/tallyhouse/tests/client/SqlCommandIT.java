@@ -42,6 +42,16 @@ class SqlCommandIT {
     }
 
     @Test
+    void aScriptKeepsItsSettingsAndAStatementTakesParameters() {
+        assertThat(run("sql", "--format=csv", "SET TIME ZONE 'Asia/Tokyo'; SELECT hour(to_timestamp(0)) AS h")
+                        .lines())
+                .containsExactly("h", "9");
+        assertThat(run("sql", "--format=csv", "--parameter=it's", "--parameter=2", "SELECT repeat($1, $2) AS s")
+                        .lines())
+                .containsExactly("s", "it'sit's");
+    }
+
+    @Test
     void eachFormatKeepsTextAsText() {
         assertThat(run("sql", ROW).lines().getLast()).isEqualTo("-1  =1+1     a,\"b\"          NULL     \\u001b");
         assertThat(run("sql", "--format=csv", ROW).lines())

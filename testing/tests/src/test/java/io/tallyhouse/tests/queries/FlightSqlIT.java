@@ -179,6 +179,28 @@ class FlightSqlIT {
     }
 
     @Test
+    void theDriverBindsParametersAndKeepsWhatSetChanges() throws Exception {
+        try (Connection connection = connect(sql.credentials());
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE SCHEMA other");
+            statement.execute("USE other");
+            statement.executeUpdate("SET TIME ZONE 'Asia/Tokyo'");
+            statement.execute("CREATE TABLE t (id BIGINT, name VARCHAR)");
+            try (PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?::BIGINT, ?)");
+                    PreparedStatement select = connection.prepareStatement(
+                            "SELECT name, hour(to_timestamp(0)) AS h FROM other.t WHERE id = ?")) {
+                for (long id = 1; id <= 2; id++) {
+                    insert.setLong(1, id);
+                    insert.setString(2, "it's " + id);
+                    assertThat(insert.executeUpdate()).isEqualTo(1);
+                    select.setString(1, Long.toString(id));
+                    assertThat(rows(select.executeQuery(), "name", "h")).containsExactly("it's " + id + " 9");
+                }
+            }
+        }
+    }
+
+    @Test
     void anAccessTokenSignsInToo() throws Exception {
         try (Connection connection = DriverManager.getConnection(
                         url() + "&token=" + sql.tenant().token());

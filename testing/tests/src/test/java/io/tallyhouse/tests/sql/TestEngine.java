@@ -36,6 +36,7 @@ final class TestEngine implements AutoCloseable {
         StatementOutcome landed;
         boolean readOnly;
         boolean describeOnly;
+        String timeZone = "";
         volatile double progress;
         volatile ByteString checkpoint = ByteString.EMPTY;
 
@@ -52,7 +53,8 @@ final class TestEngine implements AutoCloseable {
         StatementOutcome attempt() {
             results.reset();
             try {
-                return engine.run(tenant, new Statement(id, tenant.name(), sql, "app", readOnly, describeOnly), this);
+                return engine.run(
+                        tenant, new Statement(id, tenant.name(), sql, "app", timeZone, readOnly, describeOnly), this);
             } catch (InterruptedException stopped) {
                 throw new IllegalStateException("interrupted", stopped);
             }

@@ -9,6 +9,8 @@ import io.tallyhouse.query.engine.child.Reply;
 import io.tallyhouse.query.engine.child.Report;
 import io.tallyhouse.query.engine.child.Script;
 import io.tallyhouse.query.engine.child.Stream;
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.TimeZones;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -52,6 +54,7 @@ public final class Sandbox {
     private volatile Instant forgetBy = Instant.MAX;
     private volatile Duration cpuAtBegin = Duration.ZERO;
     private volatile boolean isLowered;
+    private volatile boolean isInUtc = true;
 
     Sandbox(Process process, Path home, Limits limits) {
         this.process = process;
@@ -83,6 +86,18 @@ public final class Sandbox {
     /** Does not wait. If it fails, the next call fails with its error. */
     public void post(String sql) {
         posted.add(channel.ask(Order.newBuilder().setRun(script(List.of(sql)))));
+    }
+
+    /** It lasts for this statement. */
+    public void useTimeZone(String zone) {
+        isInUtc = zone.equals(TimeZones.UTC);
+        if (!isInUtc) {
+            post("SET SESSION TimeZone = " + Sql.string(zone));
+        }
+    }
+
+    public boolean isInUtc() {
+        return isInUtc;
     }
 
     /** Outside the statement's transaction, and at any time. */

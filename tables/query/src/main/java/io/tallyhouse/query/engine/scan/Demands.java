@@ -37,15 +37,17 @@ final class Demands {
     private static final Set<String> ROW_BY_ROW = Set.of("LOGICAL_PROJECTION", FILTER);
 
     private final IntFunction<Schema> schemas;
+    private final boolean isInUtc;
     private final Map<Integer, Demand> byScan = new HashMap<>();
 
-    private Demands(IntFunction<Schema> schemas) {
+    private Demands(IntFunction<Schema> schemas, boolean isInUtc) {
+        this.isInUtc = isInUtc;
         this.schemas = schemas;
     }
 
     /** A scan that the plan does not have is left out. */
-    static Map<Integer, Demand> of(JsonNode tree, IntFunction<Schema> schemas) {
-        Demands demands = new Demands(schemas);
+    static Map<Integer, Demand> of(JsonNode tree, IntFunction<Schema> schemas, boolean isInUtc) {
+        Demands demands = new Demands(schemas, isInUtc);
         tree.path("plans").forEach(plan -> demands.visit(plan, List.of(), false));
         return demands.byScan;
     }
@@ -56,7 +58,8 @@ final class Demands {
             int id = StandIn.scanId(operator);
             Expression filter = above.stream()
                     .map(each -> each.through(position -> scanned(operator, position)))
-                    .map(each -> new FilterPushdown(each.positions(), schemas.apply(id)).allOf(each.expressions()))
+                    .map(each ->
+                            new FilterPushdown(each.positions(), schemas.apply(id), isInUtc).allOf(each.expressions()))
                     .reduce(Expressions.alwaysTrue(), Expressions::and);
             byScan.merge(id, new Demand(filter, isLimited), Demand::or);
         }

@@ -21,7 +21,7 @@ import org.apache.iceberg.types.Types;
  *
  * @param positions from the conditions' columns to the schema's
  */
-record FilterPushdown(IntUnaryOperator positions, Schema schema) {
+record FilterPushdown(IntUnaryOperator positions, Schema schema, boolean isInUtc) {
     Expression allOf(Iterable<JsonNode> conditions) {
         return Streams.stream(conditions).map(this::of).reduce(alwaysTrue(), Expressions::and);
     }
@@ -78,7 +78,7 @@ record FilterPushdown(IntUnaryOperator positions, Schema schema) {
             return Optional.empty();
         }
         return column(isCast ? value.at("/children/0") : value)
-                .flatMap(column -> Operand.of(column, constant.path("value")));
+                .flatMap(column -> Operand.of(column, constant.path("value"), isInUtc));
     }
 
     private Expression on(JsonNode value, Function<Types.NestedField, Expression> test) {

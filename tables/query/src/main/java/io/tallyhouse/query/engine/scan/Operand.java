@@ -32,7 +32,7 @@ record Operand(Types.NestedField column, Object low, Object high, boolean isExac
     private static final int MAX_LISTED = 200;
 
     /** The column may be cast to the constant's type; only casts that keep the order are known here. */
-    static Optional<Operand> of(Types.NestedField column, JsonNode constant) {
+    static Optional<Operand> of(Types.NestedField column, JsonNode constant, boolean isInUtc) {
         JsonNode value = constant.path("value");
         String type = constant.at("/type/id").asText();
         if (constant.path("is_null").asBoolean() || value.isMissingNode()) {
@@ -46,7 +46,10 @@ record Operand(Types.NestedField column, Object low, Object high, boolean isExac
             case DECIMAL -> type.equals("DECIMAL") ? decimal(column, constant) : Optional.empty();
             case FLOAT, DOUBLE ->
                 type.equals(column.type().typeId().name()) ? floating(column, value) : Optional.empty();
-            case DATE, TIMESTAMP -> time(column, type, value.asLong());
+            case DATE, TIMESTAMP ->
+                time(column, type, value.asLong())
+                        .map(inUtc ->
+                                isInUtc || isZoned(column.type()) == type.endsWith("ZONE") ? inUtc : inUtc.inAnyZone());
             // Writers disagree on the order of UUIDs.
             default -> Optional.empty();
         };
@@ -124,7 +127,18 @@ record Operand(Types.NestedField column, Object low, Object high, boolean isExac
                         : new Operand(column, Math.nextDown(value.asDouble()), Math.nextUp(value.asDouble()), false));
     }
 
-    /** The session's time zone is always UTC, so the two kinds of timestamp count alike. */
+    static boolean isZoned(Type type) {
+        return type.equals(Types.TimestampType.withZone());
+    }
+
+    /** A cast between an instant and a local time moves it by less than a day. */
+    private Operand inAnyZone() {
+        return low instanceof Integer day
+                ? new Operand(column, day - 1, (int) high + 1, false)
+                : new Operand(column, (long) low - DAY_MICROS, (long) high + DAY_MICROS, false);
+    }
+
+    /** In UTC, where the two kinds of timestamp count alike. */
     private static Optional<Operand> time(Types.NestedField column, String type, long value) {
         boolean isDays = type.equals("DATE");
         long day = isDays ? value : Math.floorDiv(value, DAY_MICROS);

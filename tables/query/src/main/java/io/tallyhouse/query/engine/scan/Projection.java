@@ -174,6 +174,10 @@ record Projection(StoredColumn root, Map<Integer, String> constants) {
             throw Failure.UNSUPPORTED.because("a file stores column %s as %s, which does not read exactly as %s"
                     .formatted(stored.name(), from, type));
         }
+        if (from.startsWith("TIMESTAMP") && from.endsWith("ZONE") != Operand.isZoned(type)) {
+            // A cast would go by the session's time zone.
+            return "timezone('UTC', %s)".formatted(value);
+        }
         return Sql.cast(value, type);
     }
 

@@ -152,7 +152,7 @@ public final class Scans implements AutoCloseable {
         scans.forEach(this::defineAsStream);
         Optional<JsonNode> tree = Sql.tryJson(plan).filter(json -> json.has("plans"));
         if (tree.isPresent()) {
-            return Demands.of(tree.get(), id -> scans.get(id).table().schema());
+            return Demands.of(tree.get(), id -> scans.get(id).table().schema(), sandbox.isInUtc());
         }
         // A mistake in the query shows here, before any file is fetched. Otherwise the plan has no form in JSON.
         sandbox.run("SELECT count(*) FROM (DESCRIBE %s)".formatted(query));

@@ -4,10 +4,13 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.syntax.ArrowForms;
 import io.tallyhouse.query.engine.syntax.References;
+import io.tallyhouse.query.engine.syntax.SettingChange;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
+import io.tallyhouse.query.engine.syntax.TimeZones;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Tells what kind a statement is, and has it planned. */
 public final class Statements {
@@ -19,6 +22,7 @@ public final class Statements {
 
     public static StatementPlan plan(StatementContext session) {
         SqlTokens tokens = SqlTokens.of(session.statement().sql());
+        session.sandbox().useTimeZone(TimeZones.canonical(session.statement().timeZone()));
         String with = withClause(tokens);
         if (!isWrite(tokens)) {
             return new StatementPlan.Query(query(session, tokens));
@@ -74,6 +78,10 @@ public final class Statements {
     }
 
     private static String query(StatementContext session, SqlTokens tokens) {
+        Optional<SettingChange> change = SettingChange.read(tokens);
+        if (change.isPresent()) {
+            return SetStatement.answer(session, change.get());
+        }
         if (tokens.accept("SHOW")) {
             return ShowStatements.show(session, tokens);
         }

@@ -1,0 +1,138 @@
+package io.tallyhouse.query.engine.syntax;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.Ints;
+import io.tallyhouse.model.Failure;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * The places in a statement that take parameters: each {@code ?}, or {@code $1}, {@code $2} and so on. A value is
+ * written there as a literal, so it prunes files as any constant does, and works in every kind of statement.
+ */
+public final class Placeholders {
+    /** @param cast the first word of the type that the statement casts it to, or empty */
+    private record Place(int index, int start, int end, String cast) {}
+
+    /** PostgreSQL's protocol counts them in 16 bits. */
+    private static final int MAX_COUNT = 65_535;
+
+    private static final Pattern TYPE = Pattern.compile("(?i)[a-z]\\w{0,31}(\\(\\d{1,3}(, ?\\d{1,3})?\\))?(\\[]){0,8}");
+
+    /** DuckDB takes no NUL, and after some escapes and comments it turns unusual spaces into plain ones, even in a string. */
+    private static final Pattern UNSAFE = Pattern.compile("[\\x00\\p{Z}\\u200B-\\u200F\\u2060\\uFEFF&&[^ ]]");
+
+    private final String sql;
+    private final List<Place> places;
+
+    private Placeholders(String sql, List<Place> places) {
+        this.sql = sql;
+        this.places = places;
+    }
+
+    public static Placeholders in(String sql) {
+        List<Token> tokens = SqlTokens.of(sql).rest();
+        List<Place> plain = new ArrayList<>();
+        List<Place> numbered = new ArrayList<>();
+        for (int at = 0; at < tokens.size(); at++) {
+            Token token = tokens.get(at);
+            if (token.is("?")) {
+                plain.add(new Place(plain.size(), token.start(), token.end(), cast(tokens, at, at + 1)));
+            } else if (token.is("$") && at + 1 < tokens.size()) {
+                Token number = tokens.get(at + 1);
+                numbered.add(new Place(index(token, number), token.start(), number.end(), cast(tokens, at, at + 2)));
+            }
+        }
+        if (!plain.isEmpty() && !numbered.isEmpty()) {
+            throw Failure.INVALID.because("a statement's parameters are either all ? or all numbered, as in $1");
+        }
+        if (plain.size() > MAX_COUNT) {
+            throw Failure.TOO_LARGE.because("a statement has at most 65,535 parameters");
+        }
+        return new Placeholders(sql, plain.isEmpty() ? numbered : plain);
+    }
+
+    /** How many values the statement takes. */
+    public int count() {
+        return places.stream().mapToInt(Place::index).max().orElse(-1) + 1;
+    }
+
+    /** For each parameter, the first word of the type that the statement casts it to, in upper case, or else empty. */
+    public List<String> casts() {
+        List<String> casts = new ArrayList<>(Collections.nCopies(count(), ""));
+        places.stream()
+                .filter(place -> !place.cast().isEmpty())
+                .forEach(place -> casts.set(place.index(), place.cast()));
+        return casts;
+    }
+
+    /** @param values JSON's own, or objects that give a type with the value */
+    public String filled(List<JsonNode> values, int maxChars) {
+        if (values.size() != count()) {
+            throw Failure.INVALID.because(
+                    "the statement takes %d parameter(s), but was given %d".formatted(count(), values.size()));
+        }
+        StringBuilder text = new StringBuilder();
+        int copied = 0;
+        for (Place place : places) {
+            text.append(sql, copied, place.start())
+                    .append(' ')
+                    .append(literal(values.get(place.index())))
+                    .append(' ');
+            copied = place.end();
+            if (text.length() > maxChars) {
+                throw Failure.TOO_LARGE.because(
+                        "a statement has at most %d KiB, with its parameters".formatted(maxChars >> 10));
+            }
+        }
+        return text.append(sql, copied, sql.length()).toString();
+    }
+
+    private static int index(Token sign, Token number) {
+        Integer position =
+                number.kind() == Token.Kind.OTHER && number.start() == sign.end() ? Ints.tryParse(number.text()) : null;
+        if (position == null || position < 1 || position > MAX_COUNT) {
+            throw Failure.INVALID.because("a parameter is written as ?, or as $1 to $" + MAX_COUNT);
+        }
+        return position - 1;
+    }
+
+    private static String cast(List<Token> tokens, int first, int after) {
+        SqlTokens rest = new SqlTokens("", tokens.subList(after, tokens.size()));
+        boolean isCast =
+                rest.accept(": :") || (first >= 2 && tokens.get(first - 2).is("CAST") && rest.accept("AS"));
+        return isCast && !rest.isEmpty() ? Ascii.toUpperCase(rest.value()) + (rest.peek("[") ? "[]" : "") : "";
+    }
+
+    /** The parentheses keep a string from being read as a name, or as the rest of the string before it. */
+    private static String literal(JsonNode value) {
+        return switch (value.getNodeType()) {
+            case NULL, BOOLEAN -> "(" + value.asText() + ")";
+            case NUMBER -> (value.isIntegralNumber() ? "(%s)" : "CAST('%s' AS DOUBLE)").formatted(value.asText());
+            case STRING -> string(value.asText());
+            case ARRAY -> "list_value(" + Sql.list(ImmutableList.copyOf(value), Placeholders::literal) + ")";
+            default -> typed(value);
+        };
+    }
+
+    private static String string(String text) {
+        String quoted = Sql.string(text);
+        String spelled = UNSAFE.matcher(quoted)
+                .replaceAll(sign -> "', chr(%d), '".formatted(sign.group().codePointAt(0)));
+        return (spelled.equals(quoted) ? "(" : "concat(") + spelled + ")";
+    }
+
+    private static String typed(JsonNode typed) {
+        String type = typed.path("type").asText();
+        if (typed.size() != 2 || !typed.has("value") || !TYPE.matcher(type).matches()) {
+            throw Failure.INVALID.because("a parameter that is an object has a type's name and a value, as in"
+                    + " {\"type\": \"DATE\", \"value\": \"2027-01-05\"}");
+        }
+        String value = literal(typed.required("value"));
+        return "CAST(%s AS %s)".formatted(type.equalsIgnoreCase("BLOB") ? "unhex(" + value + ")" : value, type);
+    }
+}

@@ -1,0 +1,123 @@
+package io.tallyhouse.tests.queries;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhouse.client.Queries;
+import io.tallyhouse.client.Query;
+import io.tallyhouse.harness.TestCluster;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What tools send besides plain queries, through the HTTP route. */
+class ToolStatementsIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(1).with("sql.threads", 2);
+
+    private final TenantSql sql = TenantSql.newTenant(CLUSTER);
+
+    @Test
+    void aParameterIsOneValueWhateverItHolds() {
+        Random random = new Random(38);
+        List<String> pieces =
+                List.of("'", "\\", "\"", "$$", "$1", "?", "--", "/*", "*/", "\n", "\0", "\u00a0", ";", ")", "e", "🚀");
+        List<String> texts = Stream.generate(() -> random.ints(random.nextInt(8), 0, pieces.size())
+                        .mapToObj(pieces::get)
+                        .collect(Collectors.joining()))
+                .limit(500)
+                .toList();
+        String values =
+                String.join(", /* ? */ -- it's ?\n", Collections.nCopies(texts.size(), "(?, '?', e'\\'?', $$?$$)"));
+
+        assertThat(sql.queries()
+                        .submit("VALUES " + values, texts)
+                        .rows()
+                        .rows()
+                        .map(row -> row.get(0).asText()))
+                .isEqualTo(texts);
+        assertThat(rows(
+                        "SELECT 1-$1, $2, $3, 2 IN $4, $5 + 1, $6, $7, $1 LIMIT $8",
+                        -5,
+                        null,
+                        0.1,
+                        List.of(1, 2),
+                        Map.of("type", "date", "value", "2027-01-05"),
+                        new BigDecimal("0.12345678901234567890123"),
+                        Map.of("type", "blob", "value", "00FF"),
+                        1))
+                .containsExactly("[6,null,0.1,true,\"2027-01-06\",\"0.12345678901234567890123\",\"00FF\",-5]");
+    }
+
+    @Test
+    void parametersWriteAndPrune() {
+        sql.queries().run("CREATE TABLE t (day DATE, n INTEGER) PARTITIONED BY (day)");
+        rows("INSERT INTO t VALUES (?, ?), (?, ?)", "2027-01-05", 1, "2027-01-06", 2);
+        rows("UPDATE t SET n = n + ? WHERE day = ?", 10, "2027-01-06");
+
+        Query query = sql.queries().submit("SELECT n FROM t WHERE day > ?", List.of("2027-01-05"));
+
+        assertThat(TenantSql.rows(query)).containsExactly("[12]");
+        assertThat(query.await().filesRead()).isEqualTo(1);
+        assertThatThrownBy(() -> rows("FROM ?", "t")).hasMessageContaining("syntax error");
+    }
+
+    @Test
+    void wrongParametersAreRefused() {
+        assertThatThrownBy(() -> rows("SELECT ?", 1, 2)).hasMessageContaining("takes 1 parameter(s), but was given 2");
+        assertThatThrownBy(() -> rows("SELECT ?, $1", 1)).hasMessageContaining("either all ? or all numbered");
+        assertThatThrownBy(() -> rows("SELECT ?", Map.of("type", "INT), (1", "value", 1)))
+                .hasMessageContaining("a type's name");
+        assertThatThrownBy(() -> rows("SELECT " + "$1, ".repeat(50_000), "x".repeat(100_000)))
+                .hasMessageContaining("256 KiB");
+        assertThatThrownBy(() -> rows("SELECT ?")).hasMessageContaining("parameter");
+    }
+
+    @Test
+    void aTimeZoneMovesDaysAndHidesNoRowFromAFilter() {
+        sql.queries().run("""
+                CREATE TABLE t PARTITIONED BY (day(instant)) AS
+                SELECT range::TIMESTAMPTZ AS instant, range AS wall, range::DATE AS day
+                FROM range(TIMESTAMP '2027-01-01', TIMESTAMP '2027-01-11', INTERVAL 1 HOUR)""");
+        for (String zone : List.of("Pacific/Kiritimati", "america/los_angeles")) {
+            Queries zoned = sql.queries().inTimeZone(zone);
+            for (String filter : List.of(
+                    "instant::DATE = '2027-01-05'",
+                    "instant::TIMESTAMP BETWEEN '2027-01-05' AND '2027-01-05 23:00'",
+                    "wall::TIMESTAMPTZ BETWEEN '2027-01-05' AND '2027-01-05 23:00'",
+                    "day::TIMESTAMPTZ = '2027-01-05'")) {
+                Query query = zoned.submit("SELECT count(*) FROM t WHERE " + filter);
+                assertThat(TenantSql.rows(query)).as("%s in %s", filter, zone).containsExactly("[24]");
+                assertThat(query.await().filesRead()).as(filter).isLessThanOrEqualTo(4);
+            }
+        }
+        assertThat(sql.rows("SELECT hour(min(instant)) FROM t")).containsExactly("[0]");
+    }
+
+    @Test
+    void setLastsForAClientThatKeepsASessionAndIsRefusedForAnother() {
+        sql.queries().run("CREATE TABLE t AS SELECT to_timestamp(0) AS instant");
+        Queries session = sql.tenant().queries().inTimeZone("UTC");
+        for (String statement : List.of("/* first */ SET TimeZone = 'Asia/Tokyo'", "SET search_path TO App, public")) {
+            session = session.after(session.submit(statement));
+        }
+
+        assertThat(TenantSql.rows(session.submit("SELECT hour(instant) FROM t")))
+                .containsExactly("[9]");
+        assertThatThrownBy(session.submit("SET TIME ZONE 'UTC-05:30'")::await).hasMessageContaining("no time zone");
+        assertThatThrownBy(session.submit("SET threads = 64")::await).hasMessageContaining("only the time zone");
+        assertThatThrownBy(() -> rows("USE app")).hasMessageContaining("keeps no session");
+    }
+
+    private List<String> rows(String statement, @Nullable Object... parameters) {
+        return TenantSql.rows(sql.queries().submit(statement, Arrays.asList(parameters)));
+    }
+}
