@@ -1,15 +1,12 @@
-# With shard 1 down, no tenant's query runs (open)
+# With shard 1 down, no tenant's query ran
 
 **Found by** a review of [the query service's design](../design/query-service.md#where-the-state-lives) (by a model).
 
-**How it shows.** While shard 1 has no majority, a query is refused as unavailable, even if its tenant and tables are on other shards. Nothing is lost.
+**How it showed.** While shard 1 had no majority, a query was refused as unavailable, even if its tenant and tables were on other shards. Nothing was lost.
 
-**Cause.** One shard keeps all queries, so that one order can share the workers fairly among tenants.
+**Cause.** One shard kept all queries, so that one order could share the workers fairly among tenants.
 
-**Why it is not fixed.** Queries would have to move to their tenants' home shards, with another way to take turns, and stored queries would have to move in an upgrade. We did not try that.
+**Fix.** [Each home shard keeps its own tenants' queries](../design/queries-in-home-shards.md). We had twice looked for a smaller change and found none.
 Falling back to another shard is no cure, because a resent write would not find its key there and would run twice.
 
-A second look found no small change either. Only reads could run without their key, but whether a statement reads is known only once a worker has parsed it. Its
-pins, lease, result and erasure would also need the ledger, so that is a second ledger, with every worker polling both.
-
-**Test.** `QueryLedgerTest#aQueryIsTakenWhileOnlyTheFirstShardIsDown` is expected to fail.
+**Tests.** `QueryLedgerTest#aQueryIsTakenWhileOnlyTheFirstShardIsDown`, `OffersTest#aShardThatDoesNotAnswerHoldsUpNoOthersQuery`, and `QueryMigrationTest` for the upgrade.

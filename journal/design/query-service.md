@@ -5,6 +5,8 @@ replicated. Nothing here was chosen by measuring alternatives; the reasons are a
 
 ## Where the state lives
 
+This was our first choice. We later [moved it to the home shards](queries-in-home-shards.md).
+
 | option | for | against |
 |---|---|---|
 | the tenant's home shard | spreads the load and the outages | fairness between tenants needs one order over all shards, and every idle worker would poll every shard |

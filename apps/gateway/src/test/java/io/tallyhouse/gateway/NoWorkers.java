@@ -1,15 +1,18 @@
 package io.tallyhouse.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryLedgers;
 import io.tallyhouse.catalog.queries.QueryService;
 import io.tallyhouse.catalog.queries.QueryService.Place;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import java.time.Duration;
 import java.util.List;
 
 /** Queries are queued for real, and nobody runs them. */
-record NoWorkers(QueryLedger ledger) implements QueryService {
+record NoWorkers(QueryLedgers ledgers) implements QueryService {
     @Override
     public Lifetimes lifetimes() {
         return Lifetimes.newBuilder()
@@ -30,7 +33,14 @@ record NoWorkers(QueryLedger ledger) implements QueryService {
     }
 
     @Override
-    public void wake() {}
+    public QueryRecord submit(QueryCommand.Submit.Builder submit) {
+        return ledgers.of(submit.getSubmitter().getHomeShard()).submit(submit).getSubject();
+    }
+
+    @Override
+    public QueryRecord awaitEnd(QueryRecord known, Duration patience) {
+        return known;
+    }
 
     @Override
     public byte[] arrowPage(Query query, int page) {

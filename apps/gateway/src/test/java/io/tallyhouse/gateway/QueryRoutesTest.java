@@ -3,7 +3,6 @@ package io.tallyhouse.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallyhouse.catalog.queries.QueryLedger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +74,9 @@ class QueryRoutesTest {
     @CsvSource({"SELECT 1, cancelled", "DROP TABLE t, failed"})
     void afterARebuildOnlyAReadIsKnownToBeCancelled(String sql, String state) {
         JsonNode open = acme.caller.post(queries, "{'sql':'%s'}".formatted(sql)).ok();
-        gateway.groups().saveForRebuild(QueryLedger.SHARD).run();
+        gateway.groups()
+                .ledHere()
+                .forEach(shard -> gateway.groups().saveForRebuild(shard).run());
 
         JsonNode ended = acme.caller
                 .delete(queries + "/" + open.get("query-id").asText())

@@ -10,7 +10,7 @@ import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
 import io.tallyhouse.catalog.home.proto.Keyring;
-import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryLedgers;
 import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.catalog.tenants.KeyringMemory;
@@ -112,7 +112,9 @@ public final class TestGateway implements AutoCloseable {
                 new Gateway.Security(SECRET, guard, permits, Tls.NONE),
                 Stream.concat(
                                 Stream.of(new QueryRoutes(
-                                        backend, new NoWorkers(new QueryLedger(groups)), new Paging(SECRET))),
+                                        backend,
+                                        new NoWorkers(new QueryLedgers(groups, () -> SHARDS)),
+                                        new Paging(SECRET))),
                                 more.apply(backend, store).stream())
                         .toList(),
                 settings,

@@ -10,7 +10,7 @@ import io.tallyhouse.admission.Limit;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
-import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryLedgers;
 import io.tallyhouse.catalog.retention.Housekeeper;
 import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.catalog.table.TableSettings;
@@ -36,6 +36,7 @@ import io.tallyhouse.ingest.FileIngest;
 import io.tallyhouse.ingest.Ingest;
 import io.tallyhouse.maintenance.Maintenance;
 import io.tallyhouse.maintenance.audit.Audit;
+import io.tallyhouse.membership.Cluster;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.membership.ClusterService;
 import io.tallyhouse.membership.DurableFiles;
@@ -229,7 +230,7 @@ public final class Node implements AutoCloseable {
                 metrics);
         Ingest ingest =
                 own(new Ingest(catalog, objects, Admission::runOnBehalfOf, admission::runInTurn, settings, metrics));
-        LocalQueryService queries = new LocalQueryService(new QueryLedger(groups), objects, clock, settings);
+        LocalQueryService queries = queryService(new QueryLedgers(groups, shardCount), objects, transport, cluster);
         NodeQueries sql = own(new NodeQueries(config, security, clock));
         own(cluster.attach(new NodeParts(store, shards, queries::runningHere, metrics, config)));
         Backend backend = new Backend(
@@ -293,6 +294,14 @@ public final class Node implements AutoCloseable {
         if (roles.contains(Role.CATALOG)) {
             housekeeper.start();
         }
+    }
+
+    private LocalQueryService queryService(
+            QueryLedgers ledgers, ObjectStore objects, Transport transport, Cluster cluster) {
+        QueryOffers offers = new QueryOffers(transport, cluster);
+        LocalQueryService queries = new LocalQueryService(ledgers, offers, objects, clock, settings);
+        offers.deliverTo(queries::offer);
+        return queries;
     }
 
     private NodeView view(ClusterService cluster, Groups groups, StoreService store) {

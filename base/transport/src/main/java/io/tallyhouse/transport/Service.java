@@ -23,7 +23,9 @@ public enum Service {
     /** Small objects and deletes on their way to their holders, whose replies are small too. */
     STORE_WRITES(9),
     /** Readings of wall clocks. */
-    CLOCK(20);
+    CLOCK(20),
+    /** What a shard has for workers of SQL to do. */
+    SQL_OFFERS(21);
 
     /** The one connection to each peer that always has heartbeats. When it ends, so do the others. */
     static final Service WATCHED = CLUSTER;

@@ -83,17 +83,17 @@ final class QueryAttempts {
         return QueryReply.newBuilder();
     }
 
-    static void end(QueryCommand.End end, QueryEdits edits) {
+    static Query end(QueryCommand.End end, QueryEdits edits) {
         Query.State state = end.hasResult() ? Query.State.FINISHED : Query.State.FAILED;
         Query known = edits.read().require(end.getId());
         if (known.getState() == state && known.getAttempt() == end.getAttempt()) {
-            return; // A resend.
+            return known; // A resend.
         }
         Query.Builder ended = QueryStates.ended(held(end.getId(), end.getAttempt(), edits), state, edits.now());
         if (end.getOnlyReads()) {
             ended.clearMayHaveEnded();
         }
-        edits.put(
+        return edits.put(
                 end.hasResult() ? ended.setResult(end.getResult()).setProgress(1) : ended.setProblem(end.getProblem()));
     }
 

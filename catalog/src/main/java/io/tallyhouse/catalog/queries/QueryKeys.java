@@ -35,7 +35,13 @@ final class QueryKeys {
         /** The last reboot of all nodes that 0.3.0 noted. */
         DOUBT(0xE9),
         /** The wall time at which the ledger last went on from an old copy. */
-        REBUILT_AT(0xEA);
+        REBUILT_AT(0xEA),
+        /** Present once the shard has all the queries of its own tenants, and no others. */
+        MIGRATED(0xEB),
+        /** In the first shard, the key of the next query that may have to be packed. */
+        PACKED_UP_TO(0xEC),
+        /** Home shard, id: a query that the first shard keeps only until that one has it. */
+        PACKED(0xED);
 
         private final byte marker;
 
@@ -68,6 +74,10 @@ final class QueryKeys {
 
     static byte[] requestKey(int tenant, String key) {
         return Bytes.concat(Kind.REQUEST_KEY.of(tenant), key.getBytes(UTF_8));
+    }
+
+    static byte[] packed(Query query) {
+        return withId(Kind.PACKED.of(query.getSubmitter().getHomeShard()), query.getId());
     }
 
     static byte[] turn(int tenant, Share share) {

@@ -1,15 +1,17 @@
 package io.tallyhouse.catalog.queries;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.ShardSection;
+import io.tallyhouse.catalog.queries.proto.Backlog;
+import io.tallyhouse.catalog.queries.proto.Moving;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.QueryQuestion;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
-import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
@@ -17,29 +19,30 @@ import io.tallyhouse.replication.Groups;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
-/** The state of every query, from any node. One shard keeps it all, so that one order of turns covers all workers. */
-public record QueryLedger(Groups groups) {
-    public static final int SHARD = 1;
+/** The queries of the tenants that have this home shard, from any node. */
+public record QueryLedger(Groups groups, int shard) {
     public static final int MAX_LISTED = 100;
+    public static final int MAX_TIDIED = 64;
 
     public static RequestException noSuchQuery() {
         return Failure.NOT_FOUND.because("there is no such query");
     }
 
-    /** A resend with the same key gets the query that the first made. */
-    public QueryRecord submit(QueryCommand.Submit.Builder submit) {
+    /** The subject of the reply is the query, which for a resend with the same key is the one that the first made. */
+    public QueryReply submit(QueryCommand.Submit.Builder submit) {
         submit.setMayBeResent(!submit.getKey().getKey().equals(submit.getId().getUuid()));
-        return propose(QueryCommand.newBuilder().setSubmit(submit)).getRecords(0);
+        return propose(QueryCommand.newBuilder().setSubmit(submit));
     }
 
     /** Leaves a query that has ended as it is. It is a {@code CONFLICT} once the query is committing. */
     public QueryRecord cancel(QueryId id) {
-        return propose(QueryCommand.newBuilder().setCancel(id)).getRecords(0);
+        return propose(QueryCommand.newBuilder().setCancel(id)).getSubject();
     }
 
     public QueryRecord find(QueryId id) {
-        return ask(QueryQuestion.newBuilder().setFind(id)).getRecords(0);
+        return ask(QueryQuestion.newBuilder().setFind(id)).getSubject();
     }
 
     /** By tenant, newest first, with long statements cut. A page is short only at the end. */
@@ -47,9 +50,8 @@ public record QueryLedger(Groups groups) {
         return ask(QueryQuestion.newBuilder().setList(listing)).getRecordsList();
     }
 
-    /** Whether a beat or a claim would find work. It lets idle workers leave the log alone. */
-    public QueryReply due(Room room) {
-        return ask(QueryQuestion.newBuilder().setDue(room));
+    public Backlog backlog() {
+        return ask(QueryQuestion.newBuilder().setBacklog(true)).getBacklog();
     }
 
     public QueryReply beat(QueryCommand.Beat.Builder beat) {
@@ -61,9 +63,8 @@ public record QueryLedger(Groups groups) {
         propose(QueryCommand.newBuilder().setSave(save));
     }
 
-    /** Returns whether other queries are waiting. */
-    public boolean end(QueryCommand.End.Builder end) {
-        return propose(QueryCommand.newBuilder().setEnd(end)).getBeatDue();
+    public QueryReply end(QueryCommand.End.Builder end) {
+        return propose(QueryCommand.newBuilder().setEnd(end));
     }
 
     public List<QueryRecord> claimTidying(Duration lease) {
@@ -82,24 +83,55 @@ public record QueryLedger(Groups groups) {
         return !propose(QueryCommand.newBuilder().setEraseTenant(tenant)).getMore();
     }
 
+    /** Brings this shard the queries that an earlier release kept for it in the first shard. It may be repeated. */
+    public void migrate() {
+        QueryLedger first = new QueryLedger(groups, QueryMigration.FIRST_SHARD);
+        boolean more = true;
+        while (more) {
+            more = first.propose(QueryCommand.newBuilder().setPack(true)).getMore();
+        }
+        while (!equals(first)) {
+            Moving moving =
+                    first.ask(QueryQuestion.newBuilder().setPackedFor(shard)).getMoving();
+            propose(QueryCommand.newBuilder().setAdopt(moving));
+            if (moving.getRecordsCount() == 0) {
+                return;
+            }
+            first.propose(QueryCommand.newBuilder().setDropPacked(moving));
+        }
+    }
+
     private QueryReply propose(QueryCommand.Builder command) {
-        return await(groups.propose(
-                SHARD,
-                ShardSection.QUERIES.address(
-                        command.setRules(CommandRules.CURRENT).build().toByteString())));
+        return send(groups::propose, command.setRules(CommandRules.CURRENT).build());
     }
 
     private QueryReply ask(QueryQuestion.Builder question) {
-        return await(groups.query(
-                SHARD, ShardSection.QUERIES.address(question.build().toByteString())));
+        return send(groups::query, question.build());
     }
 
-    private static QueryReply await(CompletableFuture<ByteString> sent) {
-        QueryReply reply =
-                QueryRows.parse(QueryReply.parser(), Futures.await(sent).toByteArray());
+    private QueryReply send(BiFunction<Integer, ByteString, CompletableFuture<ByteString>> way, MessageLite request) {
+        ByteString encoded = Futures.await(way.apply(shard, ShardSection.QUERIES.address(request.toByteString())));
+        QueryReply reply = QueryRows.parse(QueryReply.parser(), encoded.toByteArray());
+        if (reply.getMustMigrate()) {
+            migrateFirst();
+            return send(way, request);
+        }
         if (reply.hasRefusal()) {
             throw QueryStates.failure(reply.getRefusal());
         }
-        return reply;
+        // A state machine does not know its shard's number.
+        return reply.toBuilder()
+                .mergeBacklog(Backlog.newBuilder().setShard(shard).build())
+                .build();
+    }
+
+    private void migrateFirst() {
+        try {
+            migrate();
+        } catch (RequestException failed) {
+            throw Failure.UNAVAILABLE.because(
+                    "shard %d has yet to take over its tenants' queries: %s".formatted(shard, failed.getMessage()),
+                    failed);
+        }
     }
 }

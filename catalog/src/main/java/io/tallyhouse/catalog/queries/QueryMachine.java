@@ -1,11 +1,10 @@
 package io.tallyhouse.catalog.queries;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.queries.QueryKeys.Kind;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryQuestion;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
-import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
@@ -17,6 +16,9 @@ import java.util.function.Supplier;
 
 /** The queries' section of a shard. A command refuses by throwing, which it must do before its first write. */
 public final class QueryMachine implements StateMachine {
+    private static final Set<QueryCommand.ActionCase> MIGRATING =
+            Set.of(QueryCommand.ActionCase.PACK, QueryCommand.ActionCase.ADOPT, QueryCommand.ActionCase.DROP_PACKED);
+
     @Override
     public ByteString apply(ByteString encoded, LogPosition position, WritableRows rows) {
         QueryCommand command = QueryRows.parse(QueryCommand.parser(), encoded.toByteArray());
@@ -36,19 +38,30 @@ public final class QueryMachine implements StateMachine {
 
     private static QueryReply.Builder run(QueryCommand command, QueryEdits edits) {
         QueryReply.Builder reply = QueryReply.newBuilder();
+        QueryRows read = edits.read();
+        if (command.getRules() >= CommandRules.RELEASE_0_4
+                && !MIGRATING.contains(command.getActionCase())
+                && !QueryMigration.isDone(edits.rows())) {
+            return reply.setMustMigrate(true);
+        }
         switch (command.getActionCase()) {
-            case SUBMIT -> reply.addRecords(edits.read().forUser(Submissions.submit(command, edits)));
-            case CANCEL -> reply.addRecords(edits.read().forUser(Submissions.cancel(command.getCancel(), edits)));
-            case BEAT ->
-                reply = withDue(
-                        QueryAttempts.beat(command.getBeat(), edits),
-                        command.getBeat().getRoom(),
-                        edits.read());
-            case SAVE -> reply = QueryAttempts.save(command.getSave(), edits);
-            case END -> {
-                QueryAttempts.end(command.getEnd(), edits);
-                withDue(reply, Room.FOR_ANYONE, edits.read());
+            case SUBMIT -> {
+                reply.setSubject(read.forUser(Submissions.submit(command, edits)));
+                if (command.getSubmit().hasThenBeat()) {
+                    reply.mergeFrom(QueryAttempts.beat(command.getSubmit().getThenBeat(), edits)
+                            .build());
+                }
+                reply.setBacklog(read.waiting());
             }
+            case CANCEL -> reply.setSubject(read.forUser(Submissions.cancel(command.getCancel(), edits)));
+            case BEAT -> reply = QueryAttempts.beat(command.getBeat(), edits).setBacklog(read.waiting());
+            case SAVE -> reply = QueryAttempts.save(command.getSave(), edits);
+            case END ->
+                reply.setSubject(read.forUser(QueryAttempts.end(command.getEnd(), edits)))
+                        .setBacklog(read.waiting());
+            case PACK -> reply.setMore(QueryMigration.pack(edits));
+            case ADOPT -> QueryMigration.adopt(command.getAdopt(), edits);
+            case DROP_PACKED -> QueryMigration.dropPacked(command.getDropPacked(), edits.rows());
             case CLAIM_TIDYING -> reply = Tidyings.claim(command.getClaimTidying(), edits);
             case ERASE_TENANT -> reply.setMore(Tidyings.eraseTenant(command.getEraseTenant(), edits));
             case NOTE_DOUBT -> Rollbacks.note(command.getNoteDoubt(), edits);
@@ -61,18 +74,16 @@ public final class QueryMachine implements StateMachine {
 
     private static QueryReply.Builder answer(QueryQuestion question, QueryRows rows) {
         QueryReply.Builder reply = QueryReply.newBuilder();
+        if (!QueryMigration.isDone(rows.rows())) {
+            return reply.setMustMigrate(true);
+        }
         return switch (question.getQuestionCase()) {
-            case FIND -> reply.addRecords(rows.forUser(rows.require(question.getFind())));
+            case FIND -> reply.setSubject(rows.forUser(rows.require(question.getFind())));
             case LIST -> reply.addAllRecords(rows.list(question.getList()));
-            case DUE -> withDue(reply, question.getDue(), rows);
+            case BACKLOG -> reply.setBacklog(rows.backlog());
+            case PACKED_FOR -> reply.setMoving(QueryMigration.packedFor(question.getPackedFor(), rows.rows()));
             case QUESTION_NOT_SET -> throw new IllegalStateException("unknown question about queries");
         };
-    }
-
-    private static QueryReply.Builder withDue(QueryReply.Builder reply, Room room, QueryRows rows) {
-        return reply.setBeatDue(rows.next(room, Set.of()).isPresent()
-                        || !rows.due(Kind.TIMER, 1).isEmpty())
-                .setTidyingDue(!rows.due(Kind.TIDYING, 1).isEmpty());
     }
 
     private static ByteString reply(Supplier<QueryReply.Builder> work) {

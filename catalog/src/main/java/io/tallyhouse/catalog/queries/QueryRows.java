@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
+import io.tallyhouse.catalog.queries.proto.Backlog;
 import io.tallyhouse.catalog.queries.proto.Job;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryId;
@@ -99,6 +100,23 @@ record QueryRows(Rows rows, LogPosition now) {
                 .findFirst();
     }
 
+    /** Only whose turn is next. */
+    Backlog.Builder waiting() {
+        Backlog.Builder backlog = Backlog.newBuilder();
+        take(Kind.TURN.start(), Kind.TURN.end(), 1, QueryId.parser())
+                .forEach(
+                        next -> backlog.setFewestRunning(share(next.getTenant()).getRunning()));
+        return backlog;
+    }
+
+    Backlog.Builder backlog() {
+        return waiting()
+                .setTidyingDue(isDue(Kind.TIDYING))
+                .setTimerDue(isDue(Kind.TIMER))
+                .setHasOpen(hasAny(Kind.SHARE.start(), Kind.SHARE.end()))
+                .setPackedFor(QueryMigration.awaitedHome(this));
+    }
+
     static <T> T parse(Parser<T> parser, byte[] bytes) {
         try {
             return parser.parseFrom(bytes);
@@ -115,13 +133,23 @@ record QueryRows(Rows rows, LogPosition now) {
         return record.build();
     }
 
+    private boolean isDue(Kind kind) {
+        return hasAny(kind.start(), kind.of(now.logTimeMs() + 1));
+    }
+
+    private boolean hasAny(byte[] from, byte[] to) {
+        try (Rows.Cursor cursor = rows.scan(from, to)) {
+            return cursor.valid();
+        }
+    }
+
     private List<Query> indexed(byte[] from, byte[] to, int limit) {
         return take(from, to, limit, QueryId.parser()).stream()
                 .map(this::require)
                 .toList();
     }
 
-    private <T> List<T> take(byte[] from, byte[] to, int limit, Parser<T> parser) {
+    <T> List<T> take(byte[] from, byte[] to, int limit, Parser<T> parser) {
         List<T> found = new ArrayList<>();
         try (Rows.Cursor cursor = rows.scan(from, to)) {
             for (; cursor.valid() && found.size() < limit; cursor.next()) {

@@ -4,6 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,7 +23,7 @@ public interface QueryService {
      */
     record Rows(ByteString json, Optional<Place> next) {}
 
-    QueryLedger ledger();
+    QueryLedgers ledgers();
 
     Lifetimes lifetimes();
 
@@ -30,8 +33,11 @@ public interface QueryService {
     /** False for a write, and for a statement that is too long to tell cheaply. */
     boolean surelyOnlyReads(String sql);
 
-    /** Says that a query has been submitted here, so that this node's worker need not wait to be polling. */
-    void wake();
+    /** As {@link QueryLedger#submit}, and finds the query a worker. */
+    QueryRecord submit(QueryCommand.Submit.Builder submit);
+
+    /** The query once it has ended, or else as it was last seen within this time. It never fails. */
+    QueryRecord awaitEnd(QueryRecord known, Duration patience);
 
     /** One page of a finished query's result, as an Arrow IPC stream. */
     byte[] arrowPage(Query query, int page);

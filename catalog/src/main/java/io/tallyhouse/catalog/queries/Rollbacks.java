@@ -8,6 +8,8 @@ import io.tallyhouse.catalog.queries.proto.Problem;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.Rows;
+import io.tallyhouse.replication.WritableRows;
 import java.util.Arrays;
 
 /**
@@ -24,22 +26,35 @@ final class Rollbacks {
 
     private Rollbacks() {}
 
-    /** A saved change is not resent, since its table may have gone back too, and forgotten that it refused it. */
     static void rebuilt(QueryEdits edits) {
-        edits.rows().put(Kind.REBUILT_AT.start(), Longs.toByteArray(edits.now().wallTimeMs()));
-        for (Query query : edits.read().open()) {
-            edits.put(query.toBuilder().setMayHaveEnded(true).setMayNotResend(query.getCommitting()));
+        noteRebuild(edits.now().wallTimeMs(), edits.rows());
+        edits.read().open().forEach(query -> edits.put(doubted(query.toBuilder())));
+    }
+
+    /** A saved change is not resent, since its table may have gone back too, and forgotten that it refused it. */
+    static Query.Builder doubted(Query.Builder open) {
+        return open.setMayHaveEnded(true).setMayNotResend(open.getCommitting());
+    }
+
+    /** Zero if the ledger has never gone back. */
+    static long rebuiltAtMs(Rows rows) {
+        byte[] stored = rows.get(Kind.REBUILT_AT.start());
+        return stored == null ? 0 : Longs.fromByteArray(stored);
+    }
+
+    static void noteRebuild(long atMs, WritableRows rows) {
+        if (atMs > rebuiltAtMs(rows)) {
+            rows.put(Kind.REBUILT_AT.start(), Longs.toByteArray(atMs));
         }
     }
 
     /** Whether a key that the ledger does not know may have been used before the last rebuild. */
     static boolean mayHaveLost(QueryCommand command, QueryEdits edits) {
         QueryCommand.Submit submit = command.getSubmit();
-        byte[] rebuiltAt = submit.getMayBeResent() ? edits.rows().get(Kind.REBUILT_AT.start()) : null;
-        if (rebuiltAt == null) {
+        long rebuiltAtMs = submit.getMayBeResent() ? rebuiltAtMs(edits.rows()) : 0;
+        if (rebuiltAtMs == 0) {
             return false;
         }
-        long rebuiltAtMs = Longs.fromByteArray(rebuiltAt);
         long keyTimeMs = KeyLifetimes.timeMs(submit.getKey().getKey());
         long nowMs = edits.now().wallTimeMs();
         if (keyTimeMs != 0 && keyTimeMs <= nowMs + MOST_AHEAD_MS) {

@@ -11,7 +11,7 @@ import io.tallyhouse.catalog.queries.proto.QueryReply;
 
 /** The steps after a query's end: release its pins, erase its text and result, and forget it. */
 final class Tidyings {
-    private static final int MAX_CLAIMED = 64;
+
     private static final int MAX_CLAIMED_BYTES = 1 << 20;
 
     private static final int MAX_ERASED = 1000;
@@ -22,7 +22,7 @@ final class Tidyings {
     static QueryReply.Builder claim(long leaseMs, QueryEdits edits) {
         QueryReply.Builder reply = QueryReply.newBuilder();
         long bytes = 0;
-        for (Query query : edits.read().due(Kind.TIDYING, MAX_CLAIMED)) {
+        for (Query query : edits.read().due(Kind.TIDYING, QueryLedger.MAX_TIDIED)) {
             QueryRecord record = edits.read()
                     .forWorker(edits.put(query.toBuilder().setDueMs(edits.now().logTimeMs() + leaseMs)));
             reply.addRecords(record);

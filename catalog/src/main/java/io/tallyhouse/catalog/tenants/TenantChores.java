@@ -72,7 +72,8 @@ public record TenantChores(HomeShards shards, TableLifecycle lifecycle) {
         for (int batch = 1; batch < batches && erased.getMore(); batch++) {
             erased = shards.propose(tenant.getHomeShard(), erase);
         }
-        boolean complete = new QueryLedger(shards.groups()).eraseTenant(tenant.getTenant()) && !erased.getMore();
+        boolean complete = new QueryLedger(shards.groups(), tenant.getHomeShard()).eraseTenant(tenant.getTenant())
+                && !erased.getMore();
         for (int shard : erased.getAccount().getShardsList()) {
             complete &= lifecycle.deleteTenant(shard, tenant.getTenant());
         }

@@ -234,13 +234,15 @@ class TenantsTest {
         cluster.sweepAfter(Duration.ofSeconds(10));
 
         assertFails(Failure.NOT_FOUND, () -> tenants.status("acme"));
-        assertThat(cluster.homeRows()).as("the id counter and a tombstone").isEqualTo(2);
+        assertThat(cluster.homeRows())
+                .as("the id counter, a tombstone, and the marks of the two shards whose queries were looked at")
+                .isEqualTo(4);
         assertThat(tenants.create("acme", "new").tenant().id()).isGreaterThan(cluster.tenant.id());
     }
 
     @Test
     void aDeletionWaitsForTheTenantsQueriesToBeErasedAndHasThatDoneAtOnce() {
-        QueryLedger ledger = new QueryLedger(cluster.groups);
+        QueryLedger ledger = new QueryLedger(cluster.groups, cluster.tenant.homeShard());
         long day = Duration.ofDays(1).toMillis();
         QueryId id = QueryId.newBuilder()
                 .setTenant(cluster.tenant.id())

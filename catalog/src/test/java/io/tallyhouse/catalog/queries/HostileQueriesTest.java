@@ -37,8 +37,8 @@ final class HostileQueriesTest {
             .build();
 
     private final MemoryGroups groups =
-            new MemoryGroups().host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine()));
-    private final QueryLedger ledger = new QueryLedger(groups);
+            new MemoryGroups().host(1, new ShardMachine(new TableMachine(), new HomeMachine()));
+    private final QueryLedger ledger = new QueryLedger(groups, 1);
     /** Each state in which a reply has shown a query. Most have since been overtaken. */
     private final List<Query> seen = new ArrayList<>();
 
@@ -63,7 +63,7 @@ final class HostileQueriesTest {
                     .map(QueryRecord::getQuery)
                     .toList());
         }
-        assertThat(groups.rows(QueryLedger.SHARD).keys()).isEmpty();
+        assertThat(groups.rows(ledger.shard()).keys()).containsExactly(QueryKeys.Kind.MIGRATED.start());
     }
 
     private void send() {
@@ -95,13 +95,14 @@ final class HostileQueriesTest {
 
     private void submit(String key) {
         note(List.of(ledger.submit(QueryCommand.Submit.newBuilder()
-                .setId(QueryId.newBuilder()
-                        .setTenant(random.nextInt(1, 3))
-                        .setUuid(new UUID(random.nextLong(), random.nextLong()).toString()))
-                .setJob(Job.newBuilder().setSql(Awkward.name(random)).setNamespace(Awkward.name(random)))
-                .setKey(RequestKey.newBuilder().setKey(key).setFingerprint(random.nextInt(2)))
-                .setLifetimes(LIFETIMES)
-                .setMaxOpen(20))));
+                        .setId(QueryId.newBuilder()
+                                .setTenant(random.nextInt(1, 3))
+                                .setUuid(new UUID(random.nextLong(), random.nextLong()).toString()))
+                        .setJob(Job.newBuilder().setSql(Awkward.name(random)).setNamespace(Awkward.name(random)))
+                        .setKey(RequestKey.newBuilder().setKey(key).setFingerprint(random.nextInt(2)))
+                        .setLifetimes(LIFETIMES)
+                        .setMaxOpen(20))
+                .getSubject()));
     }
 
     private void beatFor(Query query) {

@@ -19,7 +19,6 @@ import io.tallyhouse.catalog.queries.proto.Result;
 import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.replication.Rows;
@@ -38,8 +37,8 @@ class QueryLedgerTest {
     private static final Duration KEY = Duration.ofHours(1);
 
     private final MemoryGroups groups =
-            new MemoryGroups().host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine()));
-    private final QueryLedger ledger = new QueryLedger(groups);
+            new MemoryGroups().host(1, new ShardMachine(new TableMachine(), new HomeMachine()));
+    private final QueryLedger ledger = new QueryLedger(groups, 1);
 
     @Test
     void theTenantWithTheFewestRunningGoesNext() {
@@ -80,9 +79,17 @@ class QueryLedgerTest {
 
     @Test
     void aQueryIsTakenWhileOnlyTheFirstShardIsDown() {
-        MemoryGroups others = new MemoryGroups().host(2, new ShardMachine(new TableMachine(), new HomeMachine()));
+        QueryLedger home = new QueryLedger(groups.host(2, new ShardMachine(new TableMachine(), new HomeMachine())), 2);
+        home.backlog(); // Its leader asks as soon as it leads.
+        groups.lose(1);
 
-        KnownBug.stillFails("group 1 has no leader", () -> submit(new QueryLedger(others), 2));
+        QueryId id = submit(home, 2);
+
+        assertThat(home.beat(QueryCommand.Beat.newBuilder().setRoom(Room.FOR_ANYONE))
+                        .getRecords(0)
+                        .getQuery()
+                        .getId())
+                .isEqualTo(id);
     }
 
     @Test
@@ -164,7 +171,7 @@ class QueryLedgerTest {
     void aWriteThatLandedOrWasCancelledIsNotMadeAgainAfterARebuild() {
         submit(1);
         submit(1);
-        Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
+        Runnable rebuild = groups.saveForRebuild(ledger.shard());
         Query landed = take(Room.FOR_ANYONE).orElseThrow().getQuery();
         ledger.save(save(landed, 1, true));
         finish(landed);
@@ -185,7 +192,7 @@ class QueryLedgerTest {
                 .mapToObj(_ -> take(Room.FOR_ANYONE).orElseThrow().getQuery())
                 .toList();
         ledger.save(save(held.get(1), 1, true));
-        groups.saveForRebuild(QueryLedger.SHARD).run();
+        groups.saveForRebuild(ledger.shard()).run();
 
         finish(held.get(0));
         ledger.end(end(held.get(1)).setResult(Result.newBuilder().setRowsChanged(1)));
@@ -212,7 +219,7 @@ class QueryLedgerTest {
 
     @Test
     void aResentSubmissionThatARebuildLostDoesNotWriteAgain() {
-        Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
+        Runnable rebuild = groups.saveForRebuild(ledger.shard());
         String key = datedKey();
         assertMayCommit(submit(ledger, 1, key));
         groups.advance(Duration.ofMinutes(10));
@@ -241,7 +248,7 @@ class QueryLedgerTest {
 
     @Test
     void anUndatedWriteThatRelease3TookAfterARebuildStillLands() {
-        groups.saveForRebuild(QueryLedger.SHARD).run();
+        groups.saveForRebuild(ledger.shard()).run();
         QueryCommand.Submit.Builder logged =
                 submission(1, "undated", datedKey()).setMayBeResent(true);
 
@@ -256,7 +263,7 @@ class QueryLedgerTest {
         groups.advance(Duration.ofMillis(1));
         String nodes = datedKey();
         groups.advance(Duration.ofMillis(1));
-        groups.saveForRebuild(QueryLedger.SHARD).run();
+        groups.saveForRebuild(ledger.shard()).run();
 
         QueryId read = submit(ledger, 1, clients);
         finish(take(Room.FOR_ANYONE).orElseThrow().getQuery());
@@ -266,7 +273,7 @@ class QueryLedgerTest {
     }
 
     private void assertIsNotMadeAgainAfterARebuild(String key) {
-        Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
+        Runnable rebuild = groups.saveForRebuild(ledger.shard());
         assertMayCommit(submit(ledger, 1, key));
         groups.advance(Duration.ofMinutes(10));
         rebuild.run();
@@ -279,7 +286,7 @@ class QueryLedgerTest {
 
     private void replay(QueryCommand.Builder logged) {
         groups.propose(
-                        QueryLedger.SHARD,
+                        ledger.shard(),
                         ShardSection.QUERIES.address(logged.build().toByteString()))
                 .join();
     }
@@ -316,7 +323,7 @@ class QueryLedgerTest {
 
     private List<String> storedValues() {
         List<String> values = new ArrayList<>();
-        try (Rows.Cursor cursor = groups.rows(QueryLedger.SHARD).scan(new byte[0], new byte[] {1})) {
+        try (Rows.Cursor cursor = groups.rows(ledger.shard()).scan(new byte[0], QueryKeys.Kind.MIGRATED.start())) {
             for (; cursor.valid(); cursor.next()) {
                 values.add(new String(cursor.value(), UTF_8));
             }
@@ -347,7 +354,10 @@ class QueryLedgerTest {
     }
 
     private static QueryId submit(QueryLedger ledger, int tenant, String key, String uuid) {
-        return ledger.submit(submission(tenant, key, uuid)).getQuery().getId();
+        return ledger.submit(submission(tenant, key, uuid))
+                .getSubject()
+                .getQuery()
+                .getId();
     }
 
     private static QueryCommand.Submit.Builder submission(int tenant, String key, String uuid) {

@@ -46,6 +46,12 @@ public final class MemoryGroups implements Groups {
         return this;
     }
 
+    /** The group has no leader until the result is run. */
+    public Runnable lose(int group) {
+        Group lost = groups.remove(group);
+        return () -> groups.put(group, lost);
+    }
+
     /** Look at them only while no request runs. */
     public MemoryRows rows(int group) {
         return groups.get(group).rows;

@@ -5,12 +5,11 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Utf8;
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.admission.Limit;
 import io.tallyhouse.catalog.queries.QueryLedger;
@@ -31,7 +30,6 @@ import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
 import java.nio.ByteBuffer;
@@ -41,6 +39,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** SQL queries: submitting, watching, cancelling and reading them. */
@@ -52,17 +51,17 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     private static final int MAX_SQL_BYTES = 256 << 10;
     private static final int MAX_NAMESPACE_CHARS = 1024;
     private static final long MAX_WAIT_MS = 30_000;
-    private static final long MAX_POLL_MS = 200;
+    private static final Duration STOP_CHECK = Duration.ofMillis(200);
 
     @Override
     public void addTo(Routes routes) {
         routes.tenant(TenantRole.READ, POST, QUERIES, this::submit);
-        routes.tenant(GET, QUERIES, request -> list(request, request.tenant().id()));
+        routes.tenant(GET, QUERIES, request -> list(request, request.tenant()));
         routes.tenant(GET, QUERIES + ONE, request -> awaited(request, find(request)));
         routes.tenant(TenantRole.READ, DELETE, QUERIES + ONE, this::cancelAsTenant);
         routes.tenant(GET, QUERIES + ONE + "/rows", this::rows);
         routes.tenant(GET, QUERIES + ONE + "/pages/{page}", this::arrowPage);
-        routes.operator(GET, "/admin/v1/queries", request -> list(request, 0));
+        routes.operator(GET, "/admin/v1/queries", request -> list(request, 0, queries.ledgers()::list));
         routes.operator(GET, OF_TENANT, request -> list(request, namedTenant(request)));
         routes.operator(DELETE, OF_TENANT + ONE, request -> cancel(request, namedTenant(request)));
     }
@@ -73,18 +72,16 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         var _ = waitMs(request);
         TenantAccount tenant = request.tenant();
         String uuid = newId().toString();
-        QueryRecord submitted = queries.ledger()
-                .submit(QueryCommand.Submit.newBuilder()
-                        .setId(QueryId.newBuilder().setTenant(tenant.id()).setUuid(uuid))
-                        .setSubmitter(QuerySubmitters.of(request.client()))
-                        .setJob(job)
-                        .setOnlyReads(queries.surelyOnlyReads(job.getSql()))
-                        .setLifetimes(queries.lifetimes())
-                        .setKey(request.requestKey()
-                                .orElseGet(() ->
-                                        RequestKey.newBuilder().setKey(uuid).build()))
-                        .setMaxOpen(backend.admission().allowed(tenant.id(), Limit.OPEN_QUERIES)));
-        queries.wake();
+        QueryRecord submitted = queries.submit(QueryCommand.Submit.newBuilder()
+                .setId(QueryId.newBuilder().setTenant(tenant.id()).setUuid(uuid))
+                .setSubmitter(QuerySubmitters.of(request.client()))
+                .setJob(job)
+                .setOnlyReads(queries.surelyOnlyReads(job.getSql()))
+                .setLifetimes(queries.lifetimes())
+                .setKey(request.requestKey()
+                        .orElseGet(() -> RequestKey.newBuilder().setKey(uuid).build()))
+                .setMaxOpen(backend.admission().allowed(tenant.id(), Limit.OPEN_QUERIES)));
+
         return awaited(request, submitted);
     }
 
@@ -127,24 +124,12 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         }
     }
 
-    /** Polling at a tenth of the query's age adds about a twentieth to its time, and needs no word from its worker. */
     private Response awaited(Request request, QueryRecord known) {
-        long waitMs = waitMs(request);
-        Stopwatch waited = Stopwatch.createStarted();
+        long endNanos = System.nanoTime() + Duration.ofMillis(waitMs(request)).toNanos();
         QueryRecord latest = known;
-        while (QueryStates.isOpen(latest.getQuery())
-                && waited.elapsed().toMillis() < waitMs
-                && !request.isNodeStopping()) {
-            long ageMs = backend.clock().millis() - known.getQuery().getSubmittedAtMs();
-            long pauseMs = Math.min(
-                    Math.clamp(ageMs / 10, 2, MAX_POLL_MS),
-                    waitMs - waited.elapsed().toMillis());
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(pauseMs));
-            try {
-                latest = queries.ledger().find(known.getQuery().getId());
-            } catch (RequestException unreachable) {
-                break; // A refusal would tell a submitter that its query does not exist.
-            }
+        while (QueryStates.isOpen(latest.getQuery()) && System.nanoTime() - endNanos < 0 && !request.isNodeStopping()) {
+            latest = queries.awaitEnd(
+                    latest, Comparators.min(STOP_CHECK, Duration.ofNanos(endNanos - System.nanoTime())));
         }
         return Response.json(QueryJson.of(latest));
     }
@@ -162,14 +147,19 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                 .equals(request.client().credential())) {
             request.client().require(TenantRole.WRITE);
         }
-        return cancel(request, request.tenant().id());
+        return cancel(request, request.tenant());
     }
 
-    private Response cancel(Request request, int tenant) {
-        return Response.json(QueryJson.of(queries.ledger().cancel(idInPath(request, tenant))));
+    private Response cancel(Request request, TenantAccount tenant) {
+        return Response.json(QueryJson.of(queries.ledgers().of(tenant).cancel(idInPath(request, tenant.id()))));
     }
 
-    private Response list(Request request, int tenant) {
+    private Response list(Request request, TenantAccount tenant) {
+        return list(request, tenant.id(), queries.ledgers().of(tenant)::list);
+    }
+
+    private Response list(
+            Request request, int tenant, Function<QueryQuestion.Listing.Builder, List<QueryRecord>> ledger) {
         String scope = tenant + "/queries";
         int size = Math.min(Paging.pageSize(request), QueryLedger.MAX_LISTED);
         QueryQuestion.Listing.Builder listing = QueryQuestion.Listing.newBuilder()
@@ -181,7 +171,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                 .ifPresent(after -> listing.getAfterBuilder()
                         .setTenant(after.getInt())
                         .setUuid(UTF_8.decode(after).toString()));
-        List<QueryRecord> page = queries.ledger().list(listing);
+        List<QueryRecord> page = ledger.apply(listing);
         Optional<String> next = Optional.of(page)
                 .filter(full -> full.size() == size)
                 .map(full -> full.getLast().getQuery().getId())
@@ -233,11 +223,13 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     }
 
     private QueryRecord find(Request request) {
-        return queries.ledger().find(idInPath(request, request.tenant().id()));
+        return queries.ledgers()
+                .of(request.tenant())
+                .find(idInPath(request, request.tenant().id()));
     }
 
-    private int namedTenant(Request request) {
-        return backend.home().tenants().named(request.path("tenant")).id();
+    private TenantAccount namedTenant(Request request) {
+        return backend.home().tenants().named(request.path("tenant"));
     }
 
     private static QueryId idInPath(Request request, int tenant) {

@@ -2,11 +2,15 @@ package io.tallyhouse.query.service;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryLedgers;
 import io.tallyhouse.catalog.queries.QueryService;
 import io.tallyhouse.catalog.queries.QueryService.Place;
+import io.tallyhouse.catalog.queries.proto.Backlog;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.catalog.queries.proto.QueryReply;
 import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.query.engine.SqlEngine;
@@ -14,8 +18,10 @@ import io.tallyhouse.query.engine.statement.Statements;
 import io.tallyhouse.query.engine.syntax.Placeholders;
 import io.tallyhouse.query.results.JsonRows;
 import io.tallyhouse.query.results.Results;
+import io.tallyhouse.replication.Rows;
 import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.Settings;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +36,10 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     private static final int MAX_CHARS_READ_SIDE_BY_SIDE = 16 << 10;
 
     private final Object readingALongStatement = new Object();
-    private final QueryLedger ledger;
+    private final QueryLedgers ledgers;
+    private final Offers others;
+    private final QueryWaiters waiters;
+    private final Surveyor surveyor;
     private final Results results;
     private final InstantSource clock;
     private final Settings settings;
@@ -38,9 +47,12 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     private final BufferAllocator memory = new RootAllocator();
     private volatile Optional<Worker> worker = Optional.empty();
 
-    public LocalQueryService(QueryLedger ledger, ObjectStore store, InstantSource clock, Settings settings) {
+    public LocalQueryService(
+            QueryLedgers ledgers, Offers others, ObjectStore store, InstantSource clock, Settings settings) {
         this.clock = clock;
-        this.ledger = ledger;
+        this.ledgers = ledgers;
+        this.others = others;
+        this.waiters = new QueryWaiters(ledgers, clock);
         this.results = new Results(store, settings.get(QuerySettings.MAX_RESULT_BYTES));
         this.settings = settings;
         this.lifetimes = Lifetimes.newBuilder()
@@ -48,6 +60,7 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
                 .setResultMs(settings.get(QuerySettings.RESULT_LIFETIME).toMillis())
                 .setKeyMs(settings.get(TableSettings.REQUEST_KEY).toMillis())
                 .build();
+        this.surveyor = Surveyor.start(ledgers, this::spread, new StrayResults(ledgers, results, lifetimes, clock));
     }
 
     /**
@@ -62,18 +75,23 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
             BooleanSupplier accepting,
             DiskHealth disk,
             MeterRegistry metrics) {
-        Workshop workshop = new Workshop(ledger, engine, submitters, results, clock, metrics);
-        Tidier tidier = new Tidier(workshop, lifetimes, clock);
-        worker = Optional.of(Worker.start(node, workshop, tidier, accepting, disk, settings));
+        Workshop workshop = new Workshop(ledgers, waiters, engine, submitters, results, clock, metrics);
+
+        worker = Optional.of(Worker.start(node, workshop, accepting, disk, settings));
     }
 
     public int runningHere() {
         return worker.map(Worker::busy).orElse(0);
     }
 
+    /** Takes another node's offer, and does not block. */
+    public void offer(Backlog backlog) {
+        worker.ifPresent(here -> here.offer(backlog));
+    }
+
     @Override
-    public QueryLedger ledger() {
-        return ledger;
+    public QueryLedgers ledgers() {
+        return ledgers;
     }
 
     @Override
@@ -101,8 +119,20 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     }
 
     @Override
-    public void wake() {
-        worker.ifPresent(Worker::wake);
+    public QueryRecord submit(QueryCommand.Submit.Builder submit) {
+        return worker.map(here -> here.submit(submit, others)).orElseGet(() -> {
+            QueryReply reply = ledgers.of(submit.getSubmitter().getHomeShard()).submit(submit);
+            spread(reply.getBacklog());
+            return reply.getSubject();
+        });
+    }
+
+    @Override
+    public QueryRecord awaitEnd(QueryRecord known, Duration patience) {
+        return waiters.await(
+                known,
+                patience,
+                () -> worker.filter(here -> here.isRunning(known.getQuery())).isPresent());
     }
 
     @Override
@@ -121,6 +151,14 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
 
     @Override
     public void close() {
+        surveyor.close();
         worker.ifPresent(Worker::close);
+    }
+
+    private void spread(Backlog backlog) {
+        if (backlog.hasFewestRunning() || backlog.getTidyingDue() || backlog.getTimerDue()) {
+            offer(backlog);
+            others.send(backlog);
+        }
     }
 }

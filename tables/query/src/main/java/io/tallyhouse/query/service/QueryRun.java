@@ -6,11 +6,14 @@ import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Timer;
 import io.tallyhouse.catalog.queries.QueryStates;
 import io.tallyhouse.catalog.queries.QuerySubmitters;
+import io.tallyhouse.catalog.queries.proto.Backlog;
 import io.tallyhouse.catalog.queries.proto.Job;
 import io.tallyhouse.catalog.queries.proto.Problem;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.catalog.queries.proto.QueryReply;
 import io.tallyhouse.catalog.queries.proto.Result;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.model.Failure;
@@ -65,7 +68,7 @@ final class QueryRun {
 
     private volatile Optional<Landing> landing = Optional.empty();
     private long saves;
-    private boolean othersWaiting;
+    private Backlog backlogAtEnd = Backlog.getDefaultInstance();
     private boolean handsOn;
 
     QueryRun(QueryRecord claimed, Workshop workshop) {
@@ -101,7 +104,7 @@ final class QueryRun {
                 workshop.submitters().confirm(query);
             } catch (RequestException refusal) {
                 if (!Workshop.mayPass(refusal)) {
-                    workshop.ledger().cancel(query.getId());
+                    workshop.ledgerOf(query).cancel(query.getId());
                 }
             }
         } catch (RequestException notNow) {
@@ -109,8 +112,12 @@ final class QueryRun {
         }
     }
 
-    boolean leftOthersWaiting() {
-        return othersWaiting;
+    Backlog backlogAtEnd() {
+        return backlogAtEnd;
+    }
+
+    QueryId id() {
+        return query.getId();
     }
 
     /** Present if the query is to be handed on. It is how long this worker should leave it to the others. */
@@ -130,7 +137,11 @@ final class QueryRun {
             }
             QueryCommand.End.Builder end = reached.get().setId(query.getId()).setAttempt(query.getAttempt());
             end.setOnlyReads(end.hasProblem() && onlyReads());
-            persist(() -> othersWaiting = workshop.ledger().end(end));
+            persist(() -> {
+                QueryReply reply = workshop.ledgerOf(query).end(end);
+                backlogAtEnd = reply.getBacklog();
+                workshop.waiters().ended(reply.getSubject());
+            });
             outcome = end.hasResult() ? "finished" : "failed";
         } catch (InterruptedException | RequestException lost) {
             LOG.debug("query {} is no longer this worker's", query.getId().getUuid());
@@ -330,7 +341,7 @@ final class QueryRun {
                     .setCheckpoint(saved)
                     .setCommitting(beforeCommit);
             try {
-                persist(() -> workshop.ledger().save(save));
+                persist(() -> workshop.ledgerOf(query).save(save));
             } catch (InterruptedException stopped) {
                 Thread.currentThread().interrupt();
                 throw Failure.UNAVAILABLE.because("the worker has given up the query", stopped);

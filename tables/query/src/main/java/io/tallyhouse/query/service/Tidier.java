@@ -1,20 +1,18 @@
 package io.tallyhouse.query.service;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.queries.proto.Lifetimes;
+import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
-import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,53 +20,54 @@ import org.slf4j.LoggerFactory;
 final class Tidier implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Tidier.class);
     private static final Duration LEASE = Duration.ofSeconds(10);
-    private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(30);
+    private static final String PURPOSE = "tidy after a query";
 
     private final Workshop workshop;
-    private final Duration longestLife;
-    private final InstantSource clock;
-    private final Semaphore idle = new Semaphore(1);
+    private final Set<Integer> shardsUnderWay = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private long nextSweepNanos = System.nanoTime();
 
-    Tidier(Workshop workshop, Lifetimes lifetimes, InstantSource clock) {
+    Tidier(Workshop workshop) {
         this.workshop = workshop;
-        this.longestLife = Duration.ofMillis(lifetimes.getRunMs() + lifetimes.getResultMs());
-        this.clock = clock;
     }
 
     /** Returns at once, so that a slow store never costs a running query its lease. */
-    void poke(boolean tidyingDue) {
-        boolean sweepDue = System.nanoTime() - nextSweepNanos >= 0;
-        if ((tidyingDue || sweepDue) && idle.tryAcquire()) {
-            nextSweepNanos = sweepDue ? System.nanoTime() + SWEEP_INTERVAL.toNanos() : nextSweepNanos;
+    synchronized void start(int shard) {
+        if (!threads.isShutdown() && shardsUnderWay.add(shard)) {
             threads.execute(() -> {
                 try {
-                    attempt(sweepDue ? this::sweepStrays : this::tidy);
+                    Workshop.attempt(PURPOSE, () -> tidyAll(workshop.ledgers().of(shard)));
                 } finally {
-                    idle.release();
+                    shardsUnderWay.remove(shard);
                 }
             });
         }
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         threads.shutdownNow();
     }
 
-    private void tidy() {
+    private void tidyAll(QueryLedger ledger) {
+        List<QueryRecord> claimed;
+        do {
+            claimed = ledger.claimTidying(LEASE);
+            tidy(claimed, ledger);
+        } while (claimed.size() == QueryLedger.MAX_TIDIED && !threads.isShutdown());
+    }
+
+    private void tidy(List<QueryRecord> claimed, QueryLedger ledger) {
         Queue<Query> done = new ConcurrentLinkedQueue<>();
         try (ExecutorService each = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (QueryRecord record : workshop.ledger().claimTidying(LEASE)) {
-                each.execute(() -> attempt(() -> {
+            for (QueryRecord record : claimed) {
+                each.execute(() -> Workshop.attempt(PURPOSE, () -> {
                     tidy(record.getQuery(), record.getJob().getCheckpoint());
                     done.add(record.getQuery());
                 }));
             }
         }
         if (!done.isEmpty()) {
-            workshop.ledger().tidied(List.copyOf(done));
+            ledger.tidied(List.copyOf(done));
         }
     }
 
@@ -94,33 +93,6 @@ final class Tidier implements AutoCloseable {
                 throw failure;
             }
             LOG.info("the pins of query {} are left to end: {}", query.getId().getUuid(), failure.getMessage());
-        }
-    }
-
-    /** A worker that was paused can write a page after its query has been erased. */
-    private void sweepStrays() {
-        for (QueryId id : workshop.results().submittedBefore(clock.instant().minus(longestLife))) {
-            if (isErased(id)) {
-                workshop.results().erase(id);
-            }
-        }
-    }
-
-    private boolean isErased(QueryId id) {
-        try {
-            return workshop.ledger().find(id).getQuery().getTidying() == Query.Tidying.FORGET;
-        } catch (RequestException failure) {
-            return failure.failure() == Failure.NOT_FOUND;
-        }
-    }
-
-    private static void attempt(Runnable step) {
-        try {
-            step.run();
-        } catch (RequestException failure) {
-            LOG.debug("tidying after a query must wait: {}", failure.getMessage());
-        } catch (RuntimeException bug) {
-            LOG.error("cannot tidy after a query", bug);
         }
     }
 }

@@ -1,218 +1,325 @@
 package io.tallyhouse.query.service;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.proto.Backlog;
+import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
 import io.tallyhouse.catalog.queries.proto.Room;
-import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes queries while it has free slots, and keeps up their leases. The ledger chooses whose turn it is. */
+/**
+ * Takes the queries that it is offered while it has free slots, and keeps up their leases. Each shard chooses whose turn it
+ * is among its tenants, and the worker chooses among the shards by the same rule.
+ */
 final class Worker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
-    private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration TICK = Duration.ofMillis(50);
     /** It carries progress one way and cancellations the other. */
     private static final Duration BEAT = Duration.ofMillis(300);
-
     /** A rerun may cost hours, so queries wait this long for a bad disk before their leases are left to end. */
     private static final Duration DISK_PATIENCE = Duration.ofSeconds(30);
 
     private static final Duration RIGHTS_CHECK = Duration.ofSeconds(2);
-
     /** Enough for a crash of each of three nodes in turn. A worker that is stopped hands its queries back. */
     private static final int MAX_LOST_LEASES = 4;
 
     private static final Duration HANDING_BACK = Duration.ofSeconds(2);
-
-    /** Each beat names the queries that were lately handed on, so a worker with this many takes no more for now. */
+    /** Each beat names the queries that were lately handed on, so a shard with this many gives the worker no more for now. */
     private static final int MAX_HANDED_ON = 1000;
+
+    /** The worker's dealings with one shard. Each has its own beats, so one that is down costs the others nothing. */
+    private static final class Line {
+        final QueryLedger ledger;
+        final Map<QueryRun, Thread> runs = new ConcurrentHashMap<>();
+        final Map<QueryCommand.Beat.Held, Long> handedOnUntilNanos = new ConcurrentHashMap<>();
+        volatile boolean isBeating;
+        /** Workers fire the timers, since they renew first. A leader that did would end every lease after a pause of its node. */
+        volatile boolean isTimerDue;
+
+        volatile long nextBeatNanos = System.nanoTime();
+        volatile long servedNanos = System.nanoTime();
+
+        Line(QueryLedger ledger) {
+            this.ledger = ledger;
+        }
+
+        boolean isBeatDue() {
+            return isTimerDue
+                    || (!(runs.isEmpty() && handedOnUntilNanos.isEmpty()) && System.nanoTime() - nextBeatNanos >= 0);
+        }
+
+        void handOn(QueryRun run, Duration pause) {
+            handedOnUntilNanos.put(run.held(), System.nanoTime() + pause.toNanos());
+            nextBeatNanos = System.nanoTime();
+        }
+    }
+
+    private record Turn(Line line, int fewestRunning, long servedNanos) {}
 
     private final String node;
     private final Workshop workshop;
     private final Tidier tidier;
     private final BooleanSupplier accepting;
     private final DiskHealth disk;
-    private final int slots;
+    private final WorkerSlots slots;
     private final Duration lease;
-    private final Map<QueryRun, Thread> runs = new ConcurrentHashMap<>();
-    private final Map<QueryCommand.Beat.Held, Long> handedOnUntilNanos = new ConcurrentHashMap<>();
+    private final Map<Integer, Line> lines = new ConcurrentHashMap<>();
+    /** The shards where queries are thought to wait, each with the count of its next tenant's running ones. */
+    private final Map<Line, Integer> offered = new ConcurrentHashMap<>();
+
     private final Semaphore wakeUps = new Semaphore(0);
     private final Thread thread = Thread.ofVirtual().name("query-worker").unstarted(this::serve);
-    private volatile boolean claiming;
-    private long nextBeatNanos = System.nanoTime();
+    private volatile boolean isClosed;
     private long nextRightsCheckNanos = System.nanoTime();
 
-    private Worker(
-            String node,
-            Workshop workshop,
-            Tidier tidier,
-            BooleanSupplier accepting,
-            DiskHealth disk,
-            Settings settings) {
+    private Worker(String node, Workshop workshop, BooleanSupplier accepting, DiskHealth disk, Settings settings) {
         this.node = node;
         this.workshop = workshop;
-        this.tidier = tidier;
+        this.tidier = new Tidier(workshop);
         this.accepting = accepting;
         this.disk = disk;
-        this.slots = settings.get(QuerySettings.SLOTS);
+        this.slots = new WorkerSlots(settings.get(QuerySettings.SLOTS));
         this.lease = settings.get(QuerySettings.LEASE);
     }
 
-    static Worker start(
-            String node,
-            Workshop workshop,
-            Tidier tidier,
-            BooleanSupplier accepting,
-            DiskHealth disk,
-            Settings settings) {
-        Worker worker = new Worker(node, workshop, tidier, accepting, disk, settings);
+    static Worker start(String node, Workshop workshop, BooleanSupplier accepting, DiskHealth disk, Settings settings) {
+        Worker worker = new Worker(node, workshop, accepting, disk, settings);
         workshop.metrics().gauge("tallyhouse.queries.running", worker, Worker::running);
         worker.thread.start();
         return worker;
     }
 
+    private static QueryCommand.Beat.Builder emptyBeat() {
+        return QueryCommand.Beat.newBuilder().setMaxLostLeases(MAX_LOST_LEASES);
+    }
+
     int running() {
-        return runs.size();
+        return lines.values().stream().mapToInt(line -> line.runs.size()).sum();
     }
 
-    /** Counts a claim that is under way too, so that a drain never sees none just before one starts. */
     int busy() {
-        return (claiming ? 1 : 0) + running();
+        return slots.busy();
     }
 
-    /** A worker that is half full leaves the query to whichever polls first, which spreads the load. */
-    void wake() {
-        if (running() * 2 < slots) {
+    boolean isRunning(Query query) {
+        return line(query.getSubmitter().getHomeShard()).runs.keySet().stream()
+                .anyMatch(run -> run.id().equals(query.getId()));
+    }
+
+    /** It does not block. */
+    void offer(Backlog backlog) {
+        if (backlog.getTidyingDue()) {
+            tidier.start(backlog.getShard());
+        }
+        if (backlog.getTimerDue()) {
+            line(backlog.getShard()).isTimerDue = true;
+        }
+        noteWaiting(backlog);
+        wakeUps.release();
+    }
+
+    /**
+     * Takes the query by the command that submits it, if it can. A worker that is half full gives the others the first chance, which
+     * spreads the load.
+     */
+    QueryRecord submit(QueryCommand.Submit.Builder submit, Offers others) {
+        Line line = line(submit.getSubmitter().getHomeShard());
+        Optional<WorkerSlots.Claim> claim =
+                slots.isHalfFull() || !offered.isEmpty() ? Optional.empty() : claim(line, 0);
+        claim.ifPresent(_ -> submit.setThenBeat(beat(line, claim)));
+        QueryReply reply = exchange(line, claim, () -> line.ledger.submit(submit));
+        noteWaiting(reply.getBacklog());
+        if (reply.getBacklog().hasFewestRunning() && !(others.send(reply.getBacklog()) && slots.isHalfFull())) {
             wakeUps.release();
         }
+        return reply.getSubject();
     }
 
     /** Its queries are rerun elsewhere. */
     @Override
     public void close() {
+        synchronized (this) {
+            isClosed = true;
+        }
         thread.interrupt();
         Uninterruptibles.joinUninterruptibly(thread);
-        List<QueryCommand.Beat.Held> held = Stream.concat(
-                        runs.keySet().stream().map(QueryRun::held), handedOnUntilNanos.keySet().stream())
-                .toList();
-        runs.forEach(Worker::stop);
-        if (!held.isEmpty()) {
-            Uninterruptibles.joinUninterruptibly(Thread.startVirtualThread(() -> handBack(held)), HANDING_BACK);
+        long endNanos = System.nanoTime() + HANDING_BACK.toNanos();
+        for (Thread handing : lines.values().stream().map(Worker::handBack).toList()) {
+            Uninterruptibles.joinUninterruptibly(handing, Duration.ofNanos(endNanos - System.nanoTime()));
         }
         tidier.close();
         workshop.engine().close();
     }
 
-    private void handBack(List<QueryCommand.Beat.Held> held) {
-        try {
-            workshop.ledger()
-                    .beat(QueryCommand.Beat.newBuilder()
-                            .setMaxLostLeases(MAX_LOST_LEASES)
-                            .addAllGivenUp(held));
-        } catch (RequestException unreachable) {
-            LOG.debug("the queries are rerun once their leases end: {}", unreachable.getMessage());
+    /** If that fails, the queries are rerun once their leases end. */
+    private static Thread handBack(Line line) {
+        QueryCommand.Beat.Builder beat = emptyBeat();
+        line.runs.keySet().forEach(run -> beat.addGivenUp(run.held()));
+        beat.addAllGivenUp(List.copyOf(line.handedOnUntilNanos.keySet()));
+        line.runs.forEach(Worker::stop);
+        return Thread.startVirtualThread(() -> {
+            if (beat.getGivenUpCount() > 0) {
+                Workshop.attempt("hand queries back", () -> line.ledger.beat(beat));
+            }
+        });
+    }
+
+    private Line line(int shard) {
+        return lines.computeIfAbsent(shard, _ -> new Line(workshop.ledgers().of(shard)));
+    }
+
+    private void noteWaiting(Backlog backlog) {
+        if (backlog.hasFewestRunning()) {
+            offered.put(line(backlog.getShard()), backlog.getFewestRunning());
         }
     }
 
     private void serve() {
         try {
             while (true) {
-                boolean woken = wakeUps.tryAcquire(POLL.toNanos(), TimeUnit.NANOSECONDS);
+                var _ = wakeUps.tryAcquire(TICK.toNanos(), TimeUnit.NANOSECONDS);
                 wakeUps.drainPermits();
-                try {
-                    step(woken);
-                } catch (RequestException unreachable) {
-                    LOG.debug("cannot reach the queries' shard: {}", unreachable.getMessage());
-                } catch (RuntimeException bug) {
-                    LOG.error("cannot schedule queries", bug);
-                }
+                Workshop.attempt("schedule queries", this::step);
             }
         } catch (InterruptedException _) {
             LOG.debug("the worker for queries has stopped");
         }
     }
 
-    private void step(boolean woken) {
+    private void step() {
         if (disk.oldestUnfinished().compareTo(DISK_PATIENCE) >= 0) {
-            runs.forEach(Worker::stop);
+            lines.values().forEach(line -> line.runs.forEach(Worker::stop));
             return;
         }
         if (System.nanoTime() - nextRightsCheckNanos >= 0) {
             nextRightsCheckNanos = System.nanoTime() + RIGHTS_CHECK.toNanos();
-            runs.keySet().forEach(run -> Thread.startVirtualThread(run::cancelIfRevoked));
+            lines.values()
+                    .forEach(
+                            line -> line.runs.keySet().forEach(run -> Thread.startVirtualThread(run::cancelIfRevoked)));
         }
-        boolean hasNews = !runs.isEmpty() || !handedOnUntilNanos.isEmpty();
-        boolean mustBeat = woken || (hasNews && System.nanoTime() - nextBeatNanos >= 0);
-        if (!mustBeat) {
-            QueryReply due = workshop.ledger().due(room());
-            tidier.poke(due.getTidyingDue());
-            mustBeat = due.getBeatDue();
-        }
-        if (mustBeat) {
-            claiming = true;
-            try {
-                beat();
-            } finally {
-                claiming = false;
-            }
-        }
+        offered.entrySet().stream()
+                .map(offer -> new Turn(offer.getKey(), offer.getValue(), offer.getKey().servedNanos))
+                .filter(turn -> !turn.line().isBeating)
+                .sorted(Comparator.comparingInt(Turn::fewestRunning).thenComparingLong(Turn::servedNanos))
+                .forEachOrdered(turn -> claim(turn.line(), turn.fewestRunning()).ifPresent(claim -> {
+                    offered.remove(turn.line());
+                    startBeat(turn.line(), Optional.of(claim));
+                }));
+        lines.values().stream()
+                .filter(line -> !line.isBeating && line.isBeatDue())
+                .forEach(line -> startBeat(line, Optional.empty()));
     }
 
-    private void beat() {
-        nextBeatNanos = System.nanoTime() + BEAT.toNanos();
-        QueryCommand.Beat.Builder beat = QueryCommand.Beat.newBuilder()
+    private Optional<WorkerSlots.Claim> claim(Line line, int fewestRunning) {
+        Optional<WorkerSlots.Claim> claim = slots.claim(line.ledger.shard(), fewestRunning);
+        if (claim.isPresent()
+                && (isClosed
+                        || disk.isBad()
+                        || line.handedOnUntilNanos.size() >= MAX_HANDED_ON
+                        || !accepting.getAsBoolean())) {
+            claim.get().close();
+            return Optional.empty();
+        }
+        return claim;
+    }
+
+    private QueryCommand.Beat.Builder beat(Line line, Optional<WorkerSlots.Claim> claim) {
+        return emptyBeat()
+                .addAllHeld(line.runs.keySet().stream().map(QueryRun::held).toList())
+                .addAllGivenUp(List.copyOf(line.handedOnUntilNanos.keySet()))
                 .setWorker(node)
                 .setLeaseMs(lease.toMillis())
-                .setMaxLostLeases(MAX_LOST_LEASES)
-                .setRoom(room());
-        runs.keySet().forEach(run -> beat.addHeld(run.held()));
-        beat.addAllGivenUp(List.copyOf(handedOnUntilNanos.keySet()));
-        QueryReply reply = workshop.ledger().beat(beat);
+                .setRoom(claim.map(WorkerSlots.Claim::room).orElse(Room.FOR_NOBODY));
+    }
+
+    private void startBeat(Line line, Optional<WorkerSlots.Claim> claim) {
+        line.isBeating = true;
+        line.isTimerDue = false;
+        line.nextBeatNanos = System.nanoTime() + BEAT.toNanos();
+        QueryCommand.Beat.Builder beat = beat(line, claim);
+
+        Thread.startVirtualThread(() -> {
+            try {
+                Workshop.attempt(
+                        "reach a shard's queries",
+                        () -> heard(line, beat, exchange(line, claim, () -> line.ledger.beat(beat))));
+            } finally {
+                line.isBeating = false;
+                wakeUps.release();
+            }
+        });
+    }
+
+    private void heard(Line line, QueryCommand.BeatOrBuilder beat, QueryReply reply) {
         // Only now is it certain that the ledger has heard of them.
         for (QueryCommand.Beat.Held told : beat.getGivenUpList()) {
-            handedOnUntilNanos.computeIfPresent(told, (_, until) -> System.nanoTime() - until < 0 ? until : null);
+            line.handedOnUntilNanos.computeIfPresent(told, (_, until) -> System.nanoTime() - until < 0 ? until : null);
         }
-        tidier.poke(reply.getTidyingDue());
-        runs.forEach((run, running) -> {
+        line.runs.forEach((run, running) -> {
             if (reply.getLostList().stream().anyMatch(run::isSameAttempt)) {
                 stop(run, running);
             }
         });
-        reply.getRecordsList().forEach(this::start);
-        // What is due may be only the queries that this worker passes over.
-        if (reply.getBeatDue() && reply.getRecordsCount() > 0) {
-            wake();
+        // Otherwise what waits may be only the queries that this worker passes over.
+        if (reply.getRecordsCount() > 0 || beat.getGivenUpCount() == 0) {
+            noteWaiting(reply.getBacklog());
         }
     }
 
-    private void start(QueryRecord claimed) {
-        QueryRun run = new QueryRun(claimed, workshop);
+    /** Sends a command, and starts the query that it brings, if any. */
+    private QueryReply exchange(Line line, Optional<WorkerSlots.Claim> claim, Supplier<QueryReply> command) {
+        try {
+            QueryReply reply = command.get();
+            reply.getRecordsList().forEach(taken -> start(line, new QueryRun(taken, workshop), claim.orElseThrow()));
+            return reply;
+        } finally {
+            claim.ifPresent(WorkerSlots.Claim::close);
+        }
+    }
+
+    private synchronized void start(Line line, QueryRun run, WorkerSlots.Claim claim) {
+        if (isClosed || !claim.fill()) {
+            line.handOn(run, Duration.ZERO);
+            if (isClosed) {
+                handBack(line);
+            }
+            return;
+        }
+        line.servedNanos = System.nanoTime();
+        if (line.runs.isEmpty() && line.handedOnUntilNanos.isEmpty()) {
+            line.nextBeatNanos = System.nanoTime() + BEAT.toNanos();
+        }
         // A platform thread, because the engine copies whole files and results on it.
         Thread running = Thread.ofPlatform().name("query").daemon().unstarted(() -> {
             Scheduling.PATIENT.applyToThisThread();
             try {
                 run.toEnd();
             } finally {
-                run.handOnFor()
-                        .ifPresent(pause -> handedOnUntilNanos.put(run.held(), System.nanoTime() + pause.toNanos()));
-                runs.remove(run);
-                wakeUps.release(run.leftOthersWaiting() || run.handOnFor().isPresent() ? 1 : 0);
+                run.handOnFor().ifPresent(pause -> line.handOn(run, pause));
+                line.runs.remove(run);
+                noteWaiting(run.backlogAtEnd());
+                slots.free();
+                wakeUps.release();
             }
         });
-        runs.put(run, running);
+        line.runs.put(run, running);
         running.start();
     }
 
@@ -220,14 +327,5 @@ final class Worker implements AutoCloseable {
         if (run.abandon()) {
             running.interrupt();
         }
-    }
-
-    /** No query is preempted, so some slots are kept from tenants that already have one. */
-    private Room room() {
-        int free = !disk.isBad() && accepting.getAsBoolean() ? slots - running() : 0;
-        if (free <= 0 || handedOnUntilNanos.size() >= MAX_HANDED_ON) {
-            return Room.FOR_NOBODY;
-        }
-        return free > (slots + 2) / 4 ? Room.FOR_ANYONE : Room.FOR_NEWCOMERS;
     }
 }

@@ -2,20 +2,42 @@ package io.tallyhouse.query.service;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryLedgers;
+import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.SqlEngine;
 import io.tallyhouse.query.results.Results;
 import java.time.InstantSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What running and tidying a query need. */
 record Workshop(
-        QueryLedger ledger,
+        QueryLedgers ledgers,
+        QueryWaiters waiters,
         SqlEngine engine,
         Submitters submitters,
         Results results,
         InstantSource clock,
         MeterRegistry metrics) {
+    private static final Logger LOG = LoggerFactory.getLogger(Workshop.class);
+
+    QueryLedger ledgerOf(Query query) {
+        return ledgers.of(query.getSubmitter().getHomeShard());
+    }
+
+    /** Runs a step of background work, which is simply tried again later if it fails. */
+    static void attempt(String purpose, Runnable step) {
+        try {
+            step.run();
+        } catch (RequestException failure) {
+            LOG.debug("cannot {} now: {}", purpose, failure.getMessage());
+        } catch (RuntimeException bug) {
+            LOG.error("cannot {}", purpose, bug);
+        }
+    }
+
     static boolean mayPass(RequestException failure) {
         return failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN;
     }

@@ -11,7 +11,6 @@ import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.Attempt;
 import io.tallyhouse.query.engine.StatementOutcome;
-import io.tallyhouse.runtime.Settings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,7 +45,7 @@ class FailedAttemptsTest extends ScriptedWorkers {
         });
         await().untilTrue(failed);
 
-        try (LocalQueryService other = new LocalQueryService(ledger, store, groups.clock(), Settings.DEFAULTS)) {
+        try (LocalQueryService other = newNode()) {
             List<ByteString> resumedFrom = new CopyOnWriteArrayList<>();
             startWorker(other, attempt -> {
                 resumedFrom.add(attempt.checkpoint());

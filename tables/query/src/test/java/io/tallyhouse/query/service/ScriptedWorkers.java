@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.HomeMachine;
 import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.QueryLedgers;
 import io.tallyhouse.catalog.queries.QueryStates;
 import io.tallyhouse.catalog.queries.QuerySubmitters;
 import io.tallyhouse.catalog.queries.proto.Job;
@@ -24,6 +25,7 @@ import io.tallyhouse.query.engine.Attempt;
 import io.tallyhouse.query.engine.SqlEngine;
 import io.tallyhouse.query.engine.Statement;
 import io.tallyhouse.query.engine.StatementOutcome;
+import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.Settings;
@@ -44,17 +46,25 @@ abstract class ScriptedWorkers {
     static final ByteString PINS = ByteString.copyFromUtf8("the pins");
     static final StatementOutcome ONE_ROW_CHANGED = new StatementOutcome(false, 1, 0, 0);
 
-    final MemoryGroups groups =
-            new MemoryGroups().host(QueryLedger.SHARD, new ShardMachine(new TableMachine(), new HomeMachine()));
+    final MemoryGroups groups = new MemoryGroups().host(1, new ShardMachine(new TableMachine(), new HomeMachine()));
     final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
-    final QueryLedger ledger = new QueryLedger(groups);
+    final QueryLedger ledger = new QueryLedger(groups, 1);
     final List<ByteString> released = new CopyOnWriteArrayList<>();
 
     final AtomicLong diskNanos = new AtomicLong();
     final DiskHealth disk = new DiskHealth(diskNanos::get);
 
     @AutoClose
-    final LocalQueryService queries = new LocalQueryService(ledger, store, groups.clock(), Settings.DEFAULTS);
+    final LocalQueryService queries = newNode();
+
+    LocalQueryService newNode() {
+        return newNode(groups, _ -> false);
+    }
+
+    LocalQueryService newNode(Groups reach, Offers others) {
+        return new LocalQueryService(
+                new QueryLedgers(reach, () -> 1), others, store, groups.clock(), Settings.DEFAULTS);
+    }
 
     QueryId pinnedByADeadWorker(String sql) {
         QueryId id = submit(sql);
@@ -77,11 +87,18 @@ abstract class ScriptedWorkers {
     }
 
     QueryId submit(String sql, String key, int maxOpen) {
+        return ledger.submit(submission(sql, key, maxOpen))
+                .getSubject()
+                .getQuery()
+                .getId();
+    }
+
+    QueryCommand.Submit.Builder submission(String sql, String key, int maxOpen) {
         QueryId id = QueryId.newBuilder()
                 .setTenant(1)
                 .setUuid(UUIDUtil.generateUuidV7().toString())
                 .build();
-        ledger.submit(QueryCommand.Submit.newBuilder()
+        return QueryCommand.Submit.newBuilder()
                 .setId(id)
                 .setSubmitter(QuerySubmitters.of(new Client(
                         new io.tallyhouse.catalog.tenants.TenantAccount(1, "acme", 1),
@@ -92,8 +109,7 @@ abstract class ScriptedWorkers {
                 .setOnlyReads(queries.surelyOnlyReads(sql))
                 .setKey(RequestKey.newBuilder().setKey(key))
                 .setLifetimes(queries.lifetimes())
-                .setMaxOpen(maxOpen));
-        return id;
+                .setMaxOpen(maxOpen);
     }
 
     Query ended(QueryId id) {

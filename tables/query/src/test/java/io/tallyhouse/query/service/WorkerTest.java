@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.queries.QueryStates;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
@@ -13,7 +12,6 @@ import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.DiskHealth;
-import io.tallyhouse.runtime.Settings;
 import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.List;
@@ -119,7 +117,7 @@ class WorkerTest extends ScriptedWorkers {
         QueryCommand.Save.Builder save =
                 QueryCommand.Save.newBuilder().setId(id).setAttempt(1);
         ledger.save(save.setNumber(1).setCheckpoint(WRITE).setCommitting(true));
-        Runnable rebuild = groups.saveForRebuild(QueryLedger.SHARD);
+        Runnable rebuild = groups.saveForRebuild(ledger.shard());
         ledger.save(save.setNumber(2).clearCheckpoint().setCommitting(false));
         assertThat(ledger.cancel(id).getQuery().getState()).isEqualTo(Query.State.CANCELLED);
         groups.advance(Duration.ofMinutes(1));
@@ -144,7 +142,7 @@ class WorkerTest extends ScriptedWorkers {
     })
     void afterARebuildOnlyAWritesFailureIsUnknown(String sql, String reported) {
         QueryId id = pinnedByADeadWorker(sql);
-        groups.saveForRebuild(QueryLedger.SHARD).run();
+        groups.saveForRebuild(ledger.shard()).run();
 
         startWorker(attempt -> {
             attempt.save(PINS);
@@ -157,7 +155,7 @@ class WorkerTest extends ScriptedWorkers {
     @Test
     void aWorkerTellsOfAReadThatWasTooLongToJudgeAtItsSubmission() {
         QueryId id = submit(LONG_READ);
-        groups.saveForRebuild(QueryLedger.SHARD).run();
+        groups.saveForRebuild(ledger.shard()).run();
 
         startWorker(_ -> {
             throw Failure.EXPIRED.because("no");
@@ -170,7 +168,7 @@ class WorkerTest extends ScriptedWorkers {
     @CsvSource({"SELECT * FROM t, EXPIRED", "DROP TABLE t, UNKNOWN"})
     void afterARebuildAReadThatPassesItsDeadlineSaysSo(String sql, String reported) {
         QueryId id = submit(sql);
-        groups.saveForRebuild(QueryLedger.SHARD).run();
+        groups.saveForRebuild(ledger.shard()).run();
         groups.advance(Duration.ofDays(1));
 
         ledger.beat(QueryCommand.Beat.newBuilder());
@@ -182,7 +180,7 @@ class WorkerTest extends ScriptedWorkers {
     @CsvSource({"SELECT * FROM t, UNAVAILABLE", "DROP TABLE t, UNKNOWN"})
     void soDoesOneThatLosesItsLastWorker(String sql, String reported) {
         QueryId id = pinnedByADeadWorker(sql);
-        groups.saveForRebuild(QueryLedger.SHARD).run();
+        groups.saveForRebuild(ledger.shard()).run();
 
         ledger.beat(QueryCommand.Beat.newBuilder().setMaxLostLeases(1));
 
@@ -192,7 +190,7 @@ class WorkerTest extends ScriptedWorkers {
     @Test
     void aLongReadThatIsCancelledAfterARebuildSaysSoToo() {
         QueryId id = submit(LONG_READ);
-        groups.saveForRebuild(QueryLedger.SHARD).run();
+        groups.saveForRebuild(ledger.shard()).run();
 
         Query.State state = ledger.cancel(id).getQuery().getState();
 
@@ -237,7 +235,7 @@ class WorkerTest extends ScriptedWorkers {
         QueryId id = submit();
         for (int stopped = 1; stopped <= 6; stopped++) {
             int attempt = stopped;
-            try (LocalQueryService node = new LocalQueryService(ledger, store, groups.clock(), Settings.DEFAULTS)) {
+            try (LocalQueryService node = newNode()) {
                 startWorker(node, _ -> {
                     Thread.sleep(Duration.ofDays(1));
                     return ONE_ROW_CHANGED;

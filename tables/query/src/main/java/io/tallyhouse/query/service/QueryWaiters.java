@@ -1,0 +1,73 @@
+package io.tallyhouse.query.service;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.catalog.queries.QueryLedgers;
+import io.tallyhouse.catalog.queries.QueryStates;
+import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.model.RequestException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+
+/** The requests on this node that wait for queries to end. This node's worker tells them; of the others they must ask. */
+final class QueryWaiters {
+    private static final long SHORTEST_POLL_MS = 5;
+    private static final long LONGEST_POLL_MS = 200;
+
+    private final QueryLedgers ledgers;
+    private final InstantSource clock;
+    private final LoadingCache<QueryId, CompletableFuture<QueryRecord>> ends =
+            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new CompletableFuture<>()));
+
+    QueryWaiters(QueryLedgers ledgers, InstantSource clock) {
+        this.ledgers = ledgers;
+        this.clock = clock;
+    }
+
+    void ended(QueryRecord record) {
+        CompletableFuture<QueryRecord> end =
+                ends.asMap().remove(record.getQuery().getId());
+        if (end != null) {
+            end.complete(record);
+        }
+    }
+
+    /**
+     * Asking at a tenth of the query's age adds about a twentieth to its time.
+     *
+     * @param isLocal whether the query is with this node's worker
+     */
+    QueryRecord await(QueryRecord known, Duration patience, BooleanSupplier isLocal) {
+        Query query = known.getQuery();
+        CompletableFuture<QueryRecord> end = ends.getUnchecked(query.getId());
+        Stopwatch waited = Stopwatch.createStarted();
+        QueryRecord latest = known;
+        while (QueryStates.isOpen(latest.getQuery()) && waited.elapsed().compareTo(patience) < 0) {
+            long pauseMs = isLocal.getAsBoolean()
+                    ? LONGEST_POLL_MS
+                    : Math.clamp((clock.millis() - query.getSubmittedAtMs()) / 10, SHORTEST_POLL_MS, LONGEST_POLL_MS);
+            try {
+                Duration pause = Comparators.min(Duration.ofMillis(pauseMs), patience.minus(waited.elapsed()));
+                return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(end, pause));
+            } catch (TimeoutException | ExecutionException noWord) {
+                try {
+                    latest = ledgers.of(query.getSubmitter().getHomeShard()).find(query.getId());
+                } catch (RequestException unreachable) {
+                    break; // A refusal would tell a submitter that its query does not exist.
+                }
+            }
+        }
+        return latest;
+    }
+}
