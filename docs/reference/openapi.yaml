@@ -425,7 +425,7 @@ paths:
       - $ref: '#/components/parameters/table'
     post:
       tags: [tables]
-      summary: Add events, all or none
+      summary: Add events
       description: JSON Lines, a JSON array or CSV, gzipped or not. New fields become columns. See ingest.md.
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
@@ -446,6 +446,8 @@ paths:
         - {name: skip-lines, in: query, description: Lines before the header, schema: {type: integer, minimum: 0, maximum: 1000}}
         - {name: leading-zeros, in: query, description: Whether a column of numbers takes padded ones such as 00125, schema: {type: string, enum: [refuse, drop]}}
         - {name: total-row, in: query, description: For a last line of CSV that looks like totals, schema: {type: string, enum: [skip, keep]}}
+        - {name: on-error, in: query, description: Whether a bad event refuses the request or is left out and named in the reply, schema: {type: string, enum: [refuse, skip], default: refuse}}
+        - {name: events-path, in: query, description: "The field whose array holds the events, as in batch or data.events", schema: {type: string}}
         - {name: exact, in: query, description: "Refuse a value that would be cut, replaced or read as another type of JSON", schema: {type: boolean}}
       requestBody:
         content:
@@ -1850,6 +1852,16 @@ components:
         rows: {type: integer, format: int64}
         truncated-times: {type: integer, format: int64, description: "Events' times that were cut to the microsecond, if any"}
         replaced-texts: {type: integer, format: int64, description: "Events' texts in which half a character became U+FFFD, if any"}
+        rejected:
+          type: array
+          description: With on-error=skip, the events that were left out
+          items:
+            type: object
+            required: [line, index, message]
+            properties:
+              line: {type: integer, format: int64, description: "Where the event starts, from 1"}
+              index: {type: integer, format: int64, description: "Among the request's events, from 0"}
+              message: {type: string}
     Head:
       type: object
       required: [table-uuid, location, shard, snapshot-id, total-records, total-files-size, total-data-files, total-delete-files, oldest-snapshot-id, schema, partition-spec]

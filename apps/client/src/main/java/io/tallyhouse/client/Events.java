@@ -7,6 +7,7 @@ import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.model.events.Receipt;
+import io.tallyhouse.model.events.RejectedEvent;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,6 +55,13 @@ public final class Events {
                 reply.required("snapshot-id").asLong(),
                 reply.required("rows").asLong(),
                 reply.path("truncated-times").asLong(),
-                reply.path("replaced-texts").asLong());
+                reply.path("replaced-texts").asLong(),
+                reply.path("rejected")
+                        .valueStream()
+                        .map(event -> new RejectedEvent(
+                                event.required("line").asLong(),
+                                event.required("index").asLong(),
+                                event.required("message").asText()))
+                        .toList());
     }
 }

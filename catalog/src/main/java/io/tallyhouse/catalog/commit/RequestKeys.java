@@ -55,6 +55,9 @@ public final class RequestKeys {
                         "key '%s' was already used for a different request".formatted(key.getKey()));
             } else if (known != null) {
                 answer.setSnapshotId(known.getSnapshotId()).putKnownKeys(key.getKey(), known.getSnapshotId());
+                if (!known.getReply().isEmpty()) {
+                    answer.putKnownReplies(key.getKey(), known.getReply());
+                }
             }
         }
         if (answer.getKnownKeysCount() > 0) {
@@ -100,7 +103,7 @@ public final class RequestKeys {
     static void rememberWith(TableEdit table, SnapshotRow.Builder snapshot, List<RequestKey> keys) {
         for (RequestKey key : keys) {
             long timeMs = noteTime(table, key);
-            if (!snapshot.hasOrderedKey() && OrderedKeys.isInOrder(table, timeMs)) {
+            if (!snapshot.hasOrderedKey() && key.getReply().isEmpty() && OrderedKeys.isInOrder(table, timeMs)) {
                 snapshot.setOrderedKey(key);
                 table.row.setNewestOrderedKeyMs(timeMs);
             } else {
@@ -179,6 +182,7 @@ public final class RequestKeys {
         return RequestKeyRow.newBuilder()
                 .setFingerprint(key.getFingerprint())
                 .setSnapshotId(snapshotId)
+                .setReply(key.getReply())
                 .build();
     }
 

@@ -9,6 +9,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -39,6 +40,7 @@ import org.apache.iceberg.io.FileAppender;
 record EventBatch(
         Commit commit, Map<WaitingPost, LongFunction<Receipt>> receipts, Map<WaitingPost, RequestException> refusals) {
     private static final int FULL_PARTITIONS = 100;
+    private static final int FULL_REPLY_BYTES = 128 << 10;
 
     /** Takes posts in order until it is full. Of two with one key, the second waits for the next batch. */
     static EventBatch write(
@@ -52,10 +54,17 @@ record EventBatch(
         Map<WaitingPost, RequestException> refusals = new LinkedHashMap<>();
         Map<Partition, List<StructLike>> partitions = new LinkedHashMap<>();
         Set<String> keys = new HashSet<>();
+        Commit.Builder commit = Commit.newBuilder()
+                .addSnapshots(SnapshotDraft.getDefaultInstance())
+                .setSchemaId(layout.definition().getCurrentSchemaId());
+        int replyBytes = 0;
         Columns columns = present;
         EventRows inLots = null;
         for (WaitingPost post : posts) {
-            if (inLots != null || memory.isSpent() || partitions.size() >= FULL_PARTITIONS) {
+            if (inLots != null
+                    || memory.isSpent()
+                    || partitions.size() >= FULL_PARTITIONS
+                    || replyBytes >= FULL_REPLY_BYTES) {
                 break;
             }
             if (!keys.add(post.key.getKey())) {
@@ -64,6 +73,9 @@ record EventBatch(
             try {
                 memory.beginPost();
                 EventRows rows = EventRows.read(post.post, columns, layout.defaultSpec(), memory::useInTurns);
+                RequestKey key = KeptReceipts.keyToCommit(post, rows.receipt());
+                commit.addKeys(key);
+                replyBytes += key.getReply().size();
                 columns = rows.columns();
                 receipts.put(post, rows.receipt());
                 if (rows.isOneLot()) {
@@ -78,9 +90,6 @@ record EventBatch(
             }
         }
         Schema schema = columns.schema();
-        Commit.Builder commit = Commit.newBuilder()
-                .addSnapshots(SnapshotDraft.getDefaultInstance())
-                .setSchemaId(layout.definition().getCurrentSchemaId());
         TableLayout next =
                 new TableLayout(layout.definition(), schema, layout.specs(), TableLayout.measuredColumns(schema));
         Consumer<Map<Partition, List<StructLike>>> write = lot -> lot.forEach(
@@ -89,7 +98,10 @@ record EventBatch(
         if (inLots != null) {
             inLots.forEachLot(write);
         }
-        receipts.keySet().forEach(post -> commit.addKeys(post.key));
+        if (commit.getSnapshots(0).getAddCount() == 0) {
+            // The keys are still committed, or a late copy could land an event that was said to be left out.
+            commit.clearSnapshots();
+        }
         if (schema.columns().size() > layout.schema().columns().size()) {
             commit.setDefinitionVersion(layout.definition().getVersion())
                     .setDefinitionChange(EventDefinitions.widened(layout, schema));

@@ -72,7 +72,9 @@ public final class Ingest implements EventSink, AutoCloseable {
             // A post that has landed gets its first answer, whatever would be wrong with it now.
             CommitResult first = catalog.commits()
                     .firstAnswerOrRefuse(table, post.key().stream().toList(), refusal);
-            return new Receipt(first.getSnapshotId(), encoders.run(table.id().tenant(), _ -> EventRows.count(post)));
+            return KeptReceipts.find(first, waiting.key)
+                    .orElseGet(() -> new Receipt(
+                            first.getSnapshotId(), encoders.run(table.id().tenant(), _ -> EventRows.count(post))));
         }
     }
 
@@ -183,7 +185,8 @@ public final class Ingest implements EventSink, AutoCloseable {
                 committedEvents.increment((double) receipt.rows());
                 post.answer.complete(receipt);
             } else if (result.containsKnownKeys(post.key.getKey())) {
-                post.answer.complete(receiptFor.apply(result.getKnownKeysOrThrow(post.key.getKey())));
+                post.answer.complete(KeptReceipts.find(result, post.key)
+                        .orElseGet(() -> receiptFor.apply(result.getKnownKeysOrThrow(post.key.getKey()))));
             }
         });
         committedBatches.increment(landed ? 1 : 0);

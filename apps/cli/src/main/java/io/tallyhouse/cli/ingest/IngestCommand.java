@@ -1,5 +1,6 @@
 package io.tallyhouse.cli.ingest;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.tallyhouse.cli.ClientCommand;
@@ -17,6 +18,7 @@ import io.tallyhouse.model.events.EventOptions;
 import io.tallyhouse.model.events.Receipt;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +27,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -73,7 +74,7 @@ public final class IngestCommand extends ClientCommand {
             names = {"-o", "--option"},
             paramLabel = "NAME=VALUE",
             description =
-                    "How to read the file: format, charset, delimiter, quote, skip-lines, total-row, null, decimal-mark, leading-zeros, date-order, timezone, epoch-unit, types, ignore, exact or partition-by.")
+                    "How to read the file: format, charset, delimiter, quote, skip-lines, total-row, null, decimal-mark, leading-zeros, date-order, timezone, epoch-unit, types, ignore, exact, on-error, events-path or partition-by.")
     Map<String, String> given = new HashMap<>();
 
     @Option(
@@ -173,7 +174,7 @@ public final class IngestCommand extends ClientCommand {
             PartitionSpec byDay = EventDefinitions.byDay(schema, Optional.ofNullable(given.get("partition-by")));
             rows.fit(schema);
             skip(rows::next);
-            EventPart.read(rows::next, Optional.empty(), partChars).rehearse(byDay, given);
+            EventPart.read(rows::next, Optional.empty(), partChars, skipped).rehearse(byDay, given);
             return tenant.createTable(name, schema, byDay, Map.of());
         }
     }
@@ -186,27 +187,29 @@ public final class IngestCommand extends ClientCommand {
             IngestProgress progress) {
         long startNanos = System.nanoTime();
         skip(source);
-        Receipt total = null;
+        PrintWriter err = spec.commandLine().getErr();
+        IngestTotals totals = new IngestTotals();
         while (true) {
-            EventPart part = EventPart.read(source, delimiter, partChars);
+            EventPart part = EventPart.read(source, delimiter, partChars, progress.events());
             if (part.isEmpty()) {
                 break;
             }
-            Events events = EventPart.describe(withOptions(total == null ? first : later.get()), delimiter);
+            Events events = EventPart.describe(withOptions(totals.rows() == 0 ? first : later.get()), delimiter);
             Receipt receipt = progress.send(partKey -> part.post(events, partKey));
-            total = total == null ? receipt : total.plus(receipt);
-            spec.commandLine()
-                    .getErr()
-                    .printf(
-                            Locale.ROOT,
-                            "%,d events in, %,.0f a second%n",
-                            progress.events(),
-                            (progress.events() - skipped) * 1e9 / (System.nanoTime() - startNanos));
+            totals.add(receipt);
+            receipt.rejected()
+                    .forEach(event -> err.println(
+                            "Left out " + CharMatcher.javaIsoControl().replaceFrom(event.message(), ' ')));
+            err.printf(
+                    Locale.ROOT,
+                    "%,d events in, %,.0f a second%n",
+                    skipped + totals.rows(),
+                    totals.rows() * 1e9 / (System.nanoTime() - startNanos));
         }
-        if (total == null) {
+        if (progress.events() == skipped) {
             throw Failure.INVALID.because("there are no events");
         }
-        print(new TreeMap<>(total.fields()));
+        print(totals.fields("skip".equals(given.get("on-error"))));
     }
 
     private Events withOptions(Events route) {

@@ -37,7 +37,7 @@ final class IngestProgress {
         UUID key = begin();
         try {
             Receipt receipt = post.apply(key);
-            landed(receipt.rows());
+            landed(receipt.rows() + receipt.rejected().size());
             return receipt;
         } catch (RequestException failed) {
             if (isResend ? settles(failed) : failed.failure() != Failure.UNKNOWN) {
@@ -91,8 +91,8 @@ final class IngestProgress {
         return keyInDoubt;
     }
 
-    private synchronized void landed(long rows) {
-        events += rows;
+    private synchronized void landed(long settled) {
+        events += settled;
         hasChanged = true;
         keyInDoubt = null;
     }

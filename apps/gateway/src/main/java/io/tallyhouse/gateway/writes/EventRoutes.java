@@ -50,7 +50,7 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
             receipt = appendByName(request, post);
         }
         ObjectNode reply = Json.object();
-        receipt.fields().forEach(reply::put);
+        receipt.fields(options.skipsBadEvents()).forEach(reply::putPOJO);
         return Response.json(reply);
     }
 

@@ -42,6 +42,8 @@ import org.apache.iceberg.types.Types;
  * @param types of the columns that fields get if they have none yet
  * @param dropsLeadingZeros whether a column of numbers takes what looks like a code
  * @param exact refuses a value that would otherwise be cut, replaced or read as another type of JSON
+ * @param skipsBadEvents whether the good events land without those that cannot
+ * @param eventsPath the fields that lead from an envelope to its array of events; empty if there is no envelope
  */
 public record EventOptions(
         Format format,
@@ -58,7 +60,9 @@ public record EventOptions(
         Optional<Boolean> dayFirst,
         Map<String, Type> types,
         boolean dropsLeadingZeros,
-        boolean exact) {
+        boolean exact,
+        boolean skipsBadEvents,
+        List<String> eventsPath) {
     /** As a URL has them. */
     public static final Set<String> NAMES = Set.of(
             "format",
@@ -75,7 +79,9 @@ public record EventOptions(
             "date-order",
             "types",
             "leading-zeros",
-            "exact");
+            "exact",
+            "on-error",
+            "events-path");
 
     /** How MySQL, PostgreSQL, ClickHouse and Hive export a null. */
     public static final String NULL_MARKER = "\\N";
@@ -133,7 +139,11 @@ public record EventOptions(
                 named(given, "types", EventOptions::typedFields).orElse(Map.of()),
                 choice(given, "leading-zeros", Map.of("drop", true, "refuse", false))
                         .orElse(false),
-                choice(given, "exact", Map.of("true", true, "false", false)).orElse(false));
+                choice(given, "exact", Map.of("true", true, "false", false)).orElse(false),
+                choice(given, "on-error", Map.of("skip", true, "refuse", false)).orElse(false),
+                Splitter.on('.')
+                        .omitEmptyStrings()
+                        .splitToList(given.apply("events-path").orElse("")));
     }
 
     public boolean isNullMarker(String text) {
@@ -156,6 +166,9 @@ public record EventOptions(
                 new TreeMap<>(types));
         if (!rare.equals(List.of(true, 0, true, Set.of(), Optional.empty(), Map.of()))) {
             meaning.add(rare);
+        }
+        if (skipsBadEvents || !eventsPath.isEmpty()) {
+            meaning.add(List.of(skipsBadEvents, eventsPath));
         }
         HashFunction hash = Hashing.farmHashFingerprint64();
         return hash.hashBytes(body).asLong()

@@ -1,6 +1,7 @@
 package io.tallyhouse.model.events;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -8,25 +9,23 @@ import java.util.Map;
  *
  * @param truncatedTimes how many values were finer than a microsecond, and were cut toward the past
  * @param replacedTexts how many values had half of a character, which became U+FFFD
+ * @param rejected the events that {@code on-error=skip} left out, in their order
  */
-public record Receipt(long snapshotId, long rows, long truncatedTimes, long replacedTexts) {
+public record Receipt(
+        long snapshotId, long rows, long truncatedTimes, long replacedTexts, List<RejectedEvent> rejected) {
+    /** For a post that left nothing out. */
+    public Receipt(long snapshotId, long rows, long truncatedTimes, long replacedTexts) {
+        this(snapshotId, rows, truncatedTimes, replacedTexts, List.of());
+    }
+
     /** For rows that are exactly as they were sent. */
     public Receipt(long snapshotId, long rows) {
         this(snapshotId, rows, 0, 0);
     }
 
-    /** For this post and a later one together. */
-    public Receipt plus(Receipt later) {
-        return new Receipt(
-                later.snapshotId,
-                rows + later.rows,
-                truncatedTimes + later.truncatedTimes,
-                replacedTexts + later.replacedTexts);
-    }
-
     /** The fields of the reply, in which a count of changed values appears only if there were some. */
-    public Map<String, Long> fields() {
-        Map<String, Long> fields = new LinkedHashMap<>();
+    public Map<String, Object> fields(boolean listsRejected) {
+        Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("snapshot-id", snapshotId);
         fields.put("rows", rows);
         if (truncatedTimes > 0) {
@@ -34,6 +33,9 @@ public record Receipt(long snapshotId, long rows, long truncatedTimes, long repl
         }
         if (replacedTexts > 0) {
             fields.put("replaced-texts", replacedTexts);
+        }
+        if (listsRejected) {
+            fields.put("rejected", rejected);
         }
         return fields;
     }

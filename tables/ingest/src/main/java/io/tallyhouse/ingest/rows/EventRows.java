@@ -4,6 +4,7 @@ import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.ingest.text.Event;
 import io.tallyhouse.ingest.text.EventReader;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.model.events.Receipt;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ public final class EventRows {
     private final LongConsumer memory;
     private final PartitionedRows lot;
     private final ValueChanges changes;
+    private final BadEvents bad;
     private List<String> emptyFields = List.of();
     private boolean wantsRows = true;
     private long lotBytes;
@@ -39,8 +41,9 @@ public final class EventRows {
     private long files;
     private long count;
 
-    private EventRows(EventPost post, Columns columns, PartitionSpec spec, LongConsumer memory) {
+    private EventRows(EventPost post, Columns columns, PartitionSpec spec, LongConsumer memory, BadEvents bad) {
         this.post = post;
+        this.bad = bad;
         this.columns = columns;
         this.spec = spec;
         this.memory = memory;
@@ -54,15 +57,20 @@ public final class EventRows {
      * @param memory is told roughly how many bytes the rows take, as they are made and let go
      */
     public static EventRows read(EventPost post, Columns columns, PartitionSpec spec, LongConsumer memory) {
-        EventRows rows = new EventRows(post, columns, spec, memory);
-        // A post of several lots will be read again.
-        Collection<Guess> guesses = rows.convert(_ -> rows.wantsRows = false);
-        if (guesses.isEmpty()) {
-            return rows;
+        BadEvents bad = new BadEvents(post);
+        EventRows rows = new EventRows(post, columns, spec, memory, bad);
+        while (true) {
+            int knownBad = bad.count();
+            Collection<Guess> guesses = rows.keepIfOneLot();
+            if (guesses.isEmpty()) {
+                return rows.count > 0 ? rows : new EventRows(post, columns, spec, memory, bad);
+            }
+            // A new column's type depends on all of its values, and on none of a bad event's, so the post is read
+            // again.
+            rows.release();
+            Columns next = bad.count() > knownBad ? rows.columns : rows.columns.with(guesses, Optional.empty());
+            rows = new EventRows(post, next, spec, memory, bad);
         }
-        // A new column's type depends on all of its values, so the post is read again.
-        rows.release();
-        return read(post, columns.with(guesses, Optional.empty()), spec, memory);
     }
 
     /**
@@ -72,8 +80,9 @@ public final class EventRows {
      */
     public static Schema guess(EventPost post, Optional<String> partitionBy, LongConsumer memory) {
         Columns none = new Columns(new Schema(), 0, List.of(), Map::of);
-        EventRows rows = new EventRows(post, none, PartitionSpec.unpartitioned(), memory);
+        EventRows rows = new EventRows(post, none, PartitionSpec.unpartitioned(), memory, new BadEvents(post));
         Collection<Guess> guesses = rows.check();
+        rows.requireGoodEvent();
         Optional<String> eventTime = partitionBy.isEmpty()
                 ? EventTime.among(guesses, rows.emptyFields)
                 : partitionBy.filter(name -> !name.equals(EventTime.NONE));
@@ -94,7 +103,7 @@ public final class EventRows {
         EventRows last = this;
         if (!isOneLot()) {
             release();
-            last = new EventRows(post, columns, spec, memory);
+            last = new EventRows(post, columns, spec, memory, bad);
             last.convert(each);
         }
         each.accept(last.lot.rows());
@@ -103,10 +112,11 @@ public final class EventRows {
     /** Refuses the post as a new table with this spec and its schema would, and otherwise counts its rows. */
     public static long rehearse(EventPost post, PartitionSpec spec, LongConsumer memory) {
         Columns columns = new Columns(spec.schema(), spec.schema().highestFieldId(), List.of(spec), Map::of);
-        EventRows rows = new EventRows(post, columns, spec, memory);
+        EventRows rows = new EventRows(post, columns, spec, memory, new BadEvents(post));
         for (var guesses = rows.check(); !guesses.isEmpty(); guesses = rows.check()) {
-            rows = new EventRows(post, rows.columns.with(guesses, Optional.empty()), spec, memory);
+            rows = new EventRows(post, rows.columns.with(guesses, Optional.empty()), spec, memory, rows.bad);
         }
+        rows.requireGoodEvent();
         return rows.count;
     }
 
@@ -123,7 +133,19 @@ public final class EventRows {
 
     /** The post's answer, given its snapshot. It keeps no row in memory. */
     public LongFunction<Receipt> receipt() {
-        return changes.receipt(count);
+        return changes.receipt(count, bad.inOrder());
+    }
+
+    /** No table is made from bad events alone. */
+    private void requireGoodEvent() {
+        if (count == 0) {
+            throw Failure.INVALID.because(bad.firstMessage());
+        }
+    }
+
+    /** A post of several lots will be read again. */
+    private Collection<Guess> keepIfOneLot() {
+        return convert(_ -> wantsRows = false);
     }
 
     /** Keeps no rows, and so needs little memory however large the post is. */
@@ -137,9 +159,12 @@ public final class EventRows {
         try (EventReader events = open(post)) {
             Scalars scalars = new Scalars(post.options(), events.delimiter().equals(Optional.of(';')), changes);
             Reading reading = new Reading(columns, new Converter(scalars, this::hold), memory);
-            for (Event event = events.next(); event != null; event = events.next()) {
-                if (count++ == 0 && events.delimiter().isPresent()) {
+            boolean hasUncheckedHeader = events.delimiter().isPresent();
+            long index = 0;
+            for (Event event = events.next(); event != null; event = events.next(), index++) {
+                if (hasUncheckedHeader && event.problem() == null) {
                     reading.checkHeader(event);
+                    hasUncheckedHeader = false;
                 }
                 if (lotBytes > LOT_BYTES) {
                     endLot(full);
@@ -147,14 +172,31 @@ public final class EventRows {
                 if (!wantsRows && heldBytes > UNWANTED_BYTES) {
                     letRowsGo();
                 }
-                lot.add(reading.row(event), event.line());
+                if (!bad.has(index)) {
+                    add(reading, event, index);
+                }
             }
-            if (count == 0) {
+            if (index == 0) {
                 throw Failure.INVALID.because("there are no events");
             }
             countFiles();
             emptyFields = reading.emptyFields();
             return reading.guesses();
+        }
+    }
+
+    private void add(Reading reading, Event event, long index) {
+        if (event.problem() != null) {
+            bad.add(index, event.line(), Failure.INVALID.because(event.problem()));
+            return;
+        }
+        changes.beginEvent();
+        try {
+            lot.add(reading.row(event), event.line());
+            count++;
+        } catch (RequestException refusal) {
+            bad.add(index, event.line(), refusal);
+            changes.undoEvent();
         }
     }
 

@@ -150,6 +150,10 @@ final class Guess {
                 NestedField.optional(id, name, type, type instanceof Types.StringType ? textComment() : null);
         String advice = "; to keep the field as text, set types=%s:string%s"
                 .formatted(name, isEventTime ? ", and partition-by to another field or none" : "");
+        if (scalars.options().skipsBadEvents()
+                && samples.values().stream().anyMatch(sample -> fits(sample.value(), type))) {
+            return column;
+        }
         for (Sample sample : samples.values()) {
             try {
                 converter.read(sample.value(), column);

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tallyhouse.ingest.text.HalfCharacters;
 import io.tallyhouse.model.events.Receipt;
+import io.tallyhouse.model.events.RejectedEvent;
+import java.util.List;
 import java.util.function.LongFunction;
 
 /** The only two ways in which a posted value loses something. Each is counted for the reply, or else refused. */
@@ -11,6 +13,8 @@ final class ValueChanges {
     private final boolean refuses;
     private long truncatedTimes;
     private long replacedTexts;
+    private long earlierTimes;
+    private long earlierTexts;
 
     ValueChanges(boolean refuses) {
         this.refuses = refuses;
@@ -32,7 +36,18 @@ final class ValueChanges {
         return HalfCharacters.replaced(text);
     }
 
-    LongFunction<Receipt> receipt(long rows) {
-        return snapshotId -> new Receipt(snapshotId, rows, truncatedTimes, replacedTexts);
+    void beginEvent() {
+        earlierTimes = truncatedTimes;
+        earlierTexts = replacedTexts;
+    }
+
+    /** The event is left out, so none of its values has changed. */
+    void undoEvent() {
+        truncatedTimes = earlierTimes;
+        replacedTexts = earlierTexts;
+    }
+
+    LongFunction<Receipt> receipt(long rows, List<RejectedEvent> rejected) {
+        return snapshotId -> new Receipt(snapshotId, rows, truncatedTimes, replacedTexts, rejected);
     }
 }

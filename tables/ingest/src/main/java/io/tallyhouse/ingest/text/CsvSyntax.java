@@ -113,25 +113,29 @@ final class CsvSyntax implements EventReader.Syntax {
                 continue;
             }
             if (!header.isEmpty()) {
-                checkAgainstHeader(record);
-                return record;
+                return checkedAgainstHeader(record);
             }
             readHeader(record);
         }
         return null;
     }
 
-    private void checkAgainstHeader(Event record) {
+    private Event checkedAgainstHeader(Event record) {
         if (record.fields().size() != header.size()) {
-            throw Failure.INVALID.because("line %d has %d cells, but the header has %d%s"
+            String problem = "line %d has %d cells, but the header has %d%s"
                     .formatted(
                             record.line(),
                             record.fields().size(),
                             header.size(),
-                            events == 0 || header.size() == 1 ? "; " + TITLE_ADVICE : ""));
+                            events == 0 || header.size() == 1 ? "; " + TITLE_ADVICE : "");
+            if (records.line() > record.line() + 1) {
+                // Its quotes may be stray ones, with good records between them.
+                throw Failure.INVALID.because(problem + "; if quotes are ordinary text in this file, set quote=none");
+            }
+            return Event.unreadable(record.line(), problem);
         }
         if (header.size() > 1 && record.fields().stream().allMatch(CsvSyntax::repeatsItsName)) {
-            throw Failure.INVALID.because("line %d repeats the header".formatted(record.line()));
+            return Event.unreadable(record.line(), "line %d repeats the header".formatted(record.line()));
         }
         if (!delimiterIsKnown
                 && !records.lastHadQuotes()
@@ -139,6 +143,7 @@ final class CsvSyntax implements EventReader.Syntax {
                 && !IDENTIFIER.matcher(header.getFirst()).matches()) {
             throw notAHeader(record, "has a possible delimiter, and the first line has none");
         }
+        return record;
     }
 
     private static RequestException notAHeader(Event record, String evidence) {

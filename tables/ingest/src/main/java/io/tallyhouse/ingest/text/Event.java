@@ -18,9 +18,22 @@ public final class Event {
     private final long line;
     private final List<Field> fields = new ArrayList<>();
     private long chars;
+    private @Nullable String problem;
 
     public Event(long line) {
         this.line = line;
+    }
+
+    /** Stands for text that is no event, and after which the next event can still be found. */
+    static Event unreadable(long line, String problem) {
+        Event event = new Event(line);
+        event.problem = problem;
+        return event;
+    }
+
+    /** Null if it could be read, as it always could unless bad events are skipped. */
+    public @Nullable String problem() {
+        return problem;
     }
 
     public long line() {

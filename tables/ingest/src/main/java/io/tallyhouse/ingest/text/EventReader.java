@@ -44,9 +44,11 @@ public final class EventReader implements AutoCloseable {
     }
 
     private final Syntax syntax;
+    private final boolean skipsBadEvents;
 
     /** @param maxBytes the most text that it may hold, once it is unzipped */
     public EventReader(InputStream bytes, EventOptions options, long maxBytes) {
+        skipsBadEvents = options.skipsBadEvents();
         try {
             BufferedReader text = new BufferedReader(decoded(limited(unzipped(bytes), maxBytes), options.charset()));
             for (int line = 0; line < options.skippedLines(); line++) {
@@ -54,8 +56,8 @@ public final class EventReader implements AutoCloseable {
             }
             // Empty lines in their place keep the others' numbers.
             Reader numbered = new SequenceReader(Reader.of("\n".repeat(options.skippedLines())), text);
-            syntax = isJson(text, options.format())
-                    ? new JsonSyntax(numbered)
+            syntax = !options.eventsPath().isEmpty() || isJson(text, options.format())
+                    ? new JsonEvents(numbered, options)
                     : new CsvSyntax(numbered, delimiter(text, options), options);
         } catch (IOException problem) {
             throw unreadable(1, problem);
@@ -65,7 +67,11 @@ public final class EventReader implements AutoCloseable {
     /** Null after the last one. */
     public @Nullable Event next() {
         try {
-            return syntax.next();
+            Event event = syntax.next();
+            if (event != null && event.problem() != null && !skipsBadEvents) {
+                throw Failure.INVALID.because(event.problem());
+            }
+            return event;
         } catch (IOException problem) {
             throw unreadable(syntax.line(), problem);
         }
@@ -172,19 +178,17 @@ public final class EventReader implements AutoCloseable {
         return seen.stream().findAny();
     }
 
+    static String describe(JsonProcessingException bad) {
+        return PARSER_ADVICE.matcher(bad.getOriginalMessage()).replaceFirst("");
+    }
+
     private static RequestException unreadable(long line, IOException problem) {
         return Failure.INVALID.because(
                 switch (problem) {
                     case CharacterCodingException _ ->
                         "line %d or a later one has bytes that are not text in the charset, UTF-8 unless you set another, such as charset=windows-1252"
                                 .formatted(line);
-                    case JsonProcessingException bad ->
-                        "line %d: %s"
-                                .formatted(
-                                        line,
-                                        PARSER_ADVICE
-                                                .matcher(bad.getOriginalMessage())
-                                                .replaceFirst(""));
+                    case JsonProcessingException bad -> "line %d: %s".formatted(line, describe(bad));
                     default ->
                         "the events are cut short or damaged near line %d: %s"
                                 .formatted(line, Objects.requireNonNullElse(problem.getMessage(), "unexpected end"));

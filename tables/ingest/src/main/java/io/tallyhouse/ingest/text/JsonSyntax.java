@@ -8,7 +8,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.tallyhouse.ingest.text.Value.Kind;
-import io.tallyhouse.model.Failure;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
@@ -16,8 +15,8 @@ import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Objects one after another, or in an array. */
-public final class JsonSyntax implements EventReader.Syntax {
+/** Reads values of JSON as they were spelt. */
+public final class JsonSyntax {
     private static final JsonFactory JSON = JsonFactory.builder()
             // A table of names that all parsers share would let one tenant's names slow another's.
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
@@ -27,10 +26,10 @@ public final class JsonSyntax implements EventReader.Syntax {
                     .build())
             .build();
 
-    private final JsonParser parser;
+    private JsonSyntax() {}
 
-    JsonSyntax(Reader text) throws IOException {
-        parser = JSON.createParser(new SurrogateEscapes(text));
+    static JsonParser parser(Reader text) throws IOException {
+        return JSON.createParser(text);
     }
 
     /** Reads text that should be one JSON value; {@link IllegalArgumentException} if it is not. */
@@ -62,39 +61,7 @@ public final class JsonSyntax implements EventReader.Syntax {
         }
     }
 
-    @Override
-    public @Nullable Event next() throws IOException {
-        JsonToken token = parser.nextToken();
-        while (token == JsonToken.END_ARRAY
-                || (token == JsonToken.START_ARRAY
-                        && parser.getParsingContext().getParent().inRoot())) {
-            token = parser.nextToken();
-        }
-        if (token == null) {
-            return null;
-        }
-        Event event = new Event(parser.currentTokenLocation().getLineNr());
-        if (token != JsonToken.START_OBJECT) {
-            throw Failure.INVALID.because("line %d: an event must be a JSON object".formatted(event.line()));
-        }
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-            parser.nextToken();
-            event.add(name, value(parser));
-        }
-        return event;
-    }
-
-    @Override
-    public long line() {
-        return parser.currentLocation().getLineNr();
-    }
-
-    @Override
-    public void close() throws IOException {
-        parser.close();
-    }
-
-    private static @Nullable Value value(JsonParser parser) throws IOException {
+    static @Nullable Value value(JsonParser parser) throws IOException {
         return switch (parser.currentToken()) {
             case VALUE_NULL -> null;
             case VALUE_TRUE, VALUE_FALSE -> new Value(Kind.BOOLEAN, parser.getText());

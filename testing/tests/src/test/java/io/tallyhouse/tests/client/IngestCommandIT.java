@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Queries;
@@ -31,7 +34,9 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -131,6 +136,51 @@ class IngestCommandIT {
                         "Record(Total, 2)",
                         "Record(null, null)",
                         "Record(monitor 27\", null)");
+    }
+
+    @Test
+    void badEventsAreNamedByTheirPlacesInTheFile() throws IOException {
+        Path lines = Files.writeString(
+                files.resolve("events.jsonl"), "{\"id\":1}\n\n{\"id\":\n{\"id\":\"anon\"}\n{\"id\":2}\n{");
+        Path batch = Files.writeString(files.resolve("batch.json"), "{\"batch\":[{\"id\":3},{\"id\":4}],\"sentAt\":1}");
+
+        CommandRun run = ingest(lines, "--create --partition-by=none --part-chars=1 -o on-error=skip");
+        ingest(batch, "--part-chars=1 -o events-path=batch").lines();
+
+        JsonNode summary = RestJson.MAPPER.readTree(run.lines().getFirst());
+        assertThat(summary.findValuesAsText("line")).containsExactly("3", "4", "6");
+        assertThat(summary.findValuesAsText("index")).containsExactly("1", "2", "4");
+        assertThat(run.err()).contains("Left out line 4, field 'id'");
+        assertThat(rows()).containsExactlyInAnyOrder("Record(1)", "Record(2)", "Record(3)", "Record(4)");
+    }
+
+    @Test
+    void aResendNamesTheSameBadEventsWhateverHasBecomeOfTheTable() throws Exception {
+        var events = tenant.events(NAME).with("on-error", "skip");
+        var creating = events.with("create", "true");
+        assertThatThrownBy(() -> creating.post("{\"at\":")).hasMessageContaining("line 1");
+        assertThat(creating.post("{\"at\":\"2027-01-05T12:00:00Z\",\"id\":1,\"n\":1}\n{\"at\":\"soon\"}")
+                        .rejected())
+                .hasSize(1);
+        Map<UUID, String> posts = Map.of(
+                UUIDUtil.generateUuidV7(), "{\"id\":2}\n{\"id\":\"anon\"}",
+                UUIDUtil.generateUuidV7(), "{\"id\":\"anon\"}",
+                UUID.randomUUID(), "{\"n\":3}");
+        Map<UUID, Receipt> sending =
+                Maps.transformEntries(posts, (key, text) -> events.post(text.getBytes(UTF_8), key));
+        Map<UUID, Receipt> first = new HashMap<>(sending);
+
+        for (String change : List.of("DROP id", "ADD id VARCHAR", "DROP n")) {
+            tenant.queries().run("ALTER TABLE %s %s".formatted(NAME, change));
+        }
+        CLUSTER.nodes().getFirst().kill();
+        CLUSTER.restartAndSettle();
+
+        assertThat(first.values())
+                .extracting(Receipt::rows, receipt -> receipt.rejected().size())
+                .containsExactlyInAnyOrder(tuple(1L, 1), tuple(0L, 1), tuple(1L, 0));
+        assertThat(new HashMap<>(sending)).isEqualTo(first);
+        assertThat(rows()).hasSize(3);
     }
 
     @Test
