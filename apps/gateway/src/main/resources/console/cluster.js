@@ -11,6 +11,7 @@ const TROUBLES = {
   "store.disk.full": "disk full",
   "disk.flush.stuck": "flush stuck",
   "store.disk.failing": "disk failing",
+  "cluster.node.slow": "slow",
   "store.recovering": "store catching up",
   "replication.groups.waiting": "replicas waiting",
   "store.copies.wanted": "lacks copies",

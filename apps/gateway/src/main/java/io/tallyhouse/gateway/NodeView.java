@@ -14,6 +14,7 @@ import java.util.function.Supplier;
  * What the gateway asks of the node that it runs in.
  *
  * @param ready whether the node should be sent requests
+ * @param slow whether it is far slower than its peers
  * @param stopped why parts on this node do not serve, if any
  * @param clusterStatus may block
  * @param prometheusText the reply to {@code GET /metrics}
@@ -22,6 +23,7 @@ public record NodeView(
         Cluster cluster,
         Groups groups,
         BooleanSupplier ready,
+        BooleanSupplier slow,
         Supplier<List<String>> stopped,
         Supplier<ClusterReport> clusterStatus,
         Supplier<String> prometheusText) {

@@ -89,6 +89,7 @@ public record StorageAccess(
                 .filter(node -> node.roles().contains(Role.STORE) || node.id().equals(nodeId))
                 .sorted(Comparator.<ClusterNode, Boolean>comparing(node -> !isReachable.test(node.id()))
                         .thenComparing(node -> !node.isActive())
+                        .thenComparing(node -> cluster.slowNodes().contains(node.id()))
                         .thenComparing(node -> !node.id().equals(nodeId)))
                 .map(node -> node.s3Url().toString())
                 .toList();

@@ -108,7 +108,7 @@ public final class TestGateway implements AutoCloseable {
                 new OperatorTokens(List.of(ADMIN_TOKEN)));
         gateway = Gateway.create(
                 backend,
-                new NodeView(cluster, groups, () -> true, List::of, cluster::status, () -> "up 1\n"),
+                new NodeView(cluster, groups, () -> true, () -> false, List::of, cluster::status, () -> "up 1\n"),
                 new Gateway.Security(SECRET, guard, permits, Tls.NONE),
                 Stream.concat(
                                 Stream.of(new QueryRoutes(

@@ -151,9 +151,11 @@ public final class Node implements AutoCloseable {
         StoreService store = own(StoreService.start(directory.store(), transport, cluster, settings, clock, metrics));
         Gauge.builder("cluster.map.unsaved", () -> cluster.cannotSaveMap() ? 1 : 0)
                 .register(metrics);
-        Gauge.builder("tallyhouse.parts.stopped", () -> cluster.ownStoppages().size())
+        Gauge.builder("cluster.node.slow", () -> isSlow(cluster) ? 1 : 0).register(metrics);
+Gauge.builder("tallyhouse.parts.stopped", () -> cluster.ownStoppages().size())
                 .register(metrics);
-        serve(cluster, replication.groups(), store, transport, secrets, hasRun && !replication.diskWasProvenCurrent());
+        NodeProbes probes = own(new NodeProbes(transport, directory, store, config.self().roles(), metrics));
+serve(cluster, replication.groups(), store, transport, secrets, probes, hasRun && !replication.diskWasProvenCurrent());
         if (settings.get(GatewaySettings.BALANCED_S3_URL).isPresent()) {
             started.register(this::giveNotice);
         }
@@ -193,8 +195,7 @@ public final class Node implements AutoCloseable {
             Groups direct,
             StoreService store,
             Transport transport,
-            NodeSecurity secrets,
-            boolean mayBeABackup)
+            NodeSecurity secrets, NodeProbes probes, boolean mayBeABackup)
             throws IOException {
         Admission admission = new Admission(settings, System::nanoTime, metrics);
         AdmissionTimers pulse = own(new AdmissionTimers(admission));
@@ -232,7 +233,7 @@ public final class Node implements AutoCloseable {
                 own(new Ingest(catalog, objects, Admission::runOnBehalfOf, admission::runInTurn, settings, metrics));
         LocalQueryService queries = queryService(new QueryLedgers(groups, shardCount), objects, transport, cluster);
         NodeQueries sql = own(new NodeQueries(config, security, clock));
-        own(cluster.attach(new NodeParts(store, shards, queries::runningHere, metrics, config)));
+        own(cluster.attach(new NodeParts(store, shards, queries::runningHere, probes, metrics, config)));
         Backend backend = new Backend(
                 catalog,
                 home,
@@ -309,6 +310,7 @@ public final class Node implements AutoCloseable {
                 cluster,
                 groups,
                 () -> isReady(cluster, store),
+() -> isSlow(cluster),
                 cluster::stoppedForRequests,
                 cluster::status,
                 metrics::scrape);
@@ -325,7 +327,11 @@ public final class Node implements AutoCloseable {
                         .isPresent();
     }
 
-    /** The file is read again, so that a cluster of one can grow without a restart. */
+    private boolean isSlow(ClusterService cluster) {
+return cluster.slowNodes().contains(config.self().id());
+}
+
+/** The file is read again, so that a cluster of one can grow without a restart. */
     private ClusterNode newMember(String id, Map<String, String> fields) {
         if (config.members().size() == 1) {
             try {

@@ -1,5 +1,6 @@
 package io.tallyhouse.server;
 
+import java.time.Duration;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,11 +26,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /** What the rest of a node tells the cluster. */
-record NodeParts(StoreService store, TableShards tables, IntSupplier queries, MeterRegistry metrics, NodeConfig config)
+record NodeParts(StoreService store, TableShards tables, IntSupplier queries, NodeProbes probes, MeterRegistry metrics, NodeConfig config)
         implements LocalParts {
     /** Of a metric with several tags, the worst is given, and also each chore's. */
     private static final List<String> FIGURES = List.of(
             "cluster.map.unsaved",
+"cluster.node.slow",
             "disk.flush.stuck",
             "replication.disk.full",
             "replication.disk.failing",
@@ -61,6 +63,11 @@ record NodeParts(StoreService store, TableShards tables, IntSupplier queries, Me
     }
 
     @Override
+public Map<String, Duration> lateness() {
+return probes.lateness();
+}
+
+@Override
     public int work() {
         return queries.getAsInt();
     }

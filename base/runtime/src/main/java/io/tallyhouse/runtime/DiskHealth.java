@@ -1,9 +1,11 @@
 package io.tallyhouse.runtime;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The age of one disk's oldest unfinished I/O, which shows a disk that hangs and one that fails alike. Work that has
@@ -20,12 +22,21 @@ public final class DiskHealth {
 
         @Override
         public void close() {
+            if (equals(probe)) {
+                lastProbeTook = age();
+            }
             unfinished.remove(this);
+        }
+
+        private Duration age() {
+            return Duration.ofNanos(nanoTime.getAsLong() - beganNanos);
         }
     }
 
     private final LongSupplier nanoTime;
     private final Set<Io> unfinished = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable Io probe;
+    private volatile Duration lastProbeTook = Duration.ZERO;
 
     public DiskHealth(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
@@ -35,6 +46,21 @@ public final class DiskHealth {
         Io io = new Io();
         unfinished.add(io);
         return io;
+    }
+
+    /** For a {@link DiskProbe}, whose work is the same on every disk, so that their times can be compared. */
+    Io beginProbe() {
+        Io io = begin();
+        probe = io;
+        return io;
+    }
+
+    /** How long the last probe took, or the present one if that has taken longer. */
+    public Duration lateness() {
+        Io latest = probe;
+        return latest != null && unfinished.contains(latest)
+                ? Comparators.max(latest.age(), lastProbeTook)
+                : lastProbeTook;
     }
 
     public Duration oldestUnfinished() {

@@ -39,7 +39,7 @@ public final class DiskProbe implements Closeable {
 
     private void run() {
         do {
-            try (DiskHealth.Io _ = health.begin()) {
+            try (DiskHealth.Io _ = health.beginProbe()) {
                 while (!probe()) {
                     if (isClosedAfterPause()) {
                         return;

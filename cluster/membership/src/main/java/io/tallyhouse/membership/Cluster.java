@@ -1,5 +1,6 @@
 package io.tallyhouse.membership;
 
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** This node's copy of the cluster map. It is kept on disk, so requests go on while the root group is down. */
@@ -8,4 +9,9 @@ public interface Cluster {
 
     /** Calls {@code listener} with the present map, then with each newer one. */
     void watch(Consumer<ClusterMap> listener);
+
+/** The few nodes that are far slower than the rest, and should be given no work that another can do. It is cheap. */
+default Set<String> slowNodes() {
+return Set.of();
+}
 }

@@ -1,5 +1,7 @@
 package io.tallyhouse.membership;
 
+import java.util.concurrent.TimeUnit;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -54,6 +56,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
     private final Reconciler reconciler;
     private final Conditions conditions;
     private final Survey survey;
+private final Slowness slowness;
     private volatile Optional<LocalParts> parts = Optional.empty();
 
     private ClusterService(
@@ -65,6 +68,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
             Settings settings) {
         this.self = transport.self();
         this.keeper = keeper;
+this.slowness = new Slowness(self, liveness);
         this.mapAtStart = keeper.map();
         this.root = new Root(groups, keeper, new Gossip(transport, keeper, liveness, threads));
         this.reconciler = new Reconciler(
@@ -121,7 +125,12 @@ public final class ClusterService implements Cluster, AutoCloseable {
         keeper.watch(listener);
     }
 
-    /** What this node's disk had before it heard from any other. */
+    @Override
+public Set<String> slowNodes() {
+return liveness.slow();
+}
+
+/** What this node's disk had before it heard from any other. */
     public ClusterMap mapAtStart() {
         return mapAtStart;
     }
@@ -197,11 +206,12 @@ public final class ClusterService implements Cluster, AutoCloseable {
                 keeper.topology().groups(),
                 keeper.topology().openShards(),
                 keeper.topology().established()));
-        LeaderBalancer leaders = new LeaderBalancer(self, root.groups(), survey.replicas(), rates::latest);
+        LeaderBalancer leaders = new LeaderBalancer(self, root.groups(), survey.replicas(), rates::latest, liveness);
         repeat(ROUND, this::beat);
         repeat(ROUND, this::learnIdentity);
         repeat(ROUND, new Controller(root, survey.replicas(), survey.planner())::runRound);
         repeat(SLOW_ROUND, () -> leaders.runRound(keeper.topology().groups()));
+repeat(ROUND, () -> leaders.resignIfSlow(keeper.topology().groups()));
         repeat(SLOW_ROUND, reconciler::retireUnwanted);
         StoppageLog log = new StoppageLog();
         repeat(SLOW_ROUND, () -> log.runRound(Stoppages.explain(ownStoppages())));
@@ -220,11 +230,13 @@ public final class ClusterService implements Cluster, AutoCloseable {
         liveness.listened(ROUND, members);
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setMapVersion(map.version())
+.setSlow(slowness.judge(ROUND))
                 .putAllCommandsPerSecond(rates.advance(ROUND, root.groups().ledHere()));
         parts.ifPresent(local -> heartbeat
                 .setFit(local.isFit())
                 .setFull(local.isFull())
                 .setWork(local.work())
+.putAllLatenessUs(Maps.transformValues(local.lateness(), TimeUnit.MICROSECONDS::convert))
                 .putAllCompletePlacementGroups(local.completePlacementGroups())
                 .addAllAwaitedHolders(local.awaitedHolders())
                 .putAllFigures(local.figures()));

@@ -1,5 +1,10 @@
 package io.tallyhouse.membership;
 
+import java.util.ArrayDeque;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhouse.membership.wire.Heartbeat;
@@ -10,15 +15,25 @@ import java.util.Map;
 
 /** What each member last said, and for how long this node has listened without hearing more. Thread-safe. */
 public final class Liveness {
-    private static final Duration UP_WITHIN = Duration.ofSeconds(3);
+    static final int REMEMBERED_BEATS = 20;
 
-    private final Map<String, Heartbeat> latest = new HashMap<>();
+private static final Duration UP_WITHIN = Duration.ofSeconds(3);
+
+    private final Map<String, Deque<Heartbeat>> latest = new HashMap<>();
     private final Map<String, Duration> silences = new HashMap<>();
     private final Map<String, Duration> sinceFit = new HashMap<>();
+private volatile Set<String> slow = Set.of();
 
     synchronized void hear(String node, Heartbeat heartbeat) {
-        latest.put(node, heartbeat);
-        silences.put(node, Duration.ZERO);
+        Deque<Heartbeat> beats = latest.computeIfAbsent(node, _ -> new ArrayDeque<>());
+beats.addLast(heartbeat);
+if (beats.size() > REMEMBERED_BEATS) {
+beats.removeFirst();
+}
+silences.put(node, Duration.ZERO);
+if (heartbeat.getSlow() != slow.contains(node)) {
+findSlow();
+}
         if (heartbeat.getFit()) {
             sinceFit.put(node, Duration.ZERO);
         }
@@ -30,8 +45,23 @@ public final class Liveness {
         for (Map<String, Duration> times : List.of(silences, sinceFit)) {
             times.keySet().retainAll(members);
             members.forEach(node -> times.merge(node, round, Duration::plus));
-        }
-    }
+}
+findSlow();
+}
+
+/** The nodes that are up and say that they are slow. It takes no lock. */
+public Set<String> slow() {
+return slow;
+}
+
+synchronized List<String> up() {
+return latest.keySet().stream().filter(this::isUp).toList();
+}
+
+/** What the node's latest heartbeats said of one probe, newest first. */
+synchronized LongStream latenessUs(String node, String probe) {
+return List.copyOf(latest.getOrDefault(node, new ArrayDeque<>())).reversed().stream().mapToLong(beat -> beat.getLatenessUsOrDefault(probe, 0));
+}
 
     public synchronized Duration silence(String node) {
         return silences.getOrDefault(node, Duration.ZERO);
@@ -52,7 +82,7 @@ public final class Liveness {
 
     /** A node that is not up says nothing. */
     public synchronized Heartbeat of(String node) {
-        return isUp(node) ? requireNonNull(latest.get(node)) : Heartbeat.getDefaultInstance();
+        return isUp(node) ? requireNonNull(latest.get(node)).getLast() : Heartbeat.getDefaultInstance();
     }
 
     /** Whether the node, knowing this version of the map, runs no queries; or is down, and so cannot. */
@@ -66,4 +96,8 @@ public final class Liveness {
                 .max()
                 .orElse(0);
     }
+
+private void findSlow() {
+slow = up().stream().filter(node -> of(node).getSlow()).collect(Collectors.toUnmodifiableSet());
+}
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.membership;
 
+import java.time.Duration;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
 import java.util.List;
@@ -15,7 +16,10 @@ public interface LocalParts {
     /** Whether the node lacks room, which moving groups off it would give it. */
     boolean isFull();
 
-    /** How many queries a drain must still wait for. */
+    /** How long work has waited since the last call, by what it waits for. Nodes are compared on each that they share. */
+Map<String, Duration> lateness();
+
+/** How many queries a drain must still wait for. */
     int work();
 
     /** By moving placement group: the epoch in which this node has all of its rows and bytes. */

@@ -1,5 +1,6 @@
 package io.tallyhouse.membership;
 
+import java.time.Duration;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
 import java.util.List;
@@ -20,6 +21,11 @@ final class FitParts implements LocalParts {
     }
 
     @Override
+public Map<String, Duration> lateness() {
+return Map.of();
+}
+
+@Override
     public int work() {
         return 0;
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import io.tallyhouse.runtime.DiskHealth;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -138,7 +139,11 @@ final class Holder {
         return disk.isWritable();
     }
 
-    Map<Integer, Long> completeGroups() {
+    DiskHealth diskHealth() {
+return disk.health();
+}
+
+Map<Integer, Long> completeGroups() {
         return recovery.isCaughtUp() ? arrivals.complete() : Map.of();
     }
 

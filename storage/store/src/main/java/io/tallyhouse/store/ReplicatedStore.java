@@ -72,7 +72,9 @@ public final class ReplicatedStore implements ObjectStore {
 
     @Override
     public HomeGroups homeGroups() {
-        return coordinator.placement().homeGroupsOf(coordinator.peers().self());
+        return coordinator
+                .placement()
+                .homeGroupsOf(coordinator.peers().self(), coordinator.peers().slowNodes());
     }
 
     @Override

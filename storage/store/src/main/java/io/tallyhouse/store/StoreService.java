@@ -1,5 +1,6 @@
 package io.tallyhouse.store;
 
+import io.tallyhouse.runtime.DiskHealth;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.membership.Cluster;
 import io.tallyhouse.membership.Role;
@@ -42,7 +43,8 @@ public final class StoreService implements AutoCloseable {
             InstantSource clock,
             MeterRegistry meters) {
         Coordinator coordinator = Coordinator.create(transport, Placement.following(cluster), settings, clock);
-        Holder holder = null;
+        coordinator.peers().avoid(cluster::slowNodes);
+Holder holder = null;
         if (cluster.map()
                 .node(transport.self())
                 .filter(node -> node.roles().contains(Role.STORE))
@@ -70,7 +72,12 @@ public final class StoreService implements AutoCloseable {
         return holder == null || holder.isWritable();
     }
 
-    /** By moving placement group: the epoch in which this node has all of its rows and bytes. */
+    /** Empty if this node holds no copies. */
+public Optional<DiskHealth> diskHealth() {
+return Optional.ofNullable(holder).map(Holder::diskHealth);
+}
+
+/** By moving placement group: the epoch in which this node has all of its rows and bytes. */
     public Map<Integer, Long> completeGroups() {
         return holder == null ? Map.of() : holder.completeGroups();
     }

@@ -150,7 +150,10 @@ public record StatusReport(ClusterStatus status) {
                         troubles.add(trouble);
                     }
                 });
-        if (node.figures().getOrDefault("store.repair.backlog.age.seconds", 0.0) > USUAL_REPAIR_SECONDS) {
+        if (node.figures().getOrDefault("cluster.node.slow", 0.0) > 0) {
+troubles.add("slow");
+}
+if (node.figures().getOrDefault("store.repair.backlog.age.seconds", 0.0) > USUAL_REPAIR_SECONDS) {
             troubles.add("partners behind");
         }
         return troubles;

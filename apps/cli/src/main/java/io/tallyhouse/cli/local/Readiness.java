@@ -1,5 +1,6 @@
 package io.tallyhouse.cli.local;
 
+import io.tallyhouse.gateway.admin.NodeRoutes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -91,7 +92,7 @@ final class Readiness implements AutoCloseable {
                 .timeout(TIMEOUT)
                 .build();
         HttpResponse<String> reply = http.send(request, HttpResponse.BodyHandlers.ofString());
-        if (reply.statusCode() != 200) {
+        if (reply.statusCode() != 200 && !reply.body().contains(NodeRoutes.ONLY_SLOW)) {
             throw new IOException(url + " answered " + reply.statusCode());
         }
         return reply.body();

@@ -18,17 +18,20 @@ public final class UploadRoutes {
     private final Cache<String, HomeGroups> homesByAuthority =
             CacheBuilder.newBuilder().expireAfterWrite(MEMORY).build();
 
-    /** One at random of those that may be the home of the location's key, or of all if none is. */
+    /** One at random of those that may be the home of the location's key, or else of those that are the home of any. A slow node is the home of none. */
     public URI frontFor(List<URI> fronts, String location) {
         int keyHash = HomeGroups.hashOf(location.substring(TableId.BUCKET_URI.length()));
         List<URI> likely = new ArrayList<>();
+        List<URI> others = new ArrayList<>();
         for (URI front : fronts) {
             HomeGroups home = homesByAuthority.getIfPresent(front.getRawAuthority());
             if (home == null || home.has(keyHash)) {
                 likely.add(front);
+            } else if (!home.isEmpty()) {
+                others.add(front);
             }
         }
-        List<URI> choices = likely.isEmpty() ? fronts : likely;
+        List<URI> choices = !likely.isEmpty() ? likely : others.isEmpty() ? fronts : others;
         return choices.get(ThreadLocalRandom.current().nextInt(choices.size()));
     }
 

@@ -23,6 +23,9 @@ import java.util.TreeMap;
 
 /** Health, metrics and the state of the cluster. */
 public record NodeRoutes(NodeView node) implements RouteSet {
+/** Why {@code /health} refuses on a node that is whole, for a caller that waits for just that. */
+public static final String ONLY_SLOW = "this node is ready, but far slower than its peers";
+
     @Override
     public void addTo(Routes routes) {
         routes.anyone(GET, "/health", _ -> health());
@@ -44,7 +47,10 @@ public record NodeRoutes(NodeView node) implements RouteSet {
         if (!node.ready().getAsBoolean()) {
             throw Failure.UNAVAILABLE.because("this node is not ready");
         }
-        return Response.json(Json.object().put("status", "ready"));
+        if (node.slow().getAsBoolean()) {
+throw Failure.UNAVAILABLE.because(ONLY_SLOW);
+}
+return Response.json(Json.object().put("status", "ready"));
     }
 
     private Response cluster() {

@@ -63,6 +63,10 @@ public final class HomeGroups {
         return home.get(groupOf(keyHash, count));
     }
 
+    public boolean isEmpty() {
+        return home.isEmpty();
+    }
+
     public String text() {
         return count + ":" + BITS.encode(home.toByteArray());
     }

@@ -126,7 +126,7 @@ final class Balancer {
                         && loads.isWorthShifting(kind.traffic().applyAsDouble(group), leaver, next));
     }
 
-    /** The least loaded node in the least used zone; none while a node that stays is down. */
+    /** The least loaded node in the least used zone, and a slow one last; none while a node that stays is down. */
     private Optional<String> successor(int group, @Nullable String leaver) {
         List<String> staying = staying(group, leaver);
         if (!staying.stream().allMatch(conditions::isUp)) {
@@ -137,6 +137,7 @@ final class Balancer {
                 .map(ClusterNode::id)
                 .filter(node -> !groups.get(group).target().contains(node))
                 .min(Comparator.<String>comparingLong(node -> neighbours(node, staying))
+                        .thenComparing(conditions::isSlow)
                         .thenComparingDouble(loads::of));
     }
 

@@ -35,7 +35,11 @@ public record Conditions(Liveness liveness, Duration replaceAfter) {
         return node.isActive() && liveness.of(node.id()).getFit();
     }
 
-    boolean isFull(String node) {
+    boolean isSlow(String node) {
+return liveness.slow().contains(node);
+}
+
+boolean isFull(String node) {
         return liveness.of(node).getFull();
     }
 

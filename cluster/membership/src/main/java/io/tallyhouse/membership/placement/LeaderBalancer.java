@@ -1,6 +1,7 @@
 package io.tallyhouse.membership.placement;
 
 import io.tallyhouse.membership.Assignment;
+import io.tallyhouse.membership.Liveness;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.Groups;
@@ -9,13 +10,14 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntToDoubleFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Hands each group that this node leads back to its preferred leader. Those are spread evenly, so nodes need not agree
- * on anything but the map, and the root group need not be up.
+ * on anything but the map, and the root group need not be up. A slow node is handed nothing, and hands on what it has.
  */
 public final class LeaderBalancer {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderBalancer.class);
@@ -32,10 +34,14 @@ public final class LeaderBalancer {
     private final Groups groups;
     private final Replicas replicas;
     private final IntToDoubleFunction commandsPerSecond;
+    private final Liveness liveness;
     private Set<Integer> readyLastRound = Set.of();
     private long restUntilNanos = System.nanoTime();
+    private int resignations;
 
-    public LeaderBalancer(String self, Groups groups, Replicas replicas, IntToDoubleFunction commandsPerSecond) {
+    public LeaderBalancer(
+            String self, Groups groups, Replicas replicas, IntToDoubleFunction commandsPerSecond, Liveness liveness) {
+        this.liveness = liveness;
         this.commandsPerSecond = commandsPerSecond;
         this.self = self;
         this.groups = groups;
@@ -52,7 +58,7 @@ public final class LeaderBalancer {
                             ? assignments.get(group).members().getFirst()
                             : self;
             try {
-                if (!preferred.equals(self) && isHealthy(group)) {
+                if (!preferred.equals(self) && !liveness.slow().contains(preferred) && isHealthy(group)) {
                     ready.add(group);
                     if (readyLastRound.contains(group) && restUntilNanos - startNanos <= SLACK.toNanos()) {
                         Futures.await(replicas.transferLeadership(group, preferred));
@@ -64,6 +70,22 @@ public final class LeaderBalancer {
             }
         }
         readyLastRound = ready;
+    }
+
+    /** All groups go at once, since each exchange with a slow node takes long. Those that fail are left for the next call. */
+    public void resignIfSlow(List<Assignment> assignments) {
+        if (!liveness.slow().contains(self)) {
+            return;
+        }
+        int turn = resignations++;
+        for (int group : new TreeSet<>(groups.ledHere()).headSet(assignments.size())) {
+            List<String> successors = assignments.get(group).everyone().stream()
+                    .filter(node -> liveness.isUp(node) && !liveness.slow().contains(node))
+                    .toList();
+            if (!successors.isEmpty()) {
+                var _ = replicas.transferLeadership(group, successors.get(Math.floorMod(turn++, successors.size())));
+            }
+        }
     }
 
     private void restAfter(int group, long startNanos) {

@@ -14,15 +14,18 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /** Calls to store nodes. A call to this node skips the transport. */
 public final class Peers {
     private static final long SHUN_NANOS = 1_000_000_000;
     private static final int SHUNNED = 1 << 30;
+    private static final int SLOW = 1 << 29;
     private static final int SMALL_WRITE_BYTES = 32 << 10;
     private static final Duration LEAST_CALL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -41,6 +44,7 @@ public final class Peers {
     private final BallotClock ballots;
     private final Duration callTimeout;
     private final Map<String, Health> health = new ConcurrentHashMap<>();
+    private volatile Supplier<Set<String>> slowNodes = Set::of;
     private volatile BiFunction<String, Request, CompletableFuture<Response>> local =
             (_, _) -> CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("the store is starting"));
 
@@ -57,6 +61,14 @@ public final class Peers {
 
     public boolean isConnected(String node) {
         return transport.isConnected(node);
+    }
+
+    public void avoid(Supplier<Set<String>> slow) {
+        slowNodes = slow;
+    }
+
+    public Set<String> slowNodes() {
+        return slowNodes.get();
     }
 
     /** Answers this node's calls and the others' with {@code handler}, which must not block. */
@@ -103,12 +115,15 @@ public final class Peers {
         return replies;
     }
 
-    /** This node first, then those with the fewest calls unanswered, and last any that has just failed one. */
+    /** This node first, then those with the fewest calls unanswered, then slow ones, and last any that has just failed one. */
     public Iterator<String> bestFirst(List<String> nodes) {
         List<Ranked> ranked = new ArrayList<>(nodes.size());
         for (String node : nodes) {
-            ranked.add(
-                    new Ranked(node, node.equals(self()) ? -1 : healthOf(node).cost()));
+            ranked.add(new Ranked(
+                    node,
+                    node.equals(self())
+                            ? -1
+                            : healthOf(node).cost() + (slowNodes().contains(node) ? SLOW : 0)));
         }
         ranked.sort(Comparator.comparingInt(Ranked::cost));
         return Lists.transform(ranked, Ranked::node).iterator();

@@ -28,12 +28,14 @@ public final class Placement {
 
     private static final int CONCURRENT_BATCHES = 8;
 
+    private record Home(String node, Set<String> slowNodes) {}
+
     private final List<Assignment> assignments;
     private final List<Holders> groups;
     private final Set<Holders> holderSets;
     private final Set<String> nodes;
     private final long version;
-    private final Map<String, HomeGroups> homesByNode = new ConcurrentHashMap<>();
+    private final Map<Home, HomeGroups> homes = new ConcurrentHashMap<>();
 
     public Placement(ClusterMap map) {
         assignments = map.placementGroups();
@@ -85,12 +87,16 @@ public final class Placement {
                 .collect(Collectors.toUnmodifiableSet());
     }
 
-    public HomeGroups homeGroupsOf(String node) {
-        return homesByNode.computeIfAbsent(
-                node,
+    /** A group's home is the first of its members that is not slow. */
+    public HomeGroups homeGroupsOf(String node, Set<String> slowNodes) {
+        return homes.computeIfAbsent(
+                new Home(node, slowNodes),
                 _ -> HomeGroups.of(
                         groups.size(),
-                        group -> assignments.get(group).members().getFirst().equals(node)));
+                        group -> assignments.get(group).members().stream()
+                                .filter(member -> !slowNodes.contains(member))
+                                .limit(1)
+                                .anyMatch(node::equals)));
     }
 
     public List<Holders> holderSetsOf(String node) {

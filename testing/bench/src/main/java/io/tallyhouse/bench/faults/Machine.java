@@ -12,6 +12,7 @@ import java.io.RandomAccessFile;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -81,6 +82,11 @@ public final class Machine {
         if (process.isPresent()) {
             run("sh", "-c", "kill -" + name + " " + process.get().pid());
         }
+    }
+
+    /** Until the result is closed, the node runs for a tenth of each period. */
+    public Throttle throttle(Duration period) throws IOException {
+        return new Throttle(cluster.process(id()).orElseThrow(), period);
     }
 
     public void emptyDisk() throws IOException {

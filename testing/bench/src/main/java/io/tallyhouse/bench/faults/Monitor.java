@@ -2,6 +2,7 @@ package io.tallyhouse.bench.faults;
 
 import io.tallyhouse.client.ClusterStatus;
 import io.tallyhouse.client.http.RestJson;
+import io.tallyhouse.gateway.admin.NodeRoutes;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -116,7 +117,7 @@ public final class Monitor implements AutoCloseable {
                 .timeout(TIMEOUT)
                 .build();
         HttpResponse<String> reply = http.send(request, HttpResponse.BodyHandlers.ofString());
-        if (reply.statusCode() != 200) {
+        if (reply.statusCode() != 200 && !reply.body().contains(NodeRoutes.ONLY_SLOW)) {
             throw new IOException(path + " answered " + reply.statusCode());
         }
         return reply.body();

@@ -42,7 +42,9 @@ public enum Fault {
     /** A node is added and dies for good, and its replacement is added and removed. */
     REPLACE,
     /** One node's syncs never return, and at times nor do its reads. Meanwhile a second node reboots. */
-    HUNG_DISK;
+    HUNG_DISK,
+    /** One node runs for a tenth of the time. At times a second is killed or cut off meanwhile. */
+    SLOW_NODE;
 
     /** A run that names no faults has these, so that an old seed draws what it always did. */
     public static List<Fault> basic() {

@@ -3,6 +3,7 @@ package io.tallyhouse.torture.fault;
 import io.tallyhouse.bench.faults.Impairments;
 import io.tallyhouse.bench.faults.Machine;
 import io.tallyhouse.bench.faults.Monitor;
+import io.tallyhouse.bench.faults.Throttle;
 import io.tallyhouse.cli.local.LocalCluster;
 import io.tallyhouse.torture.history.History;
 import io.tallyhouse.torture.history.HistoryEvent.DisksFull;
@@ -26,6 +27,9 @@ public final class Nemesis implements AutoCloseable {
             List.of(Duration.ofSeconds(3), Duration.ofSeconds(90), Duration.ofMinutes(20), Duration.ofDays(4));
     private static final List<Duration> SYNC_DELAYS =
             List.of(Duration.ofMillis(20), Duration.ofMillis(400), Duration.ofSeconds(3));
+    private static final List<Duration> THROTTLE_PERIODS =
+            List.of(Duration.ofMillis(100), Duration.ofMillis(300), Duration.ofSeconds(1));
+
     /** Two nodes that have been without the third for this long must each survive a reboot. */
     private static final Duration UNTIL_KEPT_OUT = Duration.ofSeconds(30);
 
@@ -148,6 +152,7 @@ public final class Nemesis implements AutoCloseable {
             case DRAIN -> reshaper.drain(victim, random);
             case REPLACE -> reshaper.replace(random);
             case HUNG_DISK -> hangDisk(victim, second, progress);
+            case SLOW_NODE -> slowDown(victim, second);
         }
         pause(2_000, 9_000);
         if (fault == Fault.PAUSE) {
@@ -190,6 +195,18 @@ public final class Nemesis implements AutoCloseable {
         powerOff(List.of(second));
         second.start();
         progress.await(victim + "'s disk hung, and " + second + " had rebooted");
+    }
+
+    private void slowDown(Machine victim, Machine second) throws IOException, InterruptedException {
+        try (Throttle _ = victim.throttle(draw(THROTTLE_PERIODS))) {
+            pause(2_000, 8_000);
+            switch (random.nextInt(3)) {
+                case 0 -> second.kill();
+                case 1 -> isolate(second);
+                default -> {}
+            }
+            pause(3_000, 6_000);
+        }
     }
 
     /** It lasts longer than other faults, so that logs outgrow the files that they have. */
