@@ -12,6 +12,7 @@ const TROUBLES = {
   "disk.flush.stuck": "flush stuck",
   "store.disk.failing": "disk failing",
   "cluster.node.slow": "slow",
+  "transport.links.cut": "link cut",
   "store.recovering": "store catching up",
   "replication.groups.waiting": "replicas waiting",
   "store.copies.wanted": "lacks copies",

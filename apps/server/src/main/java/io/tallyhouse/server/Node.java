@@ -123,7 +123,8 @@ public final class Node implements AutoCloseable {
         directory.cluster().ifPresent(transport::setCluster);
         directory.becomeLatest(config.secret());
         transport.setPeers(peerAddresses(config.members(), _ -> false));
-        own(new ClockSync(clock, transport, transport::peers));
+        Gauge.builder("transport.links.cut", transport::cutLinks).register(metrics);
+own(new ClockSync(clock, transport, transport::peers));
         ReplicationService replication =
                 own(ReplicationService.start(directory.replicas(), transport, settings, metrics));
         ClusterService cluster = own(ClusterService.start(

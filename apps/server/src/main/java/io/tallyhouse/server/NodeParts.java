@@ -47,7 +47,8 @@ record NodeParts(StoreService store, TableShards tables, IntSupplier queries, No
             "store.repair.backlog.age.seconds",
             "store.scrub.age.seconds",
             "tallyhouse.backlog.tables",
-            "tallyhouse.backlog.age");
+            "tallyhouse.backlog.age",
+"transport.links.cut");
 
     private static final Set<String> COMMIT_ROUTES =
             Set.of("POST " + Routes.TABLE + "/commits", "POST " + Routes.TABLE);

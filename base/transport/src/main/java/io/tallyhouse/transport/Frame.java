@@ -19,12 +19,19 @@ record Frame(Kind kind, long callId, ByteString payload) {
         MESSAGE(3),
         CALL(4),
         REPLY(5),
-        FAILURE(6);
+        FAILURE(6),
+        /** These two carry a {@code Relayed}. */
+        RELAYED_MESSAGE(7),
+        RELAYED_CALL(8);
 
         final int wireId;
 
         Kind(int wireId) {
             this.wireId = wireId;
+        }
+
+        boolean isCall() {
+            return this == CALL || this == RELAYED_CALL;
         }
     }
 

@@ -42,7 +42,15 @@ final class Handlers {
             ByteString request,
             Consumer<ByteString> onReply,
             Consumer<RequestException> onFailure) {
-        var _ = handle(fromNode, service, request).whenComplete((reply, problem) -> {
+        answer(service, handle(fromNode, service, request), onReply, onFailure);
+    }
+
+    static void answer(
+            Service service,
+            CompletableFuture<ByteString> handling,
+            Consumer<ByteString> onReply,
+            Consumer<RequestException> onFailure) {
+        var _ = handling.whenComplete((reply, problem) -> {
             if (problem != null) {
                 onFailure.accept(forCaller(service, problem));
             } else if (reply == null || reply.size() > Transport.MAX_MESSAGE_BYTES) {
@@ -53,7 +61,7 @@ final class Handlers {
         });
     }
 
-    private CompletableFuture<ByteString> handle(String fromNode, Service service, ByteString request) {
+    CompletableFuture<ByteString> handle(String fromNode, Service service, ByteString request) {
         Transport.CallHandler handler = forCalls.get(service);
         if (handler == null) {
             return CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("the node does not serve " + service));

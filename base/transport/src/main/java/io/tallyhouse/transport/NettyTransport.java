@@ -28,9 +28,49 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The transport over TCP. Each node dials every peer once for each service, and is answered on that connection. */
+/** The transport over TCP. Each node dials every peer once for each service, and is answered on that connection. A peer that only a third node reaches is reached through that one. */
 public final class NettyTransport implements Transport, AutoCloseable {
-    private record Peer(HostAndPort address, Map<Service, Link> links) {
+    private final class Peer implements Detours.Direct {
+        final String node;
+        final HostAndPort address;
+        final Map<Service, Link> links = new EnumMap<>(Service.class);
+
+        Peer(String node, HostAndPort address) {
+            this.node = node;
+            this.address = address;
+            for (Service service : Service.values()) {
+                Runnable onEnd = service == Service.WATCHED ? this::reset : () -> {};
+                links.put(service, new Link(node, address, service, side, onEnd, tls, threads));
+            }
+        }
+
+        @Override
+        public boolean isConnected() {
+            for (Link link : links.values()) {
+                if (!link.isConnected()) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        @Override
+        public boolean hasOpenCalls() {
+            return links.keySet().stream()
+                    .map(service -> connectionTo(node, service))
+                    .anyMatch(connection -> connection != null && connection.hasOpenCalls());
+        }
+
+        @Override
+        public void reset() {
+            if (equals(peers.get(node))) {
+                links.values().forEach(Link::reset);
+                links.keySet().stream()
+                        .flatMap(service -> Stream.ofNullable(acceptedTwoWay.get(new Lane(node, service))))
+                        .forEach(PeerConnection::close);
+            }
+        }
+
         void close() {
             links.values().forEach(Link::close);
         }
@@ -47,6 +87,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<Lane, PeerConnection> acceptedTwoWay = new ConcurrentHashMap<>();
     private final Set<String> callersOfAnotherCluster = ConcurrentHashMap.newKeySet();
+    private final Relay relay;
+    private final Detours detours;
     private final Channel listener;
 
     /** Without TLS, and with the default settings. */
@@ -60,9 +102,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
             throws IOException {
         this.tls = tls;
         this.self = self;
+        this.relay = new Relay(self, handlers, this::connectionTo);
+        this.detours = new Detours(relay, peers);
         this.side = new Side(
                 new Side.Credentials(self, new SecureRandom().nextLong(), secret),
                 handlers,
+                relay,
                 settings.get(TransportSettings.GATHERING));
         ChannelFuture bound = threads.acceptor()
                 .childHandler(new ChannelInitializer<>() {
@@ -81,6 +126,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                     bound.cause());
         }
         this.listener = bound.channel();
+        detours.tickOn(threads.next());
     }
 
     public int port() {
@@ -127,16 +173,21 @@ public final class NettyTransport implements Transport, AutoCloseable {
         Map<String, String> addresses = book.dialled();
         peers.forEach((node, peer) -> {
             String address = addresses.get(node);
-            if (address == null || !HostAndPort.fromString(address).equals(peer.address())) {
+            if (address == null || !HostAndPort.fromString(address).equals(peer.address)) {
                 peers.remove(node);
                 peer.close();
             }
         });
         addresses.forEach((node, address) -> {
             if (!node.equals(self) && !peers.containsKey(node)) {
-                peers.put(node, dial(node, HostAndPort.fromString(address)));
+                peers.put(node, new Peer(node, HostAndPort.fromString(address)));
             }
         });
+    }
+
+    /** How many peers it reaches only through a third node. */
+    public int cutLinks() {
+        return detours.cutLinks();
     }
 
     /** The other nodes that it dials. */
@@ -162,8 +213,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
     @Override
     public void send(String node, Service service, ByteString message) {
         CallFailures.checkSize(message);
+        String via = detours.via(node);
         PeerConnection connection = connectionTo(node, service);
-        if (connection != null) {
+        if (via != null) {
+            relay.send(
+                    via,
+                    service,
+                    detours.envelope(node, Duration.ZERO).setPayload(message).build());
+        } else if (connection != null) {
             connection.enqueue(new Frame(Frame.Kind.MESSAGE, 0, message));
         } else if (node.equals(self)) {
             runHere(() -> handlers.deliver(self, service, message));
@@ -173,10 +230,17 @@ public final class NettyTransport implements Transport, AutoCloseable {
     @Override
     public CompletableFuture<ByteString> call(String node, Service service, ByteString request, Duration timeout) {
         CallFailures.checkSize(request);
+        String via = detours.via(node);
+        if (via != null) {
+            return relay.call(
+                    via,
+                    service,
+                    detours.envelope(node, timeout).setPayload(request).build());
+        }
         CompletableFuture<ByteString> reply = CallFailures.replyWithin(timeout, node);
         PeerConnection connection = connectionTo(node, service);
         if (connection != null) {
-            connection.call(request, reply);
+            connection.call(Frame.Kind.CALL, request, reply);
         } else if (!node.equals(self)
                 || !runHere(
                         () -> handlers.answer(self, service, request, reply::complete, reply::completeExceptionally))) {
@@ -187,13 +251,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     @Override
     public boolean isConnected(String node) {
-        Map<Service, Link> links = linksTo(node);
-        for (Link link : links.values()) {
-            if (!link.isConnected()) {
-                return false;
-            }
-        }
-        return !links.isEmpty() || node.equals(self);
+        Peer peer = peers.get(node);
+        return peer == null ? node.equals(self) : peer.isConnected() || detours.via(node) != null;
     }
 
     @Override
@@ -210,7 +269,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     private Map<Service, Link> linksTo(String node) {
         Peer peer = peers.get(node);
-        return peer == null ? Map.of() : peer.links();
+        return peer == null ? Map.of() : peer.links;
     }
 
     private @Nullable PeerConnection connectionTo(String node, Service service) {
@@ -218,25 +277,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return link == null
                 ? null
                 : link.connection(service.isTwoWay() ? acceptedTwoWay.get(new Lane(node, service)) : null);
-    }
-
-    private Peer dial(String node, HostAndPort address) {
-        Map<Service, Link> links = new EnumMap<>(Service.class);
-        for (Service service : Service.values()) {
-            Runnable onEnd = service == Service.WATCHED ? () -> resetLinks(node, address) : () -> {};
-            links.put(service, new Link(node, address, service, side, onEnd, tls, threads));
-        }
-        return new Peer(address, links);
-    }
-
-    private void resetLinks(String node, HostAndPort address) {
-        Peer peer = peers.get(node);
-        if (peer != null && peer.address().equals(address)) {
-            peer.links().values().forEach(Link::reset);
-            Stream.of(Service.values())
-                    .flatMap(service -> Stream.ofNullable(acceptedTwoWay.get(new Lane(node, service))))
-                    .forEach(PeerConnection::close);
-        }
     }
 
     private void accept(Channel channel) {

@@ -24,14 +24,19 @@ final class OpenCalls {
     private final AtomicLong lastId = new AtomicLong();
     private volatile boolean ended;
 
-    void make(String peer, ByteString request, CompletableFuture<ByteString> reply, Predicate<Frame> enqueue) {
+    void make(
+            String peer,
+            Frame.Kind kind,
+            ByteString request,
+            CompletableFuture<ByteString> reply,
+            Predicate<Frame> enqueue) {
         long id = lastId.incrementAndGet();
         calls.put(id, new Call(reply));
         var _ = reply.whenComplete((_, _) -> calls.remove(id));
         // Read after the put: either end() sees this call, or this call sees that the connection has ended.
         if (ended) {
             reply.completeExceptionally(CallFailures.unreachable(peer));
-        } else if (!enqueue.test(new Frame(Frame.Kind.CALL, id, request))) {
+        } else if (!enqueue.test(new Frame(kind, id, request))) {
             reply.completeExceptionally(Failure.UNAVAILABLE.because("too many bytes are waiting for node " + peer));
         }
     }

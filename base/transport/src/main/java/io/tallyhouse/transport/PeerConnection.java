@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.transport.wire.Relayed;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +27,8 @@ import org.slf4j.LoggerFactory;
 /** What both ends of a connection do: send, call and answer, and notice a peer that has gone silent. */
 abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
-    private static final int MAX_SIGNED_BYTES = Transport.MAX_MESSAGE_BYTES + FrameSigner.ADDED_BYTES;
+    private static final int MAX_SIGNED_BYTES =
+            Transport.MAX_MESSAGE_BYTES + Relay.ADDED_BYTES + FrameSigner.ADDED_BYTES;
     private static final long SECOND_NANOS = SECONDS.toNanos(1);
 
     /** What there is once the peer is authenticated. */
@@ -40,6 +43,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Handshake handshake;
     private final Side.Credentials own;
     private final Handlers handlers;
+    private final Relay relay;
     private final long gatheringNanos;
     private volatile EventLoop thread;
     private volatile String toldCluster;
@@ -50,6 +54,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         this.toldCluster = own.cluster;
         this.handshake = new Handshake(own);
         this.handlers = side.handlers();
+        this.relay = side.relay();
         this.gatheringNanos = side.gathering().toNanos();
         this.thread = thread;
     }
@@ -74,8 +79,12 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Any thread. */
-    final void call(ByteString request, CompletableFuture<ByteString> reply) {
-        calls.make(peer(), request, reply, frame -> enqueue(frame, calls.size() - 1 + beingAnswered.get()));
+    final void call(Frame.Kind kind, ByteString request, CompletableFuture<ByteString> reply) {
+        calls.make(peer(), kind, request, reply, frame -> enqueue(frame, calls.size() - 1 + beingAnswered.get()));
+    }
+
+    final boolean hasOpenCalls() {
+        return calls.size() > 0;
     }
 
     /** Fails the open calls. Runs on the I/O thread once the channel has closed. */
@@ -156,7 +165,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private boolean willWrite(Frame frame) {
-        boolean wanted = frame.kind() != Frame.Kind.CALL || calls.markWritten(frame.callId());
+        boolean wanted = !frame.kind().isCall() || calls.markWritten(frame.callId());
         if (wanted) {
             silence.wrote(frame.kind() == Frame.Kind.HEARTBEAT);
         }
@@ -219,7 +228,17 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
                     handlers.deliver(peer(), service(), frame.payload());
                 }
             }
-            case CALL -> answer(frame.callId(), frame.payload());
+            case CALL ->
+                answer(frame.callId(), mayServePeer(), () -> handlers.handle(peer(), service(), frame.payload()));
+            case RELAYED_MESSAGE -> {
+                if (handshake.namesSameCluster()) {
+                    relay.deliver(this, Relay.parse(frame));
+                }
+            }
+            case RELAYED_CALL -> {
+                Relayed call = Relay.parse(frame);
+                answer(frame.callId(), handshake.namesSameCluster(), () -> relay.answer(this, call));
+            }
             case REPLY, FAILURE -> calls.answer(frame);
             case HANDSHAKE -> handshake.hearCluster(frame.payload());
         }
@@ -229,18 +248,17 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return !service().needsSameCluster() || handshake.namesSameCluster();
     }
 
-    private void answer(long callId, ByteString request) {
+    private void answer(long callId, boolean mayServe, Supplier<CompletableFuture<ByteString>> handling) {
         beingAnswered.incrementAndGet();
-        if (!mayServePeer()) {
+        if (!mayServe) {
             reply(Frame.failure(
                     callId,
                     Failure.UNAVAILABLE.because(own.node + " and " + peer() + " do not both know their cluster")));
             return;
         }
-        handlers.answer(
-                peer(),
+        Handlers.answer(
                 service(),
-                request,
+                handling.get(),
                 reply -> reply(new Frame(Frame.Kind.REPLY, callId, reply)),
                 problem -> reply(Frame.failure(callId, problem)));
     }

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 
 /** What a node brings to each of its connections. */
-record Side(Credentials credentials, Handlers handlers, Duration gathering) {
+record Side(Credentials credentials, Handlers handlers, Relay relay, Duration gathering) {
     /** Its run tells this process from any other that has its id. The cluster and the addresses are empty until known. */
     static final class Credentials {
         final String node;

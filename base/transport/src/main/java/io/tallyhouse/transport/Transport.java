@@ -9,8 +9,8 @@ import java.util.function.BiConsumer;
 
 /**
  * Messages between the nodes of one cluster, addressed by node id; a node may address itself. No method blocks.
- * Messages of one service from one thread to one node arrive in order, or not at all. Those of Raft and of the store's
- * small writes can overtake each other just after the node has connected.
+ * Messages of one service from one thread to one node arrive in order, or not at all. They can overtake each other
+ * only just after the node has connected, or when a detour through a third node begins or ends.
  *
  * <p>Handlers run, and futures complete, on I/O threads, which must not block.
  */

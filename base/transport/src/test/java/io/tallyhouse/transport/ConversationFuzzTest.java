@@ -103,7 +103,7 @@ class ConversationFuzzTest {
             try (Conversation talk = new Conversation(SECRET)) {
                 IntStream.rangeClosed(0, HANDSHAKE_STEPS).forEach(step -> talk.step(step, UnaryOperator.identity()));
                 CompletableFuture<ByteString> reply = new CompletableFuture<>();
-                talk.dialled.call(ByteString.EMPTY, reply);
+                talk.dialled.call(Frame.Kind.CALL, ByteString.EMPTY, reply);
                 talk.step(1, UnaryOperator.identity());
 
                 talk.step(0, bytes -> damaged(bytes, random));
@@ -186,7 +186,11 @@ class ConversationFuzzTest {
     }
 
     private static Side side(String node, ClusterSecret secret, Handlers handlers) {
-        return new Side(new Side.Credentials(node, 1, secret), handlers, Duration.ZERO);
+        return new Side(
+                new Side.Credentials(node, 1, secret),
+                handlers,
+                new Relay(node, handlers, (_, _) -> null),
+                Duration.ZERO);
     }
 
     private static byte[] damaged(byte[] sent, Random random) {

@@ -136,11 +136,15 @@ abstract class TransportContract {
 
         stop("b");
         assertThat(failureOf(open).failure()).isEqualTo(Failure.UNKNOWN);
-        assertThat(a.isConnected("b")).isFalse();
+        assertDisconnected();
         assertThat(failureOf(callB(PING)).failure()).isEqualTo(Failure.UNAVAILABLE);
 
         start("b").onCall(Service.QUERY, ECHO);
         await().until(() -> a.isConnected("b"));
         assertThat(callB(PING).join()).isEqualTo(PING);
+    }
+
+    void assertDisconnected() {
+        assertThat(a.isConnected("b")).isFalse();
     }
 }

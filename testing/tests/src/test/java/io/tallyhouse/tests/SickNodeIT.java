@@ -1,31 +1,42 @@
 package io.tallyhouse.tests;
 
-import org.junit.jupiter.api.condition.OS;
-import io.tallyhouse.client.ClusterStatus;
-import io.tallyhouse.harness.RawHttp;
-import io.tallyhouse.harness.TestNode;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import io.tallyhouse.harness.TestCluster;
-import io.tallyhouse.bench.faults.Impairments;
-import java.util.stream.Stream;
-import java.time.Duration;
-import io.tallyhouse.gateway.admin.NodeRoutes;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.Callable;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import java.net.http.HttpResponse;
-import org.junit.jupiter.api.Test;
-import io.tallyhouse.tests.client.CommandRun;
-import org.junit.jupiter.api.BeforeAll;
-import io.tallyhouse.bench.faults.Machine;
-import io.tallyhouse.harness.Load;
+import static org.awaitility.Awaitility.await;
 
-/** A node that is alive, and so keeps its vote and its connections, but serves badly. */
+import com.google.common.collect.Lists;
+import io.tallyhouse.bench.faults.Impairments;
+import io.tallyhouse.bench.faults.Machine;
+import io.tallyhouse.bench.faults.Monitor;
+import io.tallyhouse.client.ClusterStatus;
+import io.tallyhouse.gateway.admin.NodeRoutes;
+import io.tallyhouse.harness.Load;
+import io.tallyhouse.harness.RawHttp;
+import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.harness.TestNode;
+import io.tallyhouse.tests.client.CommandRun;
+import io.tallyhouse.torture.fault.Network;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that is alive, and so keeps its vote, but is slow or has lost one of its peers. */
 @EnabledOnOs(OS.LINUX)
 class SickNodeIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(3).with("cluster.shards", 6);
+
+    private static final Network NETWORK = new Network();
 
     private static TestNode sick;
     private static Machine machine;
@@ -35,8 +46,47 @@ class SickNodeIT {
     static void restartWithImpairments() throws Exception {
         sick = CLUSTER.nodes().getFirst();
         machine = new Machine(CLUSTER.local(), CLUSTER.local().nodes().getFirst());
-        sick.stop();
+        for (TestNode node : CLUSTER.nodes()) {
+            node.kill();
+            NETWORK.reroute(
+                    node.id(),
+                    node.disk().resolveSibling(node.id() + ".properties"),
+                    Lists.transform(CLUSTER.otherThan(node), TestNode::id));
+        }
         impairments = machine.impair();
+        CLUSTER.restartAndSettle();
+    }
+
+    @AfterAll
+    static void closeNetwork() throws IOException {
+        NETWORK.close();
+    }
+
+    /** Each end of the link has writers to tables that the other end leads. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void writersAtBothEndsOfACutLinkGoOn(boolean bothWays) throws Exception {
+        try (Load here = new Load(CLUSTER, CLUSTER.clientOf(List.of(sick)));
+                Load there = new Load(CLUSTER, CLUSTER.clientOf(List.of(CLUSTER.node("node2"))));
+                Monitor monitor = new Monitor(CLUSTER.adminToken())) {
+            NETWORK.hold("node1", "node2");
+            if (bothWays) {
+                NETWORK.hold("node2", "node1");
+            }
+            long cutNanos = System.nanoTime();
+            System.out.println(
+                    "Commits resumed after " + List.of(here.timeToResume(cutNanos), there.timeToResume(cutNanos)));
+            here.stopAndVerify();
+            there.stopAndVerify();
+
+            monitor.awaitRedundancy(() -> Lists.transform(CLUSTER.nodes(), TestNode::url));
+            await().atMost(TestCluster.PATIENCE)
+                    .untilAsserted(() -> assertThat(status()).containsPattern("node1 .* link cut"));
+        } finally {
+            NETWORK.heal();
+        }
+        await().atMost(TestCluster.PATIENCE)
+                .untilAsserted(() -> assertThat(status()).contains("node1").doesNotContain("link cut"));
         CLUSTER.restartAndSettle();
     }
 
@@ -57,17 +107,17 @@ class SickNodeIT {
         try (Load load = new Load(CLUSTER)) {
             try (AutoCloseable _ = fault.call()) {
                 await().atMost(TestCluster.PATIENCE).untilAsserted(SickNodeIT::assertRelieved);
-                assertThat(CommandRun.of("status --dir", CLUSTER.directory()).out()).containsPattern("node1 .* slow");
+                assertThat(status()).containsPattern("node1 .* slow");
 
                 load.awaitCommits(5);
-long elections = CLUSTER.counter("replication_elections_total");
+                long elections = CLUSTER.counter("replication_elections_total");
                 long uploads = uploadsTo(sick);
-assertThat(uploads).isPositive();
+                assertThat(uploads).isPositive();
                 Thread.sleep(Duration.ofSeconds(4));
                 load.awaitCommits(20);
-assertThat(CLUSTER.counter("replication_elections_total")).isEqualTo(elections);
+                assertThat(CLUSTER.counter("replication_elections_total")).isEqualTo(elections);
                 // Its share would be 60 or more. A client may still try it when another node is silent.
-assertThat(uploadsTo(sick) - uploads).isLessThan(20);
+                assertThat(uploadsTo(sick) - uploads).isLessThan(20);
             }
             load.stopAndVerify();
         }
@@ -86,8 +136,14 @@ assertThat(uploadsTo(sick) - uploads).isLessThan(20);
         }
     }
 
+    private static String status() {
+        return CommandRun.of("status --dir", CLUSTER.directory()).out();
+    }
+
     private static long uploadsTo(TestNode node) throws Exception {
-        return get(node, "/metrics").body().lines()
+        return get(node, "/metrics")
+                .body()
+                .lines()
                 .filter(line -> line.matches("s3_requests_seconds_count.*PUT_OBJECT.*"))
                 .mapToLong(line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)))
                 .sum();

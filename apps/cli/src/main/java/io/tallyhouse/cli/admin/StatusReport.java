@@ -153,6 +153,9 @@ public record StatusReport(ClusterStatus status) {
         if (node.figures().getOrDefault("cluster.node.slow", 0.0) > 0) {
 troubles.add("slow");
 }
+if (node.figures().getOrDefault("transport.links.cut", 0.0) > 0) {
+troubles.add("link cut");
+}
 if (node.figures().getOrDefault("store.repair.backlog.age.seconds", 0.0) > USUAL_REPAIR_SECONDS) {
             troubles.add("partners behind");
         }

@@ -29,7 +29,7 @@ public final class Network implements AutoCloseable {
     }
 
     /** From its next start, the node dials its peers through relays. */
-    void reroute(String node, Path configFile, List<String> peers) throws IOException {
+    public void reroute(String node, Path configFile, List<String> peers) throws IOException {
         Map<String, String> lines = ConfigFile.read(configFile);
         for (String peer : peers) {
             String key = "member." + peer + ".peer-address";
@@ -48,7 +48,12 @@ public final class Network implements AutoCloseable {
         set(other, one, setting);
     }
 
-    void heal() {
+    /** Bytes from the one node to the other wait until {@link #heal}, and no connection breaks. */
+    public void hold(String from, String to) {
+        set(from, to, Valve.Setting.HOLDING);
+    }
+
+    public void heal() {
         valves.values().forEach(valve -> valve.set(Valve.Setting.OPEN));
     }
 
