@@ -9,7 +9,6 @@ import com.google.protobuf.WireFormat;
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -220,11 +219,38 @@ class TenantRoutesTest extends GatewayTestBase {
     /** A pin that outlives its token's hour needs another for its renewals. */
     @Test
     void aTokenIsReplacedWhileTheHomeShardIsOutOfReach() {
+        String pin = pinAFile();
         loseTheHomeShard();
+        gateway.advance(Duration.ofMinutes(2));
 
-        int status = gateway.anonymous().post(TOKENS, EXCHANGE + acme.token).status();
+        ApiCaller renewed = gateway.anonymous()
+                .bearing(gateway.anonymous()
+                        .post(TOKENS, EXCHANGE + acme.token)
+                        .ok()
+                        .get("access_token")
+                        .asText());
 
-        KnownBug.stillFails("429", () -> assertThat(status).isEqualTo(200));
+        renewed.post(pin + "/renew", "{}").ok();
+        assertThat(renewed.get("/v1/acme/namespaces").status()).isEqualTo(429);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DELETE, /credentials/default, {}",
+        "POST, /suspend, {}",
+        "POST, /credentials/default/rotate, {\"overlap-seconds\":60}"
+    })
+    void butNotOnceThisNodeKnowsThatItsSecretHasEnded(String method, String path, String body) {
+        assertThat(gateway.operator()
+                        .send(method, "/admin/v1/tenants/acme" + path, body)
+                        .status())
+                .isLessThan(300);
+        acme.caller.get("/v1/acme/namespaces");
+        loseTheHomeShard();
+        gateway.advance(Duration.ofMinutes(2));
+
+        assertThat(gateway.anonymous().post(TOKENS, EXCHANGE + acme.token).status())
+                .isEqualTo(429);
     }
 
     private String pinAFile() {

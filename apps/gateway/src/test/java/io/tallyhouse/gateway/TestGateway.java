@@ -5,7 +5,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.AdmissionTimers;
-import io.tallyhouse.admission.Limit;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
@@ -87,11 +86,7 @@ public final class TestGateway implements AutoCloseable {
         pulse = new AdmissionTimers(admission);
         tables = new TableShards(admission.sharing(overNetwork()), () -> SHARDS, store, settings);
         Home home = Home.start(
-                overNetwork(),
-                tables.lifecycle(),
-                () -> SHARDS,
-                tenant -> admission.allowed(tenant, Limit.TABLES),
-                settings);
+                overNetwork(), tables.lifecycle(), () -> SHARDS, new AdmittedLimits(admission, _ -> {}), settings);
         OneNodeCluster cluster = new OneNodeCluster();
         CredentialIssuer issuer = (_, table, access, expiresAt) ->
                 new StorageCredentials(table.toString(), "secret", access.name(), expiresAt);

@@ -6,7 +6,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.AdmissionTimers;
-import io.tallyhouse.admission.Limit;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
@@ -16,10 +15,10 @@ import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.data.columns.Numbering;
+import io.tallyhouse.gateway.AdmittedLimits;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.Gateway;
 import io.tallyhouse.gateway.GatewaySettings;
-import io.tallyhouse.gateway.LimitFeed;
 import io.tallyhouse.gateway.NodeView;
 import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.admin.AuditRoutes;
@@ -123,8 +122,7 @@ public final class Node implements AutoCloseable {
         directory.cluster().ifPresent(transport::setCluster);
         directory.becomeLatest(config.secret());
         transport.setPeers(peerAddresses(config.members(), _ -> false));
-        Gauge.builder("transport.links.cut", transport::cutLinks).register(metrics);
-own(new ClockSync(clock, transport, transport::peers));
+        own(new ClockSync(clock, transport, transport::peers));
         ReplicationService replication =
                 own(ReplicationService.start(directory.replicas(), transport, settings, metrics));
         ClusterService cluster = own(ClusterService.start(
@@ -150,13 +148,17 @@ own(new ClockSync(clock, transport, transport::peers));
         }
         requireOwnCluster(transport);
         StoreService store = own(StoreService.start(directory.store(), transport, cluster, settings, clock, metrics));
-        Gauge.builder("cluster.map.unsaved", () -> cluster.cannotSaveMap() ? 1 : 0)
-                .register(metrics);
-        Gauge.builder("cluster.node.slow", () -> isSlow(cluster) ? 1 : 0).register(metrics);
-Gauge.builder("tallyhouse.parts.stopped", () -> cluster.ownStoppages().size())
-                .register(metrics);
-        NodeProbes probes = own(new NodeProbes(transport, directory, store, config.self().roles(), metrics));
-serve(cluster, replication.groups(), store, transport, secrets, probes, hasRun && !replication.diskWasProvenCurrent());
+        registerGauges(cluster, transport);
+        NodeProbes probes =
+                own(new NodeProbes(transport, directory, store, config.self().roles(), metrics));
+        serve(
+                cluster,
+                replication.groups(),
+                store,
+                transport,
+                secrets,
+                probes,
+                hasRun && !replication.diskWasProvenCurrent());
         if (settings.get(GatewaySettings.BALANCED_S3_URL).isPresent()) {
             started.register(this::giveNotice);
         }
@@ -170,6 +172,15 @@ serve(cluster, replication.groups(), store, transport, secrets, probes, hasRun &
                 config.self().url(),
                 config.self().s3Url());
         return transport;
+    }
+
+    private void registerGauges(ClusterService cluster, NettyTransport transport) {
+        Gauge.builder("transport.links.cut", transport::cutLinks).register(metrics);
+        Gauge.builder("cluster.map.unsaved", () -> cluster.cannotSaveMap() ? 1 : 0)
+                .register(metrics);
+        Gauge.builder("cluster.node.slow", () -> isSlow(cluster) ? 1 : 0).register(metrics);
+        Gauge.builder("tallyhouse.parts.stopped", () -> cluster.ownStoppages().size())
+                .register(metrics);
     }
 
     /** Its peers do not hear a node that has another cluster's directory, but its clients would. */
@@ -196,7 +207,9 @@ serve(cluster, replication.groups(), store, transport, secrets, probes, hasRun &
             Groups direct,
             StoreService store,
             Transport transport,
-            NodeSecurity secrets, NodeProbes probes, boolean mayBeABackup)
+            NodeSecurity secrets,
+            NodeProbes probes,
+            boolean mayBeABackup)
             throws IOException {
         Admission admission = new Admission(settings, System::nanoTime, metrics);
         AdmissionTimers pulse = own(new AdmissionTimers(admission));
@@ -206,9 +219,13 @@ serve(cluster, replication.groups(), store, transport, secrets, probes, hasRun &
         TableShards shards = new TableShards(groups, shardCount, objects, settings, admission::othersAreActive);
         Catalog catalog = shards.catalog();
         Home home = own(Home.start(
-                groups, shards.lifecycle(), shardCount, tenant -> admission.allowed(tenant, Limit.TABLES), settings));
+                groups,
+                shards.lifecycle(),
+                shardCount,
+                AdmittedLimits.sharedOver(transport, cluster, admission),
+                settings));
         suspectABackupIf(mayBeABackup, home, cluster);
-        pulse.poll(new LimitFeed(home.limits(), admission.accounts()));
+
         Housekeeper housekeeper = own(new Housekeeper(shards, groups, admission::isFull, settings, metrics));
         pulse.trade(
                 transport,
@@ -235,17 +252,7 @@ serve(cluster, replication.groups(), store, transport, secrets, probes, hasRun &
         LocalQueryService queries = queryService(new QueryLedgers(groups, shardCount), objects, transport, cluster);
         NodeQueries sql = own(new NodeQueries(config, security, clock));
         own(cluster.attach(new NodeParts(store, shards, queries::runningHere, probes, metrics, config)));
-        Backend backend = new Backend(
-                catalog,
-                home,
-                new StorageAccess(
-                        credentials,
-                        cluster,
-                        config.self().id(),
-                        transport::isConnected,
-                        settings.get(GatewaySettings.BALANCED_S3_URL)),
-                clock,
-                admission);
+        Backend backend = new Backend(catalog, home, storageAccess(credentials, cluster, transport), clock, admission);
 
         NodeView view = view(cluster, groups, store);
         Gateway gateway = own(Gateway.create(
@@ -306,12 +313,21 @@ serve(cluster, replication.groups(), store, transport, secrets, probes, hasRun &
         return queries;
     }
 
+    private StorageAccess storageAccess(SignedCredentials credentials, ClusterService cluster, Transport transport) {
+        return new StorageAccess(
+                credentials,
+                cluster,
+                config.self().id(),
+                transport::isConnected,
+                settings.get(GatewaySettings.BALANCED_S3_URL));
+    }
+
     private NodeView view(ClusterService cluster, Groups groups, StoreService store) {
         return new NodeView(
                 cluster,
                 groups,
                 () -> isReady(cluster, store),
-() -> isSlow(cluster),
+                () -> isSlow(cluster),
                 cluster::stoppedForRequests,
                 cluster::status,
                 metrics::scrape);
@@ -329,10 +345,10 @@ serve(cluster, replication.groups(), store, transport, secrets, probes, hasRun &
     }
 
     private boolean isSlow(ClusterService cluster) {
-return cluster.slowNodes().contains(config.self().id());
-}
+        return cluster.slowNodes().contains(config.self().id());
+    }
 
-/** The file is read again, so that a cluster of one can grow without a restart. */
+    /** The file is read again, so that a cluster of one can grow without a restart. */
     private ClusterNode newMember(String id, Map<String, String> fields) {
         if (config.members().size() == 1) {
             try {

@@ -53,6 +53,7 @@ final class Account {
     private final Bucket rejections;
     private final Map<String, Connections> connectionsElsewhere = new HashMap<>();
     private Map<Limit, Long> overrides = Map.of();
+    private long overridesVersion;
     private long refused;
     private long unreportedRefusals;
     private boolean hasNews;
@@ -77,8 +78,9 @@ final class Account {
     }
 
     /** Debts were counted at the old rates, so they end. */
-    synchronized void override(Map<Limit, Long> limits, long nowNanos) {
-        if (!limits.equals(overrides)) {
+    synchronized void override(long version, Map<Limit, Long> limits, long nowNanos) {
+        overridesVersion = Math.max(overridesVersion, version);
+        if (version == overridesVersion && !limits.equals(overrides)) {
             overrides = limits;
             Limit.RATES.forEach(limit -> meter(limit).bucket.forgiveDebt(nowNanos));
         }

@@ -29,7 +29,6 @@ public final class Accounts {
     private final Account.Defaults defaults;
     private final ActiveTenants active;
     private final LongSupplier nanoTime;
-    private long limitsVersion;
     private int round;
 
     Accounts(Settings settings, IntPredicate isHeldBack, LongSupplier nanoTime) {
@@ -62,18 +61,9 @@ public final class Accounts {
         return of(tenant).overrides();
     }
 
-    public synchronized long limitsVersion() {
-        return limitsVersion;
-    }
-
-    /** Replaces all that operators have set, for all tenants, unless a later version has arrived first. */
-    public synchronized void override(long version, Map<Integer, Map<String, Long>> limits) {
-        if (version > limitsVersion) {
-            limitsVersion = version;
-            limits.keySet().forEach(this::of);
-            byTenant.forEach((tenant, account) ->
-                    account.override(Limit.byName(limits.getOrDefault(tenant, Map.of())), nanoTime.getAsLong()));
-        }
+    /** Replaces all that operators have set for the tenant, unless a later version has arrived first. */
+    public void override(int tenant, long version, Map<String, Long> limits) {
+        of(tenant).override(version, Limit.byName(limits), nowNanos());
     }
 
     void sawActive(int tenant) {

@@ -26,7 +26,6 @@ public final class AdmissionTimers implements AutoCloseable {
     private static final long CORES_MS = 100;
 
     private static final int MAX_UNREAD_REPORTS = 256;
-    private static final long LIMITS_MS = 1000;
 
     /** One for each job, so that none waits for another. */
     private static final int THREADS = 5;
@@ -65,11 +64,6 @@ public final class AdmissionTimers implements AutoCloseable {
             ByteString report = admission.accounts().settle(backlogs.get()).toByteString();
             peers.get().forEach(node -> transport.send(node, Service.USAGE, report));
         });
-    }
-
-    /** Fetches operators' limits again and again. While that fails, the last ones hold. */
-    public void poll(Runnable fetchLimits) {
-        repeat(LIMITS_MS, fetchLimits);
     }
 
     @Override

@@ -39,8 +39,7 @@ record TestAdmission(Admission admission, AtomicLong nanos) {
     }
 
     void set(int tenant, Limit limit, long value) {
-        Accounts accounts = admission.accounts();
-        accounts.override(accounts.limitsVersion() + 1, Map.of(tenant, Map.of(limit.key(), value)));
+        admission.accounts().override(tenant, 1, Map.of(limit.key(), value));
     }
 
     void reportTo(TestAdmission other, Map<Integer, Duration> backlogs) {

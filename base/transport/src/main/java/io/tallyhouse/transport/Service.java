@@ -8,7 +8,7 @@ public enum Service {
     RAFT(1),
     /** Commands on their way to a group's leader. */
     PROPOSAL(2),
-    /** Reads on their way to a group's leader. */
+    /** Reads on their way to a group's leader, and as one-way messages the changes of tenants' limits. */
     QUERY(3),
     /** Copies of a replica's rows. */
     CHECKPOINT(4),

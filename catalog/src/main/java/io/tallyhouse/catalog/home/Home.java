@@ -11,7 +11,7 @@ import io.tallyhouse.catalog.table.ShardCount;
 import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.catalog.tenants.AuditLog;
 import io.tallyhouse.catalog.tenants.Credentials;
-import io.tallyhouse.catalog.tenants.LimitRegistry;
+import io.tallyhouse.catalog.tenants.OperatorLimits;
 import io.tallyhouse.catalog.tenants.TenantChores;
 import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.replication.Groups;
@@ -24,7 +24,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -33,7 +32,7 @@ public final class Home implements AutoCloseable {
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);
 
     private final Tenants tenants;
-    private final LimitRegistry limits;
+    private final OperatorLimits limits;
     private final Credentials credentials;
     private final AuditLog auditLog;
     private final Namespaces namespaces;
@@ -49,7 +48,7 @@ public final class Home implements AutoCloseable {
             Groups groups,
             TableLifecycle lifecycle,
             ShardCount shardCount,
-            IntToLongFunction maxTables,
+            OperatorLimits.InForce inForce,
             Settings settings,
             RandomGenerator random,
             Consumer<Duration> pause,
@@ -60,8 +59,8 @@ public final class Home implements AutoCloseable {
         Settler settler = new Settler(shards, lifecycle, pause);
         TenantChores chores = new TenantChores(shards, lifecycle);
         doubts = new Doubts(shards);
-        tenants = new Tenants(chores, shardCount, random, doubts);
-        limits = new LimitRegistry(shards);
+        tenants = new Tenants(chores, shardCount, random, doubts, inForce);
+        limits = new OperatorLimits(shards, tenants, inForce);
         credentials = new Credentials(shards, random);
         auditLog = new AuditLog(shards);
         namespaces = new Namespaces(settler);
@@ -69,8 +68,8 @@ public final class Home implements AutoCloseable {
                 settler,
                 shardCount::knownShards,
                 new NameCache(settings.get(HomeSettings.NAME_CACHE_BYTES), new ShardEras(lifecycle, nanoTime)),
-                maxTables);
-        sweeper = new HomeSweeper(shards, settler, chores);
+                inForce::maxTables);
+        sweeper = new HomeSweeper(shards, settler, chores, limits);
         review = new Review(tenants, new NameRepairs(shards, lifecycle, settler), shardCount::allShards, doubts);
     }
 
@@ -80,13 +79,13 @@ public final class Home implements AutoCloseable {
             Groups groups,
             TableLifecycle lifecycle,
             ShardCount shardCount,
-            IntToLongFunction maxTables,
+            OperatorLimits.InForce inForce,
             Settings settings) {
         Home home = new Home(
                 groups,
                 lifecycle,
                 shardCount,
-                maxTables,
+                inForce,
                 settings,
                 new SecureRandom(),
                 wait -> LockSupport.parkNanos(wait.toNanos()),
@@ -117,7 +116,7 @@ public final class Home implements AutoCloseable {
         return auditLog;
     }
 
-    public LimitRegistry limits() {
+    public OperatorLimits limits() {
         return limits;
     }
 

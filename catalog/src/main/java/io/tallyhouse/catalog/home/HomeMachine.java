@@ -76,7 +76,11 @@ public final class HomeMachine implements StateMachine {
                 KeyRows.remember(command, RegistryRows.describe(command.getBindTenant(), rows), position, rows);
             case UNREGISTER -> RegistryRows.unregister(command.getUnregister(), rows);
             case CHANGE_LIMITS ->
-                KeyRows.remember(command, LimitRows.change(command.getChangeLimits(), rows), position, rows);
+                KeyRows.remember(command, LimitRows.changeInRegistry(command.getChangeLimits(), rows), position, rows);
+            case FORGET_LIMITS -> LimitRows.forget(command.getForgetLimits(), rows);
+            case SET_LIMITS ->
+                KeyRows.remember(command, LimitRows.set(tenant, command.getSetLimits(), rows), position, rows);
+            case ADOPT_LIMITS -> LimitRows.adopt(tenant, command.getAdoptLimits(), rows);
             case INSTALL_SECRET -> AccountRows.installSecret(command, position, rows);
             case SUSPEND ->
                 KeyRows.remember(command, RegistryRows.suspend(command.getSuspend(), position, rows), position, rows);
@@ -142,7 +146,7 @@ public final class HomeMachine implements StateMachine {
         return switch (query.getQuestionCase()) {
             case REGISTRATION -> RegistryRows.describe(query.getRegistration(), rows);
             case REGISTRATIONS -> RegistryRows.list(query.getRegistrations(), rows);
-            case LIMITS_SINCE -> LimitRows.since(query.getLimitsSince(), rows);
+            case UNMOVED_LIMITS -> LimitRows.unmoved(rows);
             case ACCOUNT -> AccountRows.describe(tenant, rows);
             case KEYRING -> KeyringRows.describe(tenant, position, rows);
             case AUDIT -> AuditRows.list(tenant, query.getAudit(), rows);

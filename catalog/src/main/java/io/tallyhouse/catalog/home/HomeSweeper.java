@@ -5,6 +5,7 @@ import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.names.Settler;
+import io.tallyhouse.catalog.tenants.OperatorLimits;
 import io.tallyhouse.catalog.tenants.TenantChores;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.Groups;
@@ -14,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Finishes what requests left undone in the home shards that this node leads. Two sweepers at once do no harm. */
-record HomeSweeper(HomeShards shards, Settler settler, TenantChores tenants) {
+record HomeSweeper(HomeShards shards, Settler settler, TenantChores tenants, OperatorLimits limits) {
     private static final Logger LOG = LoggerFactory.getLogger(HomeSweeper.class);
     private static final int ERASURE_BATCHES = 50;
 
@@ -39,6 +40,9 @@ record HomeSweeper(HomeShards shards, Settler settler, TenantChores tenants) {
                 due = claimed.getMore();
             }
         });
+        if (shard == HomeShards.REGISTRY) {
+            tolerating(shard, limits::moveAllHome);
+        }
     }
 
     private void work(int shard, Chore chore) {

@@ -182,7 +182,7 @@ public final class AccountRows {
         return HomeRows.get(rows, HomeKeys.account(tenant), Account.parser());
     }
 
-    private static HomeReply.Builder put(int tenant, Account.Builder changed, WritableRows rows) {
+    static HomeReply.Builder put(int tenant, Account.Builder changed, WritableRows rows) {
         Account account = changed.build();
         rows.put(HomeKeys.account(tenant), account.toByteArray());
         return HomeReply.newBuilder().setAccount(account);

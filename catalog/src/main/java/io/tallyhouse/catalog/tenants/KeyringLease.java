@@ -60,6 +60,13 @@ public final class KeyringLease {
             return serial <= keyring.getLastSerial() && !has(serial);
         }
 
+        /** Whether the secret was replaced, and its overlap has ended since this reading. */
+        boolean hasRunOut(long serial, long nowMs) {
+            return keyring.getCredentialsList().stream()
+                    .map(CredentialRow::getPrevious)
+                    .anyMatch(previous -> previous.getSerial() == serial && previous.getEndsAtMs() <= nowMs);
+        }
+
         boolean allowsTheSameAs(Reading other) {
             return suspended() == other.suspended()
                     && keyring.getLastSerial() == other.keyring.getLastSerial()
@@ -161,7 +168,7 @@ public final class KeyringLease {
         Reading known = last;
         boolean isOutdated = known.number() <= distrustedThrough
                 && changes.stream().anyMatch(change -> change.covers(serial, known.keyring()));
-        if (isOutdated || known.suspended() || known.revokes(serial)) {
+        if (isOutdated || known.suspended() || known.revokes(serial) || known.hasRunOut(serial, clock.millis())) {
             confirm(serial);
         } else if (failedAtNanos.stream().anyMatch(at -> nanoTime.getAsLong() - at < OUTAGE_TRUST.toNanos())) {
             renewIfDue(known);

@@ -29,7 +29,7 @@ public final class KeyringRows {
 
     private KeyringRows() {}
 
-    /** The keyring and the account. A tenant that is absent or deleted has no credentials. */
+    /** The keyring, the account and the limits. A tenant that is absent or deleted has no credentials. */
     public static HomeReply describe(int tenant, LogPosition position, Rows rows) {
         HomeReply account = AccountRows.describe(tenant, rows);
         return account.getAccount().getDeleted()
@@ -38,6 +38,7 @@ public final class KeyringRows {
                         .build()
                 : account.toBuilder()
                         .setKeyring(current(tenant, position, rows))
+                        .addAllLimits(LimitRows.inForce(tenant, account, rows))
                         .build();
     }
 

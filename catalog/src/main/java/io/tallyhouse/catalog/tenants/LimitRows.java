@@ -3,29 +3,52 @@ package io.tallyhouse.catalog.tenants;
 import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.home.HomeKeys;
 import io.tallyhouse.catalog.home.HomeRows;
+import io.tallyhouse.catalog.home.proto.Account;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.LimitChange;
 import io.tallyhouse.catalog.home.proto.TenantLimits;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
+import java.util.List;
+import java.util.Map;
 
-/** The registry's rows for operators' limits. One version covers them all, so asking for news reads one row. */
+/** Operators' limits, which are in each tenant's account, and the registry's rows in which earlier releases kept them. */
 public final class LimitRows {
     private LimitRows() {}
 
-    public static HomeReply change(LimitChange change, WritableRows rows) {
+    public static HomeReply set(int tenant, TenantLimits change, WritableRows rows) {
+        Account account = AccountRows.requireLive(tenant, rows);
+        TenantLimits.Builder limits = changed(account.getLimits(), change.getLimitsMap())
+                .setTenant(tenant)
+                .setVersion(HomeRows.idFloor(rows).next(account.getLimits().getVersion()));
+        AccountRows.put(tenant, account.toBuilder().setLimits(limits), rows);
+        return HomeReply.newBuilder().addLimits(limits).build();
+    }
+
+    /** After a rebuild the version passes any that was lost, so that nodes which knew a lost change give it up. */
+    static List<TenantLimits> inForce(int tenant, HomeReply described, Rows rows) {
+        TenantLimits stored = described.getAccount().getLimits();
+        long version = Math.max(stored.getVersion(), HomeRows.idFloor(rows).value());
+        return described.hasAccount() && version > 0
+                ? List.of(
+                        stored.toBuilder().setTenant(tenant).setVersion(version).build())
+                : List.of();
+    }
+
+    public static HomeReply adopt(int tenant, TenantLimits unmoved, WritableRows rows) {
+        return AccountRows.get(tenant, rows)
+                        .filter(account -> !account.getDeleted() && !account.hasLimits())
+                        .isPresent()
+                ? set(tenant, unmoved, rows)
+                : HomeReply.getDefaultInstance();
+    }
+
+    public static HomeReply changeInRegistry(LimitChange change, WritableRows rows) {
         int tenant = RegistryRows.notDeleting(RegistryRows.require(change.getName(), rows))
                 .getTenant();
-        TenantLimits.Builder limits = HomeRows.get(rows, HomeKeys.limits(tenant), TenantLimits.parser())
-                .map(TenantLimits::toBuilder)
-                .orElseGet(() -> TenantLimits.newBuilder().setTenant(tenant));
-        change.getLimitsMap().forEach((name, value) -> {
-            if (value == 0) {
-                limits.removeLimits(name);
-            } else {
-                limits.putLimits(name, value);
-            }
-        });
+        TenantLimits before = HomeRows.get(rows, HomeKeys.limits(tenant), TenantLimits.parser())
+                .orElse(TenantLimits.getDefaultInstance());
+        TenantLimits.Builder limits = changed(before, change.getLimitsMap()).setTenant(tenant);
         if (limits.getLimitsCount() == 0) {
             forget(tenant, rows);
         } else {
@@ -35,33 +58,41 @@ public final class LimitRows {
         return HomeReply.newBuilder().addLimits(limits).build();
     }
 
-    static void forget(int tenant, WritableRows rows) {
+    public static HomeReply forget(int tenant, WritableRows rows) {
         if (rows.get(HomeKeys.limits(tenant)) != null) {
             rows.delete(HomeKeys.limits(tenant));
             advanceVersion(rows);
         }
+        return HomeReply.getDefaultInstance();
     }
 
-    public static HomeReply since(long knownVersion, Rows rows) {
-        HomeReply.Builder reply = HomeReply.newBuilder().setLimitsVersion(version(rows));
-        if (reply.getLimitsVersion() != knownVersion) {
-            try (Rows.Cursor cursor = rows.scan(HomeKeys.limits(0), HomeKeys.limitsVersion())) {
-                for (; cursor.valid(); cursor.next()) {
-                    reply.addLimits(HomeRows.parse(TenantLimits.parser(), cursor.value()));
-                }
+    public static HomeReply unmoved(Rows rows) {
+        HomeReply.Builder reply = HomeReply.newBuilder();
+        try (Rows.Cursor cursor = rows.scan(HomeKeys.limits(0), HomeKeys.limitsVersion())) {
+            for (; cursor.valid(); cursor.next()) {
+                reply.addLimits(HomeRows.parse(TenantLimits.parser(), cursor.value()));
             }
         }
         return reply.build();
     }
 
-    private static void advanceVersion(WritableRows rows) {
-        rows.put(
-                HomeKeys.limitsVersion(),
-                Longs.toByteArray(HomeRows.idFloor(rows).next(version(rows))));
+    private static TenantLimits.Builder changed(TenantLimits before, Map<String, Long> changes) {
+        TenantLimits.Builder limits = before.toBuilder();
+        changes.forEach((name, value) -> {
+            if (value == 0) {
+                limits.removeLimits(name);
+            } else {
+                limits.putLimits(name, value);
+            }
+        });
+        return limits;
     }
 
-    private static long version(Rows rows) {
+    /** Nothing reads it any more, but an earlier release's command must leave the rows that it left then. */
+    private static void advanceVersion(WritableRows rows) {
         byte[] stored = rows.get(HomeKeys.limitsVersion());
-        return stored == null ? 0 : Longs.fromByteArray(stored);
+        rows.put(
+                HomeKeys.limitsVersion(),
+                Longs.toByteArray(HomeRows.idFloor(rows).next(stored == null ? 0 : Longs.fromByteArray(stored))));
     }
 }

@@ -75,9 +75,20 @@ public final class TenantPermits implements Permits {
         return tenants.authenticate(clientId, secret, this::catchUp);
     }
 
-    /** The same for the exchange of a token. */
+    /**
+     * The same for the exchange of a token, which a pin needs in order to outlast an outage of the home shard. The new
+     * token can do no more than the old one, since each use of either is checked against the keyring.
+     */
     public boolean maySignInAgain(Client client) {
-        return tenants.isCurrent(client, this::catchUp);
+        try {
+            return tenants.isCurrent(client, this::catchUp);
+        } catch (RequestException refusal) {
+            if (refusal.failure() != Failure.UNAVAILABLE) {
+                throw refusal;
+            }
+            of(client.secretId()).confirmForPin();
+            return true;
+        }
     }
 
     private void catchUp(TenantAccount tenant) {

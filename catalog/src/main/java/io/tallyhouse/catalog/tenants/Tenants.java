@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.Doubts;
 import io.tallyhouse.catalog.home.HomeShards;
+import io.tallyhouse.catalog.home.proto.Account;
 import io.tallyhouse.catalog.home.proto.Enrolment;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
@@ -43,8 +44,15 @@ public final class Tenants {
     private final ShardCount shardCount;
     private final RandomGenerator random;
     private final Doubts doubts;
+    private final OperatorLimits.InForce limits;
 
-    public Tenants(TenantChores chores, ShardCount shardCount, RandomGenerator random, Doubts doubts) {
+    public Tenants(
+            TenantChores chores,
+            ShardCount shardCount,
+            RandomGenerator random,
+            Doubts doubts,
+            OperatorLimits.InForce limits) {
+        this.limits = limits;
         this.doubts = doubts;
         this.shards = chores.shards();
         this.chores = chores;
@@ -156,7 +164,11 @@ public final class Tenants {
 
     /** Views count too. */
     public long tableCount(TenantAccount tenant) {
-        return chores.account(tenant.homeShard(), tenant.id()).getNamedTables();
+        return account(tenant).getNamedTables();
+    }
+
+    Account account(TenantAccount tenant) {
+        return describe(tenant.homeShard(), tenant.id()).getAccount();
     }
 
     public Page<Status> list(String after, int limit) {
@@ -224,8 +236,12 @@ public final class Tenants {
         return shard > 0 && (shard <= shardCount.known() || shard <= Futures.await(shardCount.latest()));
     }
 
+    /** Every such read also brings this node up to date with the tenant's limits. */
     private HomeReply describe(int homeShard, int tenant) {
-        return shards.query(homeShard, HomeQuery.newBuilder().setTenant(tenant).setKeyring(true));
+        HomeReply found =
+                shards.query(homeShard, HomeQuery.newBuilder().setTenant(tenant).setKeyring(true));
+        found.getLimitsList().forEach(limits::follow);
+        return found;
     }
 
     private static Optional<Client> holder(TenantAccount tenant, Keyring keyring, String name, ByteString sha256) {
@@ -316,7 +332,7 @@ public final class Tenants {
         return shards.propose(HomeShards.REGISTRY, command).getRegistrations(0);
     }
 
-    private static TenantAccount tenant(Registration registration) {
+    static TenantAccount tenant(Registration registration) {
         return new TenantAccount(registration.getTenant(), registration.getName(), registration.getHomeShard());
     }
 

@@ -9,6 +9,7 @@ import io.tallyhouse.catalog.names.Page;
 import io.tallyhouse.catalog.table.ShardCount;
 import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.catalog.tenants.OperatorLimits;
 import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -68,7 +69,7 @@ final class MemoryHome {
                 network,
                 nodesTables.lifecycle(),
                 shardCount,
-                _ -> Long.MAX_VALUE,
+                OperatorLimits.InForce.NONE,
                 Settings.DEFAULTS,
                 new Random(1),
                 groups::advance,

@@ -15,6 +15,7 @@ import io.tallyhouse.harness.TestNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,24 @@ class LimitsIT {
         CLUSTER.restartAndSettle();
 
         awaitUsage(dead, "/limits/pins", 77);
+    }
+
+    /** Reading the usage would bring a node up to date, so this looks only at what it enforces. */
+    @Test
+    void aChangeReachesANodeLongBeforeItsNextReadAndARestartedNodeBeforeItsFirstRequest() throws Exception {
+        TestNode other = CLUSTER.nodes().getLast();
+        Tenant there = CLUSTER.signIn(CLUSTER.newTenant(), other);
+        Clicks.create(there, "first");
+
+        CLUSTER.clientOf(List.of(CLUSTER.nodes().getFirst()))
+                .admin(CLUSTER.adminToken())
+                .changeLimits(there.name(), Map.of("tables", 1L));
+        Thread.sleep(Duration.ofSeconds(3));
+        assertThatThrownBy(() -> Clicks.create(there, "second")).hasMessageContaining("limit 'tables' of 1");
+
+        other.kill();
+        CLUSTER.restartAndSettle();
+        assertThatThrownBy(() -> Clicks.create(there, "second")).hasMessageContaining("limit 'tables' of 1");
     }
 
     @Test

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -66,9 +65,9 @@ public final class Rest {
     }
 
     public static Rest withClientCredentials(Nodes nodes, List<URI> urls, String clientId, String clientSecret) {
-        String form = RESTUtil.encodeFormData(
-                Map.of("grant_type", "client_credentials", "client_id", clientId, "client_secret", clientSecret));
-        return new Rest(nodes, urls, new Renewing<>(() -> fetchToken(nodes, urls, form), Token::life), Duration.ZERO);
+        SignIns signIns =
+                new SignIns(form -> fetchToken(nodes, urls, RESTUtil.encodeFormData(form)), clientId, clientSecret);
+        return new Rest(nodes, urls, new Renewing<>(signIns, Token::life), Duration.ZERO);
     }
 
     /** The same caller with no leader in mind, for another table. */

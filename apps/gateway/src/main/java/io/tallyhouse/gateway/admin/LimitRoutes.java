@@ -12,7 +12,6 @@ import io.tallyhouse.admission.TenantUsage;
 import io.tallyhouse.admission.proto.Refusal;
 import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.gateway.Backend;
-import io.tallyhouse.gateway.LimitFeed;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
@@ -20,8 +19,6 @@ import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.gateway.routes.Fields;
 import io.tallyhouse.gateway.routes.Paging;
-import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.RequestException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +38,7 @@ public record LimitRoutes(Backend backend, Paging paging, long startedAtMs) impl
     }
 
     private Response read(Request request) {
-        TenantAccount tenant = named(request);
-        refresh();
-        return described(accounts().overrides(tenant.id()));
+        return described(Limit.byName(backend.home().limits().of(request.path("tenant"))));
     }
 
     private Response change(Request request) {
@@ -52,11 +47,7 @@ public record LimitRoutes(Backend backend, Paging paging, long startedAtMs) impl
         body.object().fieldNames().forEachRemaining(name -> changes.put(name, body.count(name)));
         var _ = Limit.byName(changes);
         Map<String, Long> set = backend.home().limits().change(request.path("tenant"), changes, request.requestKey());
-        try {
-            refresh();
-        } catch (RequestException afterTheChange) {
-            throw Failure.UNKNOWN.because("the limits are saved, but not yet in force here", afterTheChange);
-        }
+
         return described(Limit.byName(set));
     }
 
@@ -110,10 +101,6 @@ public record LimitRoutes(Backend backend, Paging paging, long startedAtMs) impl
         ObjectNode json = Json.object();
         new TreeMap<>(values).forEach((limit, value) -> json.put(limit.key(), value));
         return json;
-    }
-
-    private void refresh() {
-        new LimitFeed(backend.home().limits(), accounts()).run();
     }
 
     private TenantAccount named(Request request) {

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.catalog.tenants.OperatorLimits;
 import io.tallyhouse.cli.local.LocalCluster;
 import io.tallyhouse.client.ClusterStatus;
 import io.tallyhouse.membership.ClusterNode;
@@ -62,7 +63,7 @@ public final class CatalogPeer implements AutoCloseable {
                 replication.groups(), shards::size, new ImaginedStore(InstantSource.system()), config.settings());
         catalog = tables.catalog();
         home = Home.start(
-                replication.groups(), tables.lifecycle(), shards::size, _ -> Long.MAX_VALUE, config.settings());
+                replication.groups(), tables.lifecycle(), shards::size, OperatorLimits.InForce.NONE, config.settings());
     }
 
     /** @param nodeConfig any node's, unless the cluster is the benchmark's own */

@@ -1,0 +1,85 @@
+package io.tallyhouse.catalog.home;
+
+import static io.tallyhouse.catalog.home.MemoryHome.NO_KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.catalog.home.proto.HomeQuery;
+import io.tallyhouse.catalog.home.proto.LimitChange;
+import io.tallyhouse.catalog.home.proto.TenantLimits;
+import io.tallyhouse.catalog.tenants.OperatorLimits;
+import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.model.catalog.RequestKey;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OperatorLimitsTest {
+    private final MemoryHome cluster = new MemoryHome(4);
+    private final OperatorLimits limits = cluster.home.limits();
+    private final TenantAccount tenant = IntStream.range(0, 20)
+            .mapToObj(number -> cluster.newTenant("tenant" + number))
+            .filter(made -> made.homeShard() != HomeShards.REGISTRY)
+            .findFirst()
+            .orElseThrow();
+    private final HomeShards shards = new HomeShards(cluster.groups, Duration.ofHours(1), new Random(1));
+
+    @Test
+    void whatAnEarlierReleaseSetMovesToTheHomeShardByItself() {
+        setAsReleased(Map.of("ddl", 5L), NO_KEY);
+
+        cluster.sweepAfter(Duration.ofSeconds(1));
+
+        assertThat(withKeyring().getLimitsMap()).isEqualTo(Map.of("ddl", 5L));
+        assertThat(cluster.groups.rows(HomeShards.REGISTRY).get(HomeKeys.limits(tenant.id())))
+                .isNull();
+    }
+
+    @Test
+    void aChangeBeforeTheMoveKeepsTheOtherLimitsAndAResendFromBeforeTheUpgradeUndoesNothing() {
+        setAsReleased(Map.of("ddl", 5L, "pins", 7L), MemoryHome.key("first"));
+
+        limits.change(tenant.name(), Map.of("ddl", 0L), NO_KEY);
+        limits.change(tenant.name(), Map.of("ddl", 5L, "pins", 7L), MemoryHome.key("first"));
+        cluster.sweepAfter(Duration.ofSeconds(1));
+
+        assertThat(limits.of(tenant.name())).isEqualTo(Map.of("pins", 7L));
+    }
+
+    @Test
+    void aRegistryThatIsRebuiltFromBeforeTheMoveBringsBackNoLimit() {
+        setAsReleased(Map.of("ddl", 5L), NO_KEY);
+        Runnable rebuild = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
+        limits.change(tenant.name(), Map.of("ddl", 0L), NO_KEY);
+
+        rebuild.run();
+
+        assertThat(limits.of(tenant.name())).isEmpty();
+    }
+
+    @Test
+    void aRebuiltHomeOverrulesTheChangeThatItHasLost() {
+        Runnable rebuild = cluster.groups.saveForRebuild(tenant.homeShard());
+        limits.change(tenant.name(), Map.of("ddl", 5L), NO_KEY);
+        long lost = withKeyring().getVersion();
+
+        rebuild.run();
+
+        assertThat(withKeyring().getLimitsMap()).isEmpty();
+        assertThat(withKeyring().getVersion()).isGreaterThan(lost);
+    }
+
+    private void setAsReleased(Map<String, Long> values, Optional<RequestKey> key) {
+        LimitChange named = LimitChange.newBuilder().setName(tenant.name()).build();
+        shards.propose(
+                HomeShards.REGISTRY,
+                HomeShards.keyed(key, "change limits", named)
+                        .setChangeLimits(named.toBuilder().putAllLimits(values)));
+    }
+
+    private TenantLimits withKeyring() {
+        return shards.query(tenant, HomeQuery.newBuilder().setKeyring(true)).getLimits(0);
+    }
+}
