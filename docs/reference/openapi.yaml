@@ -1352,12 +1352,22 @@ paths:
       responses:
         '204': {description: It is draining}
         default: {$ref: '#/components/responses/Error'}
+  /admin/v1/nodes/{node}/hold:
+    parameters:
+      - $ref: '#/components/parameters/node'
+    post:
+      tags: [admin]
+      summary: Wait for a node however long it is silent, and rebuild nothing of it, until it is resumed
+      security: [{operator: []}]
+      responses:
+        '204': {description: It is held}
+        default: {$ref: '#/components/responses/Error'}
   /admin/v1/nodes/{node}/resume:
     parameters:
       - $ref: '#/components/parameters/node'
     post:
       tags: [admin]
-      summary: Take back a drain, or a removal that has not ended
+      summary: Take back a hold, a drain, or a removal that has not ended
       security: [{operator: []}]
       responses:
         '204': {description: It is active}
@@ -2126,17 +2136,18 @@ components:
         shards: {type: array, items: {$ref: '#/components/schemas/Group'}}
     Node:
       type: object
-      required: [id, url, s3-url, zone, state, roles, reachable, silent-seconds, placement-groups, queries, figures]
+      required: [id, url, s3-url, zone, state, roles, reachable, silent-seconds, awaited, placement-groups, queries, figures]
       additionalProperties: false
       properties:
         id: {type: string}
         url: {type: string}
         s3-url: {type: string}
         zone: {type: [string, 'null']}
-        state: {enum: [active, draining, drained, leaving]}
+        state: {enum: [active, held, draining, drained, leaving]}
         roles: {type: array, items: {type: string}}
         reachable: {type: boolean}
         silent-seconds: {type: integer}
+        awaited: {type: boolean, description: 'It is silent, and is not rebuilt on other nodes, because it is held or its whole zone is silent'}
         placement-groups: {type: integer}
         queries: {type: integer}
         figures:

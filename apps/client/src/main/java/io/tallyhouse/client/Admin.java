@@ -178,6 +178,11 @@ public final class Admin {
         rest.send("POST", NODES.to(id, "drain"), null, Resend.REPEATABLE);
     }
 
+    /** Until {@link #resumeNode}, what the node holds is not rebuilt elsewhere, however long it is silent. */
+    public void holdNode(String id) {
+        rest.send("POST", NODES.to(id, "hold"), null, Resend.REPEATABLE);
+    }
+
     public void resumeNode(String id) {
         rest.send("POST", NODES.to(id, "resume"), null, Resend.REPEATABLE);
     }

@@ -21,7 +21,8 @@ public record ClusterStatus(
         List<Shard> shards,
         List<String> stopped) {
     /**
-     * @param state one of active, draining, drained and leaving
+     * @param state one of active, held, draining, drained and leaving
+     * @param awaited it is silent, and is not rebuilt on other nodes, because it is held or its whole zone is silent
      * @param figures sizes and backlogs, by the names of their metrics; none while the node is silent
      */
     public record Node(
@@ -32,10 +33,15 @@ public record ClusterStatus(
             String state,
             boolean reachable,
             long silentSeconds,
+            boolean awaited,
             List<String> roles,
             int placementGroups,
             int queries,
-            Map<String, Double> figures) {}
+            Map<String, Double> figures) {
+        public boolean takesWork() {
+            return state.equals("active") || state.equals("held");
+        }
+    }
 
     /**
      * Nodes are given by id. There is no leader during an election.

@@ -1,6 +1,5 @@
 package io.tallyhouse.server;
 
-import java.time.Duration;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -16,6 +15,7 @@ import io.tallyhouse.server.config.NodeConfig;
 import io.tallyhouse.store.StoreService;
 import io.tallyhouse.store.StoreSettings;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +26,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /** What the rest of a node tells the cluster. */
-record NodeParts(StoreService store, TableShards tables, IntSupplier queries, NodeProbes probes, MeterRegistry metrics, NodeConfig config)
+record NodeParts(
+        StoreService store,
+        TableShards tables,
+        IntSupplier queries,
+        NodeProbes probes,
+        MeterRegistry metrics,
+        NodeConfig config)
         implements LocalParts {
     /** Of a metric with several tags, the worst is given, and also each chore's. */
     private static final List<String> FIGURES = List.of(
             "cluster.map.unsaved",
-"cluster.node.slow",
+            "cluster.node.slow",
             "disk.flush.stuck",
             "replication.disk.full",
             "replication.disk.failing",
@@ -48,7 +54,7 @@ record NodeParts(StoreService store, TableShards tables, IntSupplier queries, No
             "store.scrub.age.seconds",
             "tallyhouse.backlog.tables",
             "tallyhouse.backlog.age",
-"transport.links.cut");
+            "transport.links.cut");
 
     private static final Set<String> COMMIT_ROUTES =
             Set.of("POST " + Routes.TABLE + "/commits", "POST " + Routes.TABLE);
@@ -59,16 +65,21 @@ record NodeParts(StoreService store, TableShards tables, IntSupplier queries, No
     }
 
     @Override
+    public boolean isReturning() {
+        return !store.isCaughtUp() && store.isWritable() && !isFull();
+    }
+
+    @Override
     public boolean isFull() {
         return freeBytes() < config.settings().get(StoreSettings.RESERVED_BYTES);
     }
 
     @Override
-public Map<String, Duration> lateness() {
-return probes.lateness();
-}
+    public Map<String, Duration> lateness() {
+        return probes.lateness();
+    }
 
-@Override
+    @Override
     public int work() {
         return queries.getAsInt();
     }

@@ -10,8 +10,13 @@ public interface Cluster {
     /** Calls {@code listener} with the present map, then with each newer one. */
     void watch(Consumer<ClusterMap> listener);
 
-/** The few nodes that are far slower than the rest, and should be given no work that another can do. It is cheap. */
-default Set<String> slowNodes() {
-return Set.of();
-}
+    /** The few nodes that are far slower than the rest, and should be given no work that another can do. It is cheap. */
+    default Set<String> slowNodes() {
+        return Set.of();
+    }
+
+    /** False if the node is down, or has just found its threads and disks as prompt as ever. */
+    default boolean isStrained(String node) {
+        return true;
+    }
 }

@@ -11,7 +11,7 @@ public interface ClusterAdmin {
     /** Makes the node a member. It is given its share once it runs, and all of {@code replaces}' if that is given. */
     void add(ClusterNode node, Optional<String> replaces);
 
-    /** Drains the node, removes it once it is drained, or takes either back. */
+    /** Holds the node, drains it, removes it once it is drained, or takes any of those back. */
     void setState(String node, ClusterNode.State state);
 
     /** Adds shards until there are this many. */

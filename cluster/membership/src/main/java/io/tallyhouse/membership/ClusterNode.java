@@ -15,6 +15,8 @@ public record ClusterNode(
     /** What the operator wants of a node. */
     public enum State {
         ACTIVE,
+        /** Active, and waited for however long it is silent. */
+        HELD,
         /** To hold nothing, and start no work. */
         DRAINING,
         /** To be drained and then removed. */
@@ -31,7 +33,7 @@ public record ClusterNode(
 
     /** Whether the node may be given new work. */
     public boolean isActive() {
-        return state == State.ACTIVE;
+        return state == State.ACTIVE || state == State.HELD;
     }
 
     /** Each as {@code host:port}. */

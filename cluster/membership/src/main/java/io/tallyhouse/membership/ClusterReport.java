@@ -23,6 +23,7 @@ public record ClusterReport(
      * @param reachable from the node that was asked
      * @param drained it is not active, holds nothing and runs no queries
      * @param silence since its last heartbeat
+     * @param awaited it is silent, and only an operator can have it rebuilt elsewhere
      * @param figures its sizes and backlogs; none while it is silent
      */
     public record NodeStatus(
@@ -30,6 +31,7 @@ public record ClusterReport(
             boolean reachable,
             boolean drained,
             Duration silence,
+            boolean awaited,
             int placementGroups,
             int queries,
             Map<String, Double> figures) {}

@@ -1,8 +1,7 @@
 package io.tallyhouse.membership;
 
-import java.util.concurrent.TimeUnit;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.membership.placement.CommandRates;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -48,6 +48,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("cluster").factory());
     private final Liveness liveness = new Liveness();
+    private final Headroom headroom = new Headroom();
     private final CommandRates rates = new CommandRates();
     private final String self;
     private final MapKeeper keeper;
@@ -56,7 +57,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
     private final Reconciler reconciler;
     private final Conditions conditions;
     private final Survey survey;
-private final Slowness slowness;
+    private final Slowness slowness;
     private volatile Optional<LocalParts> parts = Optional.empty();
 
     private ClusterService(
@@ -68,7 +69,7 @@ private final Slowness slowness;
             Settings settings) {
         this.self = transport.self();
         this.keeper = keeper;
-this.slowness = new Slowness(self, liveness);
+        this.slowness = new Slowness(self, liveness);
         this.mapAtStart = keeper.map();
         this.root = new Root(groups, keeper, new Gossip(transport, keeper, liveness, threads));
         this.reconciler = new Reconciler(
@@ -126,11 +127,16 @@ this.slowness = new Slowness(self, liveness);
     }
 
     @Override
-public Set<String> slowNodes() {
-return liveness.slow();
-}
+    public Set<String> slowNodes() {
+        return liveness.slow();
+    }
 
-/** What this node's disk had before it heard from any other. */
+    @Override
+    public boolean isStrained(String node) {
+        return liveness.isUp(node) && !liveness.of(node).getSpare();
+    }
+
+    /** What this node's disk had before it heard from any other. */
     public ClusterMap mapAtStart() {
         return mapAtStart;
     }
@@ -211,7 +217,7 @@ return liveness.slow();
         repeat(ROUND, this::learnIdentity);
         repeat(ROUND, new Controller(root, survey.replicas(), survey.planner())::runRound);
         repeat(SLOW_ROUND, () -> leaders.runRound(keeper.topology().groups()));
-repeat(ROUND, () -> leaders.resignIfSlow(keeper.topology().groups()));
+        repeat(ROUND, () -> leaders.resignIfSlow(keeper.topology().groups()));
         repeat(SLOW_ROUND, reconciler::retireUnwanted);
         StoppageLog log = new StoppageLog();
         repeat(SLOW_ROUND, () -> log.runRound(Stoppages.explain(ownStoppages())));
@@ -227,19 +233,22 @@ repeat(ROUND, () -> leaders.resignIfSlow(keeper.topology().groups()));
     private void beat() {
         ClusterMap map = map();
         List<String> members = Lists.transform(map.nodes(), ClusterNode::id);
-        liveness.listened(ROUND, members);
+        liveness.listened(ROUND, map.nodes());
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setMapVersion(map.version())
-.setSlow(slowness.judge(ROUND))
+                .setSlow(slowness.judge(ROUND))
+                .setReturning(true)
                 .putAllCommandsPerSecond(rates.advance(ROUND, root.groups().ledHere()));
         parts.ifPresent(local -> heartbeat
                 .setFit(local.isFit())
                 .setFull(local.isFull())
+                .setReturning(local.isReturning())
                 .setWork(local.work())
-.putAllLatenessUs(Maps.transformValues(local.lateness(), TimeUnit.MICROSECONDS::convert))
+                .putAllLatenessUs(Maps.transformValues(local.lateness(), TimeUnit.MICROSECONDS::convert))
                 .putAllCompletePlacementGroups(local.completePlacementGroups())
                 .addAllAwaitedHolders(local.awaitedHolders())
                 .putAllFigures(local.figures()));
+        heartbeat.setSpare(headroom.isShownBy(heartbeat.getLatenessUsMap()));
         for (String node : members) {
             var _ = root.gossip().beat(node, heartbeat.build());
         }

@@ -1,70 +1,111 @@
 package io.tallyhouse.membership;
 
-import java.util.ArrayDeque;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.tallyhouse.membership.wire.Heartbeat;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** What each member last said, and for how long this node has listened without hearing more. Thread-safe. */
 public final class Liveness {
     static final int REMEMBERED_BEATS = 20;
 
-private static final Duration UP_WITHIN = Duration.ofSeconds(3);
+    private static final Duration UP_WITHIN = Duration.ofSeconds(3);
 
     private final Map<String, Deque<Heartbeat>> latest = new HashMap<>();
     private final Map<String, Duration> silences = new HashMap<>();
     private final Map<String, Duration> sinceFit = new HashMap<>();
-private volatile Set<String> slow = Set.of();
+    private final Map<String, Duration> unexcusedSilences = new HashMap<>();
+    private final Map<String, Duration> unableFor = new HashMap<>();
+    private volatile Set<String> slow = Set.of();
 
     synchronized void hear(String node, Heartbeat heartbeat) {
         Deque<Heartbeat> beats = latest.computeIfAbsent(node, _ -> new ArrayDeque<>());
-beats.addLast(heartbeat);
-if (beats.size() > REMEMBERED_BEATS) {
-beats.removeFirst();
-}
-silences.put(node, Duration.ZERO);
-if (heartbeat.getSlow() != slow.contains(node)) {
-findSlow();
-}
+        beats.addLast(heartbeat);
+        if (beats.size() > REMEMBERED_BEATS) {
+            beats.removeFirst();
+        }
+        silences.put(node, Duration.ZERO);
+        unexcusedSilences.put(node, Duration.ZERO);
+        if (heartbeat.getSlow() != slow.contains(node)) {
+            findSlow();
+        }
         if (heartbeat.getFit()) {
             sinceFit.put(node, Duration.ZERO);
+        }
+        if (heartbeat.getFit() || heartbeat.getReturning()) {
+            unableFor.put(node, Duration.ZERO);
         }
     }
 
     /** Silence is counted in rounds and not by the clock, so that a node that was paused blames nobody. */
-    synchronized void listened(Duration round, List<String> members) {
+    synchronized void listened(Duration round, List<ClusterNode> nodes) {
+        List<String> members = Lists.transform(nodes, ClusterNode::id);
         latest.keySet().retainAll(members);
-        for (Map<String, Duration> times : List.of(silences, sinceFit)) {
+        for (Map<String, Duration> times : List.of(silences, sinceFit, unexcusedSilences, unableFor)) {
             times.keySet().retainAll(members);
             members.forEach(node -> times.merge(node, round, Duration::plus));
-}
-findSlow();
-}
+        }
+        for (ClusterNode node : nodes) {
+            if (!isUp(node.id())) {
+                unableFor.remove(node.id());
+                if (isExcused(node, nodes)) {
+                    unexcusedSilences.remove(node.id());
+                    sinceFit.remove(node.id());
+                }
+            }
+        }
+        findSlow();
+    }
 
-/** The nodes that are up and say that they are slow. It takes no lock. */
-public Set<String> slow() {
-return slow;
-}
+    /** The nodes that are up and say that they are slow. It takes no lock. */
+    public Set<String> slow() {
+        return slow;
+    }
 
-synchronized List<String> up() {
-return latest.keySet().stream().filter(this::isUp).toList();
-}
+    synchronized List<String> up() {
+        return latest.keySet().stream().filter(this::isUp).toList();
+    }
 
-/** What the node's latest heartbeats said of one probe, newest first. */
-synchronized LongStream latenessUs(String node, String probe) {
-return List.copyOf(latest.getOrDefault(node, new ArrayDeque<>())).reversed().stream().mapToLong(beat -> beat.getLatenessUsOrDefault(probe, 0));
-}
+    /** What the node's latest heartbeats said of one probe, newest first. */
+    synchronized LongStream latenessUs(String node, String probe) {
+        return List.copyOf(latest.getOrDefault(node, new ArrayDeque<>())).reversed().stream()
+                .mapToLong(beat -> beat.getLatenessUsOrDefault(probe, 0));
+    }
 
     public synchronized Duration silence(String node) {
         return silences.getOrDefault(node, Duration.ZERO);
+    }
+
+    /** It begins anew when an excuse ends, so the nodes of a zone need not all return at once. */
+    public synchronized Duration unexcusedSilence(String node) {
+        return unexcusedSilences.getOrDefault(node, Duration.ZERO);
+    }
+
+    /**
+     * Whether the node's silence waits for an operator. A whole zone mostly comes back, and rebuilding it would add half
+     * again to every other disk. A zone of one node is just a node.
+     */
+    synchronized boolean isExcused(ClusterNode node, List<ClusterNode> nodes) {
+        List<ClusterNode> zone = nodes.stream()
+                .filter(other -> other.failureDomain().equals(node.failureDomain())
+                        && !other.roles().equals(Set.of(Role.WORKER)))
+                .toList();
+        return node.state() == ClusterNode.State.HELD
+                || (node.isActive() && zone.size() > 1 && zone.stream().noneMatch(other -> isUp(other.id())));
+    }
+
+    /** How long the node has been up with a disk that is full or failing. */
+    public synchronized Duration unableFor(String node) {
+        return unableFor.getOrDefault(node, Duration.ZERO);
     }
 
     public synchronized Duration sinceFit(String node) {
@@ -97,7 +138,7 @@ return List.copyOf(latest.getOrDefault(node, new ArrayDeque<>())).reversed().str
                 .orElse(0);
     }
 
-private void findSlow() {
-slow = up().stream().filter(node -> of(node).getSlow()).collect(Collectors.toUnmodifiableSet());
-}
+    private void findSlow() {
+        slow = up().stream().filter(node -> of(node).getSlow()).collect(Collectors.toUnmodifiableSet());
+    }
 }

@@ -1,8 +1,8 @@
 package io.tallyhouse.membership;
 
-import java.time.Duration;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,13 +13,16 @@ public interface LocalParts {
     /** Whether the node has caught up and has room, so that more can be moved to it. */
     boolean isFit();
 
+    /** Whether all that keeps it from being fit is that it has yet to catch up. */
+    boolean isReturning();
+
     /** Whether the node lacks room, which moving groups off it would give it. */
     boolean isFull();
 
     /** How long work has waited since the last call, by what it waits for. Nodes are compared on each that they share. */
-Map<String, Duration> lateness();
+    Map<String, Duration> lateness();
 
-/** How many queries a drain must still wait for. */
+    /** How many queries a drain must still wait for. */
     int work();
 
     /** By moving placement group: the epoch in which this node has all of its rows and bytes. */

@@ -94,6 +94,9 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
         if (state == ClusterNode.State.LEAVING && before.removed().contains(id)) {
             return before;
         }
+        if (state == ClusterNode.State.HELD && !member(before, id).isActive()) {
+            throw Failure.CONFLICT.because("node %s is being drained; resume it before you hold it".formatted(id));
+        }
         Topology after = before.with(member(before, id).in(state));
         requireRoom(after, Role.CATALOG, copies(after.groups()));
         requireRoom(after, Role.STORE, copies(after.placementGroups()));

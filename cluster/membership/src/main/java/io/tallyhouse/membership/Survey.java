@@ -44,6 +44,7 @@ record Survey(Transport transport, Replicas replicas, Liveness liveness, Planner
                 transport.isConnected(node.id()),
                 planner.isDrained(topology, node),
                 liveness.silence(node.id()),
+                liveness.isSilent(node.id()) && liveness.isExcused(node, topology.nodes()),
                 (int) topology.placementGroups().stream()
                         .filter(group -> group.has(node.id()))
                         .count(),

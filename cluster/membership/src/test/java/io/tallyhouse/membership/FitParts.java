@@ -1,8 +1,8 @@
 package io.tallyhouse.membership;
 
-import java.time.Duration;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,16 +16,21 @@ final class FitParts implements LocalParts {
     }
 
     @Override
+    public boolean isReturning() {
+        return false;
+    }
+
+    @Override
     public boolean isFull() {
         return false;
     }
 
     @Override
-public Map<String, Duration> lateness() {
-return Map.of();
-}
+    public Map<String, Duration> lateness() {
+        return Map.of();
+    }
 
-@Override
+    @Override
     public int work() {
         return 0;
     }

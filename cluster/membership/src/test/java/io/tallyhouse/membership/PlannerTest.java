@@ -39,6 +39,7 @@ class PlannerTest {
     private final Planner planner = new Planner(new Conditions(liveness, REPLACE_AFTER));
     private final Set<String> down = new HashSet<>();
     private final Set<String> unfit = new HashSet<>();
+    private final Set<String> returning = new HashSet<>();
     private final Set<String> full = new HashSet<>();
     private final Set<String> awaited = new HashSet<>();
     private final Map<Integer, Double> rates = new HashMap<>();
@@ -238,6 +239,86 @@ class PlannerTest {
         assertThat(List.of("n1", Iterables.getOnlyElement(down))).allMatch(topology::isEmptied);
     }
 
+    /** The first is a source of every move, and the second is their newcomer. */
+    @ParameterizedTest
+    @ValueSource(strings = {"n2", "n4"})
+    void movesOutlastASlowRebootOfOneOfTheirNodes(String rebooted) {
+        found(TestMembers.numbered(3, 1));
+        topology = topology.with(TestMembers.numbered(4, 1).getLast());
+        down.add("n1");
+        setState("n1", ClusterNode.State.LEAVING);
+        rounds(1);
+        List<Assignment> begun = topology.placementGroups();
+
+        down.add(rebooted);
+        rounds(500);
+        down.remove(rebooted);
+        unfit.add(rebooted);
+        returning.add(rebooted);
+        rounds(rebooted.equals("n4") ? 300 : 0);
+
+        assertThat(topology.placementGroups()).anyMatch(Assignment::isMoving).isEqualTo(begun);
+        unfit.clear();
+        settle();
+        assertThat(topology.removed()).containsExactly("n1");
+    }
+
+    @Test
+    void aMoveIsCalledOffIfItsGroupCouldServeWithoutIt() {
+        found(TestMembers.numbered(3, 1));
+        topology = topology.with(TestMembers.numbered(4, 1).getLast());
+        setState("n1", ClusterNode.State.DRAINING);
+        rounds(1);
+        assertThat(topology.placementGroups()).anyMatch(Assignment::isMoving);
+
+        down.addAll(List.of("n2", "n4"));
+        rounds(70);
+
+        assertThat(topology.placementGroups()).noneMatch(Assignment::isMoving);
+    }
+
+    @Test
+    void aSilentZoneIsNotRebuiltNorWhileItsNodesReturnOneByOne() {
+        found(inZones("a", "a", "b", "b", "c", "c"));
+        rounds(1);
+
+        down.addAll(List.of("n1", "n2"));
+        rounds(700);
+        down.remove("n1");
+        rounds(500);
+        assertThat(topology.version()).isOne();
+
+        rounds(200);
+        assertThat(topology.isEmptied("n2")).isTrue();
+    }
+
+    @Test
+    void anOperatorHasASilentZoneRebuiltByDrainingIt() {
+        found(inZones("a", "a", "b", "b", "c", "c"));
+        down.addAll(List.of("n1", "n2"));
+        rounds(700);
+
+        down.forEach(node -> setState(node, ClusterNode.State.DRAINING));
+        settle();
+
+        assertThat(down).allMatch(topology::isEmptied);
+    }
+
+    @Test
+    void aHeldNodeIsWaitedForUntilItIsResumed() {
+        found(TestMembers.numbered(5, 1));
+        setState("n2", ClusterNode.State.HELD);
+        settle();
+
+        down.add("n2");
+        rounds(700);
+        assertThat(topology.version()).isOne();
+
+        setState("n2", ClusterNode.State.ACTIVE);
+        rounds(700);
+        assertThat(topology.isEmptied("n2")).isTrue();
+    }
+
     @Test
     void everyGroupSpansThreeZonesFromTheStartOrOnceThereAreThree() {
         found(inZones("a", "a", "a", "b", "b", "b", "c", "c", "c"));
@@ -328,7 +409,7 @@ class PlannerTest {
 
     private void rounds(int count) {
         for (int round = 0; round < count; round++) {
-            liveness.listened(ROUND, Lists.transform(topology.nodes(), ClusterNode::id));
+            liveness.listened(ROUND, topology.nodes());
             Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                     .setMapVersion(topology.version())
                     .addAllAwaitedHolders(awaited)
@@ -344,6 +425,7 @@ class PlannerTest {
                             heartbeat
                                     .setFit(!full.contains(node) && !unfit.contains(node))
                                     .setFull(full.contains(node))
+                                    .setReturning(returning.contains(node))
                                     .setWork(queries.getOrDefault(node, 0))
                                     .build()));
             Topology next = planner.next(topology, finishable(topology.groups()));

@@ -1,18 +1,20 @@
 package io.tallyhouse.membership;
 
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.Random;
-import com.google.common.collect.Maps;
-import java.util.Set;
-import java.time.Duration;
-import io.tallyhouse.membership.wire.Heartbeat;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import org.junit.jupiter.api.Test;
-import java.util.List;
+import io.tallyhouse.membership.wire.Heartbeat;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /** Nodes that judge themselves, and hear each other's heartbeats in every round. */
 class SlownessTest {
@@ -53,7 +55,11 @@ class SlownessTest {
     void delaysThatStrikeAllAtRandomMakeNobodySlow() {
         Random random = new Random(1);
         for (int round = 0; round < 2_000; round++) {
-            rounds(1, LongStream.generate(() -> (long) (40 * random.nextExponential())).limit(3).toArray());
+            rounds(
+                    1,
+                    LongStream.generate(() -> (long) (40 * random.nextExponential()))
+                            .limit(3)
+                            .toArray());
             assertThat(liveness.slow()).isEmpty();
         }
     }
@@ -90,13 +96,15 @@ class SlownessTest {
 
     private void rounds(int count, long... latenessMs) {
         for (int round = 0; round < count; round++) {
-            liveness.listened(ROUND, NODES);
+            liveness.listened(ROUND, Lists.transform(NODES, node -> TestMembers.node(node, 1, Set.of(Role.values()))));
             Map<String, Boolean> verdicts = Map.copyOf(Maps.transformValues(judges, judge -> judge.judge(ROUND)));
             for (String node : Sets.difference(judges.keySet(), down)) {
-                liveness.hear(node, Heartbeat.newBuilder()
-                        .setSlow(verdicts.get(node))
-                        .putLatenessUs("threads", 1000 * latenessMs[NODES.indexOf(node)])
-                        .build());
+                liveness.hear(
+                        node,
+                        Heartbeat.newBuilder()
+                                .setSlow(verdicts.get(node))
+                                .putLatenessUs("threads", 1000 * latenessMs[NODES.indexOf(node)])
+                                .build());
             }
         }
     }

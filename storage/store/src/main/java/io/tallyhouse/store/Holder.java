@@ -1,10 +1,10 @@
 package io.tallyhouse.store;
 
-import io.tallyhouse.runtime.DiskHealth;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.store.agreement.Acceptor;
@@ -25,6 +25,7 @@ import io.tallyhouse.store.repair.Partners;
 import io.tallyhouse.store.repair.Refiller;
 import io.tallyhouse.store.repair.Repairer;
 import io.tallyhouse.store.repair.Scrubber;
+import io.tallyhouse.store.repair.SparePace;
 import io.tallyhouse.store.repair.StoreIdentity;
 import io.tallyhouse.store.repair.StoreRecovery;
 import io.tallyhouse.store.repair.TombstoneSweeper;
@@ -33,6 +34,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** A node that holds copies: its disk, what answers requests from it, and the jobs that keep it whole and small. */
 final class Holder {
@@ -51,7 +53,12 @@ final class Holder {
     private final Arrivals arrivals;
     private final Duration pause;
 
-    Holder(StoreDisk disk, Coordinator coordinator, Settings settings, MeterRegistry meters) {
+    Holder(
+            StoreDisk disk,
+            Coordinator coordinator,
+            Predicate<String> strained,
+            Settings settings,
+            MeterRegistry meters) {
         this.disk = disk;
         pause = settings.get(StoreSettings.MAINTENANCE_INTERVAL);
         // Closed in reverse, so that nothing outlives what it uses.
@@ -64,8 +71,8 @@ final class Holder {
         DiskThreads fileThreads =
                 resources.register(new DiskThreads("store-files", FILE_THREADS, Scheduling.PROMPT, disk.health()));
         resources.register(jobs);
-        Refiller refiller =
-                resources.register(new Refiller(disk, coordinator, settings.get(StoreSettings.REPAIR_RATE), meters));
+        Refiller refiller = resources.register(
+                new Refiller(disk, coordinator, repairPace(coordinator, strained, settings), meters));
 
         Acceptor acceptor = new Acceptor(disk, coordinator.ballots(), lookupThreads, indexThreads);
         LocalCopies copies = new LocalCopies(disk, meters);
@@ -115,16 +122,33 @@ final class Holder {
         onceCaughtUp("refill", refiller::refillAll);
         onceCaughtUp("purge", sweeper::purgeTombstones);
         onceCaughtUp("sweep", sweeper::deleteLooseFiles);
-        keepPacks(copies, coordinator, settings);
+        keepPacks(copies, coordinator, strained, settings);
     }
 
-    private void keepPacks(LocalCopies copies, Coordinator coordinator, Settings settings) {
+    /** Repair reads the partners' disks, and writes this one. */
+    private static SparePace repairPace(Coordinator coordinator, Predicate<String> strained, Settings settings) {
+        return new SparePace(
+                settings,
+                StoreSettings.REPAIR_RATE,
+                () -> strained.test(coordinator.peers().self())
+                        || coordinator.partners().stream().anyMatch(strained),
+                System::nanoTime);
+    }
+
+    private void keepPacks(LocalCopies copies, Coordinator coordinator, Predicate<String> strained, Settings settings) {
         PackCompactor compactor =
                 new PackCompactor(disk, copies, coordinator.clock(), settings.get(StoreSettings.ERASE));
         onceCaughtUp("compaction", compactor::compactAll);
         onceCaughtUp("erase", compactor::eraseLogIfDue);
         jobs.repeat("checkpoint", CHECKPOINT_PAUSE, disk.log()::keepUp);
-        onceCaughtUp("scrub", new Scrubber(disk, copies, coordinator.clock(), settings)::scrubIfDue);
+        onceCaughtUp(
+                "scrub",
+                new Scrubber(
+                        disk,
+                        copies,
+                        coordinator.clock(),
+                        settings,
+                        () -> strained.test(coordinator.peers().self()))::scrubIfDue);
     }
 
     boolean isCaughtUp() {
@@ -140,10 +164,10 @@ final class Holder {
     }
 
     DiskHealth diskHealth() {
-return disk.health();
-}
+        return disk.health();
+    }
 
-Map<Integer, Long> completeGroups() {
+    Map<Integer, Long> completeGroups() {
         return recovery.isCaughtUp() ? arrivals.complete() : Map.of();
     }
 

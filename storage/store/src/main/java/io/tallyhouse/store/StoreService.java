@@ -1,12 +1,12 @@
 package io.tallyhouse.store;
 
-import io.tallyhouse.runtime.DiskHealth;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.membership.Cluster;
 import io.tallyhouse.membership.Role;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.store.agreement.Coordinator;
 import io.tallyhouse.store.agreement.Placement;
@@ -44,7 +44,7 @@ public final class StoreService implements AutoCloseable {
             MeterRegistry meters) {
         Coordinator coordinator = Coordinator.create(transport, Placement.following(cluster), settings, clock);
         coordinator.peers().avoid(cluster::slowNodes);
-Holder holder = null;
+        Holder holder = null;
         if (cluster.map()
                 .node(transport.self())
                 .filter(node -> node.roles().contains(Role.STORE))
@@ -52,6 +52,7 @@ Holder holder = null;
             holder = new Holder(
                     StoreDisk.open(directory, cluster.map().storeHasRun(), coordinator, settings, Syncer.REAL),
                     coordinator,
+                    cluster::isStrained,
                     settings,
                     meters);
         }
@@ -73,11 +74,11 @@ Holder holder = null;
     }
 
     /** Empty if this node holds no copies. */
-public Optional<DiskHealth> diskHealth() {
-return Optional.ofNullable(holder).map(Holder::diskHealth);
-}
+    public Optional<DiskHealth> diskHealth() {
+        return Optional.ofNullable(holder).map(Holder::diskHealth);
+    }
 
-/** By moving placement group: the epoch in which this node has all of its rows and bytes. */
+    /** By moving placement group: the epoch in which this node has all of its rows and bytes. */
     public Map<Integer, Long> completeGroups() {
         return holder == null ? Map.of() : holder.completeGroups();
     }

@@ -24,12 +24,16 @@ public final class StoreSettings {
     public static final Setting<Duration> MAINTENANCE_INTERVAL = Setting.millis(
             "store.maintenance-interval-ms", 500, "The pause between rounds of repair, purging and compaction");
     public static final Setting<Long> REPAIR_RATE = Setting.bytes(
-            "store.repair-bytes-per-second", 100L << 20, "How fast a node fetches missing or damaged copies");
+            "store.repair-bytes-per-second",
+            100L << 20,
+            "How fast a node fetches missing or damaged copies. Unless it is set, a node with time to spare goes faster");
     public static final Setting<Integer> MOVE_RATE = Setting.count(
             "store.move-objects-per-second", 5_000, "How fast a node takes on, or drops, objects of groups that move");
 
     public static final Setting<Long> SCRUB_RATE = Setting.bytes(
-            "store.scrub-bytes-per-second", 16L << 20, "How fast a node reads its copies to look for damage");
+            "store.scrub-bytes-per-second",
+            16L << 20,
+            "How fast a node reads its copies to look for damage. Unless it is set, a node with time to spare goes faster");
     public static final Setting<Duration> SCRUB_INTERVAL = Setting.seconds(
             "store.scrub-interval-seconds", 86_400, "The pause between the end of one scrub and the next");
 

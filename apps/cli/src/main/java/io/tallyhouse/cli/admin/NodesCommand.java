@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "nodes",
-        description = "Add, drain, remove and replace nodes while the cluster serves, as the operator.",
+        description = "Add, hold, drain, remove and replace nodes while the cluster serves, as the operator.",
         footerHeading = ClientCommand.EXAMPLES,
         footer = {
             "  tallyhouse nodes add --wait --dir /tmp/warehouse",
@@ -61,10 +61,18 @@ public final class NodesCommand extends ClientCommand {
 
     @Command(description = "Move everything off a node, and let its queries end. It stays a member.")
     void drain(@Parameters(paramLabel = "NODE") String node) throws IOException, InterruptedException {
-        change(admin -> admin.drainNode(node), status -> !isIn("active", status, node));
+        change(
+                admin -> admin.drainNode(node),
+                status ->
+                        status.node(node).filter(ClusterStatus.Node::takesWork).isEmpty());
     }
 
-    @Command(description = "Take back a drain, or a removal that has not ended.")
+    @Command(description = "Wait for a node however long it is silent, and rebuild nothing of it, until it is resumed.")
+    void hold(@Parameters(paramLabel = "NODE") String node) throws IOException, InterruptedException {
+        change(admin -> admin.holdNode(node), status -> isIn("held", status, node));
+    }
+
+    @Command(description = "Take back a hold, a drain, or a removal that has not ended.")
     void resume(@Parameters(paramLabel = "NODE") String node) throws IOException, InterruptedException {
         change(admin -> admin.resumeNode(node), status -> isIn("active", status, node));
     }

@@ -42,9 +42,8 @@ public record StatusReport(ClusterStatus status) {
                                 shard -> shard.healthy() && shard.movingTo().isEmpty())
                 && status.movingPlacementGroups() == 0
                 && status.nodes().stream()
-                        .allMatch(node ->
-                                (node.state().equals("active") && troubles(node).isEmpty())
-                                        || node.state().equals("drained"));
+                        .allMatch(node -> (node.takesWork() && troubles(node).isEmpty())
+                                || node.state().equals("drained"));
     }
 
     public List<String> lines(boolean everyShard) {
@@ -120,6 +119,9 @@ public record StatusReport(ClusterStatus status) {
         List<String> troubles = new ArrayList<>();
         if (!node.reachable() || node.silentSeconds() > SILENT_AFTER_SECONDS) {
             troubles.add("silent for %d s".formatted(node.silentSeconds()));
+            if (node.awaited()) {
+                troubles.add("not rebuilt unless drained");
+            }
         } else if (node.figures().isEmpty()) {
             // Its replicas run before its store does, so healthy shards do not show that it is back.
             troubles.add("starting or stopping");
@@ -151,12 +153,12 @@ public record StatusReport(ClusterStatus status) {
                     }
                 });
         if (node.figures().getOrDefault("cluster.node.slow", 0.0) > 0) {
-troubles.add("slow");
-}
-if (node.figures().getOrDefault("transport.links.cut", 0.0) > 0) {
-troubles.add("link cut");
-}
-if (node.figures().getOrDefault("store.repair.backlog.age.seconds", 0.0) > USUAL_REPAIR_SECONDS) {
+            troubles.add("slow");
+        }
+        if (node.figures().getOrDefault("transport.links.cut", 0.0) > 0) {
+            troubles.add("link cut");
+        }
+        if (node.figures().getOrDefault("store.repair.backlog.age.seconds", 0.0) > USUAL_REPAIR_SECONDS) {
             troubles.add("partners behind");
         }
         return troubles;

@@ -1,8 +1,8 @@
 package io.tallyhouse.cli.local;
 
-import io.tallyhouse.gateway.admin.NodeRoutes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tallyhouse.gateway.admin.NodeRoutes;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -53,7 +53,7 @@ final class Readiness implements AutoCloseable {
                 boolean active = status.required("nodes")
                         .valueStream()
                         .anyMatch(member -> member.path("id").asText().equals(node.id())
-                                && member.path("state").asText().equals("active"));
+                                && member.path("state").asText().matches("active|held"));
                 if (active && (redundant || !stopped.isEmpty())) {
                     try {
                         get(node.url().resolve("/health"), cluster);

@@ -33,6 +33,7 @@ public record MembershipRoutes(ClusterAdmin admin, BiFunction<String, Map<String
     public void addTo(Routes routes) {
         routes.operator(POST, "/admin/v1/nodes", done(this::add));
         routes.operator(POST, NODE + "/drain", setting(ClusterNode.State.DRAINING));
+        routes.operator(POST, NODE + "/hold", setting(ClusterNode.State.HELD));
         routes.operator(POST, NODE + "/resume", setting(ClusterNode.State.ACTIVE));
         routes.operator(DELETE, NODE, setting(ClusterNode.State.LEAVING));
         routes.operator(POST, NODE + "/vouch", done(request -> admin.vouch(request.path("node"))));

@@ -23,8 +23,8 @@ import java.util.TreeMap;
 
 /** Health, metrics and the state of the cluster. */
 public record NodeRoutes(NodeView node) implements RouteSet {
-/** Why {@code /health} refuses on a node that is whole, for a caller that waits for just that. */
-public static final String ONLY_SLOW = "this node is ready, but far slower than its peers";
+    /** Why {@code /health} refuses on a node that is whole, for a caller that waits for just that. */
+    public static final String ONLY_SLOW = "this node is ready, but far slower than its peers";
 
     @Override
     public void addTo(Routes routes) {
@@ -48,9 +48,9 @@ public static final String ONLY_SLOW = "this node is ready, but far slower than 
             throw Failure.UNAVAILABLE.because("this node is not ready");
         }
         if (node.slow().getAsBoolean()) {
-throw Failure.UNAVAILABLE.because(ONLY_SLOW);
-}
-return Response.json(Json.object().put("status", "ready"));
+            throw Failure.UNAVAILABLE.because(ONLY_SLOW);
+        }
+        return Response.json(Json.object().put("status", "ready"));
     }
 
     private Response cluster() {
@@ -81,6 +81,7 @@ return Response.json(Json.object().put("status", "ready"));
                 .put("state", drained ? "drained" : member.state().name().toLowerCase(Locale.ROOT))
                 .put("reachable", status.reachable())
                 .put("silent-seconds", status.silence().toSeconds())
+                .put("awaited", status.awaited())
                 .put("placement-groups", status.placementGroups())
                 .put("queries", status.queries());
         described.set("roles", Json.tree(roles));

@@ -12,23 +12,45 @@ public record Conditions(Liveness liveness, Duration replaceAfter) {
     private static final double COMMANDS_PER_SHARE = 500;
 
     private static final Duration MOVE_PATIENCE = Duration.ofMinutes(1);
+    private static final Duration CATCH_UP_PATIENCE = Duration.ofMinutes(20);
 
     public boolean isUp(String node) {
         return liveness.isUp(node);
     }
 
     boolean isDead(String node) {
-        return liveness.silence(node).compareTo(replaceAfter) > 0;
+        return liveness.unexcusedSilence(node).compareTo(replaceAfter) > 0;
     }
 
-    /** Whether a move that needs the node should stop waiting for it. */
-    boolean stallsMoves(String node) {
-        return isDead(node) || liveness.silence(node).compareTo(MOVE_PATIENCE) > 0;
+    /** Whether a move that needs the node should stop waiting for it. That discards all that the move has copied. */
+    boolean stallsMoves(ClusterNode node) {
+        return isDead(node.id()) || (!node.isActive() && isLongSilent(node.id()));
     }
 
-    /** Whether a move to the node should stop waiting for it to have room, or a working disk. */
+    /** A moving group needs a majority of its target too, so without the move this one would serve. */
+    boolean isStoppedByItsMove(Assignment move) {
+        return 2
+                                * move.target().stream()
+                                        .filter(node -> isLongSilent(node)
+                                                || (move.isArriving(node)
+                                                        && liveness.sinceFit(node)
+                                                                        .compareTo(MOVE_PATIENCE)
+                                                                > 0))
+                                        .count()
+                        >= move.target().size()
+                && 2 * move.members().stream().filter(this::isUp).count()
+                        > move.members().size();
+    }
+
+    private boolean isLongSilent(String node) {
+        return liveness.silence(node).compareTo(MOVE_PATIENCE) > 0;
+    }
+
+    /** Whether a move to the node should stop waiting for it to have room, or a working disk, or to stay up. */
     boolean stallsArrivals(ClusterNode node) {
-        return !node.isActive() || liveness.sinceFit(node.id()).compareTo(MOVE_PATIENCE) > 0;
+        return !node.isActive()
+                || liveness.unableFor(node.id()).compareTo(MOVE_PATIENCE) > 0
+                || liveness.sinceFit(node.id()).compareTo(replaceAfter.plus(CATCH_UP_PATIENCE)) > 0;
     }
 
     boolean canTakeMore(ClusterNode node) {
@@ -36,10 +58,10 @@ public record Conditions(Liveness liveness, Duration replaceAfter) {
     }
 
     boolean isSlow(String node) {
-return liveness.slow().contains(node);
-}
+        return liveness.slow().contains(node);
+    }
 
-boolean isFull(String node) {
+    boolean isFull(String node) {
         return liveness.of(node).getFull();
     }
 

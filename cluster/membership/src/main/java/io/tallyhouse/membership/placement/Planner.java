@@ -131,9 +131,11 @@ public final class Planner {
             return move.settledOn(move.target(), now.nextVersion());
         }
         boolean hopeless = move.target().stream()
+                .map(node -> now.node(node).orElseThrow())
                 .anyMatch(node -> conditions.stallsMoves(node)
-                        || (move.isArriving(node)
-                                && conditions.stallsArrivals(now.node(node).orElseThrow())));
-        return hopeless ? move.settledOn(move.members(), now.nextVersion()) : move;
+                        || (move.isArriving(node.id()) && conditions.stallsArrivals(node)));
+        return hopeless || conditions.isStoppedByItsMove(move)
+                ? move.settledOn(move.members(), now.nextVersion())
+                : move;
     }
 }

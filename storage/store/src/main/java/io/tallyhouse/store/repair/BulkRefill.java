@@ -2,7 +2,6 @@ package io.tallyhouse.store.repair;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.tallyhouse.model.store.SizedVersion;
@@ -26,7 +25,7 @@ import java.util.Map;
  * Fetches small objects many to a message and to a sync. One at a time they would come at the pace of round trips,
  * which a busy node makes slow. What this misses is left to {@link Refiller}.
  */
-record BulkRefill(StoreDisk disk, Coordinator coordinator, RateLimiter bytesPerSecond, Counter repaired) {
+record BulkRefill(StoreDisk disk, Coordinator coordinator, SparePace pace, Counter repaired) {
     private static final long PATIENCE_NANOS = 2_000_000_000;
 
     private record Fetched(String key, Write write, Payload payload) {}
@@ -56,7 +55,7 @@ record BulkRefill(StoreDisk disk, Coordinator coordinator, RateLimiter bytesPerS
         if (others.isEmpty()) {
             return Map.of();
         }
-        bytesPerSecond.acquire(objects.stream().mapToInt(BulkReader::costBytes).sum());
+        pace.acquire(objects.stream().mapToInt(BulkReader::costBytes).sum());
         return new BulkReader(coordinator).fetchFrom(peers.bestFirst(others).next(), objects, PATIENCE_NANOS);
     }
 

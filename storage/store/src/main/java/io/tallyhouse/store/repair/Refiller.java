@@ -1,7 +1,6 @@
 package io.tallyhouse.store.repair;
 
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -39,17 +38,17 @@ public final class Refiller implements Closeable {
 
     private final StoreDisk disk;
     private final Coordinator coordinator;
-    private final RateLimiter bytesPerSecond;
+    private final SparePace pace;
     private final Counter repaired;
     private final Counter unreadable;
     private final Map<String, CompletableFuture<Void>> underWay = new HashMap<>();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("store-refill-", 0).daemon().factory());
 
-    public Refiller(StoreDisk disk, Coordinator coordinator, long bytesPerSecond, MeterRegistry meters) {
+    public Refiller(StoreDisk disk, Coordinator coordinator, SparePace pace, MeterRegistry meters) {
         this.disk = disk;
         this.coordinator = coordinator;
-        this.bytesPerSecond = RateLimiter.create((double) bytesPerSecond);
+        this.pace = pace;
         this.repaired = meters.counter("store.copies.repaired");
         this.unreadable = meters.counter("store.copies.unreadable");
     }
@@ -66,7 +65,7 @@ public final class Refiller implements Closeable {
         while (!page.isEmpty() && !threads.isShutdown()) {
             disk.space().requireRoom();
             List<String> keys = Lists.transform(page, Index.Wanted::key);
-            new BulkRefill(disk, coordinator, bytesPerSecond, repaired).fetch(keys);
+            new BulkRefill(disk, coordinator, pace, repaired).fetch(keys);
             List<String> left = keys.stream()
                     .filter(key -> disk.index().row(key).hasWantedSinceMs())
                     .toList();
@@ -138,7 +137,7 @@ public final class Refiller implements Closeable {
         InputStream content = ObjectStream.whole(key, write, read -> {
             ByteString blocks = coordinator.reader().fetch(read);
             if (throttled) {
-                bytesPerSecond.acquire(blocks.size());
+                pace.acquire(blocks.size());
             }
             return blocks;
         });

@@ -1,6 +1,5 @@
 package io.tallyhouse.store.repair;
 
-import com.google.common.util.concurrent.RateLimiter;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.store.ObjectStream;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Reads every copy now and then, to find damage before a second copy has some too. It resumes after a restart. */
 public final class Scrubber {
@@ -26,15 +26,15 @@ public final class Scrubber {
     private final LocalCopies copies;
     private final InstantSource clock;
     private final Duration interval;
-    private final RateLimiter bytesPerSecond;
+    private final SparePace pace;
 
-    public Scrubber(StoreDisk disk, LocalCopies copies, InstantSource clock, Settings settings) {
+    public Scrubber(
+            StoreDisk disk, LocalCopies copies, InstantSource clock, Settings settings, BooleanSupplier strained) {
         this.disk = disk;
         this.copies = copies;
         this.clock = clock;
         this.interval = settings.get(StoreSettings.SCRUB_INTERVAL);
-        this.bytesPerSecond =
-                RateLimiter.create(settings.get(StoreSettings.SCRUB_RATE).doubleValue());
+        this.pace = new SparePace(settings, StoreSettings.SCRUB_RATE, strained, System::nanoTime);
     }
 
     public void scrubIfDue() throws IOException {
@@ -62,7 +62,7 @@ public final class Scrubber {
         }
         InputStream content = ObjectStream.whole(key, vote.getWrite(), read -> {
             // By whole blocks, because a small object still costs a seek.
-            bytesPerSecond.acquire(read.getBlockCount() * Blocks.BLOCK_BYTES);
+            pace.acquire(read.getBlockCount() * Blocks.BLOCK_BYTES);
             return copies.readVerified(read);
         });
         try {
