@@ -1,0 +1,42 @@
+# Nodes that are slow but alive
+
+## The problem
+
+A dead leader was replaced in about a second, and a slow one never. In a study, one of six nodes ran for 30 ms in every 300. Writes to its shards had a
+p99 of 2.5 to 3.5 s, against 0.16 to 0.36 s on the others, and its `/health` stayed at 200. Its pauses were shorter than the leader timeout. In one of two runs it
+did lose some elections, and the balancer kept handing the shards back: one went from term 2 to term 15 in 55 s.
+
+## What to measure
+
+These were weighed, and only the last was built.
+
+| signal | verdict |
+|---|---|
+| The latency of its commits | It depends on what tenants send, and it vanishes with the leaderships, so it cannot show a recovery. |
+| Round trips of pings, timed by peers | They blame a node for a long link, and miss a slow disk. |
+| A thread that only sleeps and wakes | Linux runs such a thread at once even while the busy threads of its process starve. |
+| **Timers on the Raft thread, and a small sync on each disk** | Every commit waits for these. The work is the same on every node, so the times can be compared. |
+
+The timers fall on Raft's own 50 ms tick, so they wake nothing. The ticks that a stall swallows are counted too. Otherwise a pause of 270 ms would be one sample.
+
+## Who decides
+
+Each node judges itself from the heartbeats that it hears, and its verdict travels in its own. Verdicts by each peer could differ, and then one would hand a shard to a node
+that hands it straight back. A verdict by the root would need the root to be up, and not to be led by the slow node.
+
+A node is slow if a wait was at least 20 ms in four of its last five heartbeats, and five times the mean of most nodes. So only a minority can be slow, and with one
+of three nodes down nobody is.
+
+**The first rule misfired.** It compared with the peers' last five heartbeats. A test that gives all three nodes random waits, exponential with a mean of 40 ms, made one
+slow within 2,000 rounds. The peers' mean is now the worse of their last 5 and last 20 heartbeats, and that test passes.
+
+## Coming back
+
+A node under a CPU quota is prompt as soon as it has no load, so recovery cannot be told from relief. It is tried again after 10 s of prompt heartbeats. Each relapse within
+three minutes triples that, up to 10 minutes. The balancer's existing pace for cold nodes makes the return gradual.
+
+## Uploads
+
+Clients already learned from reply headers which front is the home of which keys. A slow node now calls itself the home of none, and each of its groups has its next holder as home.
+That alone would have sent a third of those keys to the slow node anyway: a client that knew no home for a key chose among all fronts. It now leaves out those that are the home of nothing.
+A stock engine keeps the endpoint that it was given until it loads its table again, unless it goes through a load balancer.
