@@ -55,7 +55,7 @@
     <duckdb.version>2.0.1.0</duckdb.version>
     <iceberg.version>1.12.0</iceberg.version>
     <protobuf.version>4.36.2</protobuf.version>
-    <argLine>--add-opens=java.base/java.nio=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:EliminateAllocationArraySizeLimit=0</argLine>
+    <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:EliminateAllocationArraySizeLimit=0</argLine>
   </properties>
 
   <dependencyManagement>

@@ -227,8 +227,8 @@ class ConnectionTest {
     }
 
     @Test
-    void aLongChangeOfDefinitionKeepsNoVirtualThreadBusy() throws IOException {
-        assertThat(exchange(post("/thread", acme, "x".repeat(90_000)) + LAST)).contains("long-request");
+    void aLongChangeOfDefinitionRunsOnTheScheduler() throws IOException {
+        assertThat(exchange(post("/thread", acme, "x".repeat(90_000)) + LAST)).contains("long-work");
     }
 
     @Test

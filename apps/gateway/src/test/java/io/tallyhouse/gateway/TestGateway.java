@@ -30,6 +30,7 @@ import io.tallyhouse.model.store.StorageCredentials;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.transport.Tls;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -44,6 +45,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +55,7 @@ public final class TestGateway implements AutoCloseable {
     public static final String ADMIN_TOKEN = "the operator's token";
     public static final ClusterSecret SECRET = new ClusterSecret("a cluster secret that is long enough");
     public static final int SHARDS = 3;
+    private static final int CORES = 4;
 
     /** Stands between the gateway and the shards. */
     public interface Network {
@@ -82,9 +85,10 @@ public final class TestGateway implements AutoCloseable {
         Settings settings = new Settings(given);
         IntStream.rangeClosed(1, SHARDS)
                 .forEach(shard -> groups.host(shard, new ShardMachine(new TableMachine(), new HomeMachine())));
-        Admission admission = new Admission(settings, () -> System.nanoTime() + advancedMs.get() * 1_000_000, metrics);
+        LongSupplier nanoTime = () -> System.nanoTime() + advancedMs.get() * 1_000_000;
+        Admission admission = new Admission(settings, new Scheduler(CORES, nanoTime), nanoTime, metrics);
         pulse = new AdmissionTimers(admission);
-        tables = new TableShards(admission.sharing(overNetwork()), () -> SHARDS, store, settings);
+        tables = new TableShards(overNetwork(), () -> SHARDS, store, settings);
         Home home = Home.start(
                 overNetwork(), tables.lifecycle(), () -> SHARDS, new AdmittedLimits(admission, _ -> {}), settings);
         OneNodeCluster cluster = new OneNodeCluster();

@@ -49,6 +49,7 @@ import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.ReplicationService;
 import io.tallyhouse.runtime.PortRange;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.s3.S3Server;
 import io.tallyhouse.s3.auth.SignedCredentials;
 import io.tallyhouse.server.config.Members;
@@ -81,6 +82,7 @@ public final class Node implements AutoCloseable {
     private final NodeConfig config;
     private final Settings settings;
     private final ClusterClock clock = new ClusterClock(InstantSource.system(), System::nanoTime);
+    private final Scheduler scheduler = new Scheduler();
     private final Closer started = Closer.create();
     private final PrometheusMeterRegistry metrics = ProcessMetrics.newRegistry();
 
@@ -124,7 +126,7 @@ public final class Node implements AutoCloseable {
         transport.setPeers(peerAddresses(config.members(), _ -> false));
         own(new ClockSync(clock, transport, transport::peers));
         ReplicationService replication =
-                own(ReplicationService.start(directory.replicas(), transport, settings, metrics));
+                own(ReplicationService.start(directory.replicas(), transport, settings, metrics, scheduler));
         ClusterService cluster = own(ClusterService.start(
                 new NodeHome(directory, transport, vouched || replication.diskWasProvenCurrent()),
                 config.members(),
@@ -204,16 +206,15 @@ public final class Node implements AutoCloseable {
     /** Every node answers every route, whatever it holds, so clients need not know the roles. */
     private void serve(
             ClusterService cluster,
-            Groups direct,
+            Groups groups,
             StoreService store,
             Transport transport,
             NodeSecurity secrets,
             NodeProbes probes,
             boolean mayBeABackup)
             throws IOException {
-        Admission admission = new Admission(settings, System::nanoTime, metrics);
+        Admission admission = new Admission(settings, scheduler, System::nanoTime, metrics);
         AdmissionTimers pulse = own(new AdmissionTimers(admission));
-        Groups groups = admission.sharing(direct);
         ObjectStore objects = store.objects();
         MappedShards shardCount = new MappedShards(cluster);
         TableShards shards = new TableShards(groups, shardCount, objects, settings, admission::othersAreActive);
@@ -247,8 +248,7 @@ public final class Node implements AutoCloseable {
                 settings,
                 clock.checked(),
                 metrics);
-        Ingest ingest =
-                own(new Ingest(catalog, objects, Admission::runOnBehalfOf, admission::runInTurn, settings, metrics));
+        Ingest ingest = own(new Ingest(catalog, objects, scheduler, settings, metrics));
         LocalQueryService queries = queryService(new QueryLedgers(groups, shardCount), objects, transport, cluster);
         NodeQueries sql = own(new NodeQueries(config, security, clock));
         own(cluster.attach(new NodeParts(store, shards, queries::runningHere, probes, metrics, config)));
@@ -262,7 +262,8 @@ public final class Node implements AutoCloseable {
                 List.of(
                         new IcebergRoutes(backend, iceberg),
                         new EventRoutes(backend, ingest, settings.get(TableSettings.REQUEST_KEY)),
-                        new FileRoutes(backend, own(new FileIngest(catalog, objects, metrics)), view::namingLeader),
+                        new FileRoutes(
+                                backend, own(new FileIngest(catalog, objects, scheduler, metrics)), view::namingLeader),
                         new QueryRoutes(backend, queries, new Paging(signing)),
                         new MembershipRoutes(cluster.admin(), this::newMember),
                         new RebuildRoutes(cluster.admin()),
@@ -295,8 +296,8 @@ public final class Node implements AutoCloseable {
     private void startUpkeep(Housekeeper housekeeper, Catalog catalog, ObjectStore objects, ChoreOffers offers) {
         Set<Role> roles = config.self().roles();
         if (roles.contains(Role.WORKER)) {
-            Maintenance worker =
-                    own(Maintenance.start(catalog, objects, clock, housekeeper::shouldYield, settings, metrics));
+            Maintenance worker = own(
+                    Maintenance.start(catalog, objects, clock, scheduler, housekeeper::shouldYield, settings, metrics));
             offers.deliverTo(worker::offer);
         }
         catalog.upkeep().onDue(offers);

@@ -8,6 +8,7 @@ import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,8 +67,10 @@ public final class Accounts {
         of(tenant).override(version, Limit.byName(limits), nowNanos());
     }
 
-    void sawActive(int tenant) {
-        active.saw(tenant, nowNanos());
+    IntSummaryStatistics underWayByTenant() {
+        return byTenant.values().stream()
+                .mapToInt(account -> account.underWay.get())
+                .summaryStatistics();
     }
 
     boolean severalAreActive() {

@@ -1,44 +1,44 @@
 package io.tallyhouse.admission;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Payer;
+import io.tallyhouse.runtime.scheduler.Scheduler;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /**
  * Decides, for every port of a node, whether a tenant's request runs now, waits or is refused. It talks to no other
- * node, and blocks only where it says so. Time passes in it only while a {@link AdmissionTimers} runs.
+ * node, and never blocks. Time passes in it only while an {@link AdmissionTimers} runs.
  */
 public final class Admission {
     /** Requests with no tenant yet share this many places in a queue, so that one in a loop delays few others. */
     private static final int STRANGER_GROUPS = 16;
 
+    private static final long FULL_FOR_NANOS = 200_000_000;
+
     private final boolean enabled;
     private final Accounts accounts;
     private final RecentRefusals refusals;
-    private final Queues queues;
+    private final Scheduler scheduler;
+    private final Overload overload;
+    private final CoreWaits coreWaits = new CoreWaits();
+    private final ChargedPass.Shared shared;
     private final LongSupplier nanoTime;
+    private volatile long fullUntilNanos;
 
-    public Admission(Settings settings, LongSupplier nanoTime, MeterRegistry metrics) {
-        this(settings, Runtime.getRuntime().availableProcessors(), nanoTime, metrics);
-    }
-
-    Admission(Settings settings, int coreCount, LongSupplier nanoTime, MeterRegistry metrics) {
+    public Admission(Settings settings, Scheduler scheduler, LongSupplier nanoTime, MeterRegistry metrics) {
         this.enabled = settings.get(AdmissionSettings.ENABLED);
-        this.queues = new Queues(settings, coreCount, nanoTime, metrics);
-        this.accounts = new Accounts(settings, queues::holdBack, nanoTime);
+        this.scheduler = scheduler;
+        this.accounts = new Accounts(settings, this::holdsBack, nanoTime);
+        this.overload = new Overload(accounts::underWayByTenant, nanoTime.getAsLong());
         this.refusals = new RecentRefusals(accounts);
+        this.shared = new ChargedPass.Shared(scheduler, overload, nanoTime);
         this.nanoTime = nanoTime;
-    }
-
-    /** Makes the commands that the work sends through {@link #sharing} count as this tenant's. */
-    public static <T> T onBehalfOf(int tenant, Supplier<T> work) {
-        return ScopedValue.where(FairGroups.TENANT, tenant).call(work::get);
-    }
-
-    public static void runOnBehalfOf(int tenant, Runnable work) {
-        ScopedValue.where(FairGroups.TENANT, tenant).run(work);
+        this.fullUntilNanos = nanoTime.getAsLong();
+        register(metrics);
     }
 
     public Accounts accounts() {
@@ -55,12 +55,12 @@ public final class Admission {
 
     /** Whether the work on this thread has other tenants' requests to keep out of the way of. */
     public boolean othersAreActive() {
-        return enabled && accounts.othersAreActive(FairGroups.TENANT.orElse(FairGroups.MAINTENANCE));
+        return enabled && accounts.othersAreActive(Payer.current().tenant());
     }
 
-    /** Whether the cores were full a moment ago. Other programs can keep them so for ever. */
+    /** Whether short work had to wait for cores a moment ago. Other programs can keep it so for ever. */
     public boolean isFull() {
-        return enabled && queues.isFull();
+        return enabled && nanoTime.getAsLong() - fullUntilNanos < 0;
     }
 
     /** Refuses a tenant that is over a limit, and charges nothing: for before a body is read. */
@@ -70,38 +70,28 @@ public final class Admission {
         }
     }
 
-    /** Charges the request and queues it, or refuses it. */
+    /** Charges the request, or refuses it. */
     public Pass admit(int tenant, Work kind, long requestBytes) {
         if (!enabled) {
             return Pass.FREE;
         }
         Work work = kind.sized(requestBytes);
         Account account = accounts.of(tenant);
+        coreWaits.watchThisThread();
+        Work.Length length = work.length(requestBytes);
+        if (length == Work.Length.SHORT && overload.turnsAway(account.underWay.get(), work == Work.COMMIT)) {
+            if (work.isResent()) {
+                throw Scheduler.overloaded();
+            }
+            length = Work.Length.LONG;
+        }
+        long nowNanos = nanoTime.getAsLong();
         if (work == Work.INGEST || work == Work.FILE) {
             // A post ends in a commit, and its tenant needs the same protection as one that sends its own.
-            account.checkAndSpend(Limit.COMMITS, 1, nanoTime.getAsLong());
+            account.checkAndSpend(Limit.COMMITS, 1, nowNanos);
         }
-        account.checkAndSpend(work.limit(), work.cost(requestBytes), nanoTime.getAsLong());
-        return new QueuedPass(tenant, account, work, requestBytes, queues, nanoTime);
-    }
-
-    /** Runs one step of a long job that has been accepted, when its tenant's turn at the cores comes. It blocks. */
-    public void runInTurn(int tenant, Runnable step) {
-        if (!enabled) {
-            step.run();
-            return;
-        }
-        accounts.sawActive(tenant);
-        Turn turn;
-        do {
-            turn = new Turn(tenant, Turn.SLOTS_PER_CORE, false);
-            queues.cores().enter(turn, false);
-        } while (turn.granted.handle((_, refusal) -> refusal != null).join());
-        try {
-            step.run();
-        } finally {
-            queues.cores().leave(turn, Pass.Outcome.DONE);
-        }
+        account.checkAndSpend(work.limit(), work.cost(requestBytes), nowNanos);
+        return new ChargedPass(shared, tenant, account, work, length, nowNanos);
     }
 
     /** @param fingerprint the same for a request that is sent again */
@@ -110,7 +100,7 @@ public final class Admission {
             return Pass.FREE;
         }
         int group = -1 - Math.floorMod(fingerprint, STRANGER_GROUPS);
-        return new QueuedPass(group, null, Work.SIGN_IN, 0, queues, nanoTime);
+        return new ChargedPass(shared, group, null, Work.SIGN_IN, Work.Length.LONG, nanoTime.getAsLong());
     }
 
     /** Charges a stranger who has proved to be a tenant. Any earlier, and others could use up that tenant's limit. */
@@ -125,16 +115,39 @@ public final class Admission {
         return new Seat(enabled ? accounts : null);
     }
 
-    /** The same groups, with a fair queue before each. */
-    public Groups sharing(Groups groups) {
-        return enabled ? new FairGroups(groups, queues) : groups;
-    }
-
     void tick() {
-        queues.tick(accounts.severalAreActive());
+        long nowNanos = nanoTime.getAsLong();
+        boolean isCrowded = coreWaits.wereLong();
+        if (isCrowded) {
+            fullUntilNanos = nowNanos + FULL_FOR_NANOS;
+        }
+        // A tenant that is alone has nobody to give way to.
+        scheduler.tick(isCrowded && accounts.severalAreActive());
+        overload.tick(nowNanos);
     }
 
-    void measured(double coresBusy) {
-        queues.measured(coresBusy);
+    private boolean holdsBack(int tenant) {
+        return scheduler.status().heldBack().contains(tenant)
+                || overload.holdsBack(accounts.of(tenant).underWay.get());
+    }
+
+    private void register(MeterRegistry metrics) {
+        metrics.gauge(
+                "tallyhouse.scheduler.places", scheduler, it -> it.status().places());
+        metrics.gauge(
+                "tallyhouse.scheduler.waiting", scheduler, it -> it.status().waitingJobs());
+        FunctionCounter.builder(
+                        "tallyhouse.scheduler.cpu.seconds",
+                        scheduler,
+                        it -> it.status().cpuNanos() / 1e9)
+                .register(metrics);
+        FunctionTimer.builder(
+                        "tallyhouse.core.waits",
+                        coreWaits,
+                        CoreWaits::wakes,
+                        CoreWaits::waitedNanos,
+                        TimeUnit.NANOSECONDS)
+                .register(metrics);
+        metrics.gauge("tallyhouse.admission.overloaded", overload, it -> it.isOn() ? 1 : 0);
     }
 }

@@ -22,13 +22,10 @@ import org.slf4j.LoggerFactory;
 public final class AdmissionTimers implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AdmissionTimers.class);
     private static final long TICK_MS = 20;
-    /** Linux counts idle time in steps of 10 ms. */
-    private static final long CORES_MS = 100;
-
     private static final int MAX_UNREAD_REPORTS = 256;
 
     /** One for each job, so that none waits for another. */
-    private static final int THREADS = 5;
+    private static final int THREADS = 4;
 
     private final Admission admission;
     private final Semaphore unread = new Semaphore(MAX_UNREAD_REPORTS);
@@ -40,8 +37,6 @@ public final class AdmissionTimers implements AutoCloseable {
     public AdmissionTimers(Admission admission) {
         this.admission = admission;
         repeat(TICK_MS, admission::tick);
-        CoreMeter cores = new CoreMeter();
-        repeat(CORES_MS, () -> admission.measured(cores.busy()));
     }
 
     /**

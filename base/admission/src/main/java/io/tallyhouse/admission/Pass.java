@@ -1,21 +1,20 @@
 package io.tallyhouse.admission;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** An admitted request. If its turn comes, call {@link #finish} once. */
+/** An admitted request. Call {@link #finish} once, whatever becomes of it. */
 public interface Pass {
     /** For a request that is neither charged nor queued. */
     Pass FREE = new Pass() {
-        private final CompletableFuture<Void> now = CompletableFuture.completedFuture(null);
-
         @Override
-        public CompletableFuture<Void> turn() {
-            return now;
+        public boolean isLong() {
+            return false;
         }
 
         @Override
-        public boolean runsLong() {
-            return false;
+        public <T> CompletableFuture<T> submit(Supplier<T> job) {
+            return CompletableFuture.supplyAsync(job, Runnable::run);
         }
 
         @Override
@@ -44,14 +43,11 @@ public interface Pass {
         }
     }
 
-    /**
-     * Already complete unless there is a queue. Otherwise it completes on a thread that must not block, or fails with a
-     * refusal.
-     */
-    CompletableFuture<Void> turn();
+    /** Whether its work must go through {@link #submit}. Otherwise it runs at once, on any thread. */
+    boolean isLong();
 
-    /** Whether it may keep a core for milliseconds, and so should have a thread that gives way to commits. */
-    boolean runsLong();
+    /** Runs its work on the node's scheduler. The result fails with a refusal if the work was never begun. */
+    <T> CompletableFuture<T> submit(Supplier<T> job);
 
     /** Charges the bytes of a stream, and returns how many nanoseconds to pause it for. */
     long moved(long bytes);

@@ -8,6 +8,7 @@ import io.tallyhouse.admission.proto.UsageReport;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,11 +53,15 @@ class LimitsTest {
         assertThat(node.run(TENANT, Work.DDL, 0, 50_000)).isEqualTo(50_000);
 
         node.advanceMs(200);
-        IntStream.range(0, 1000).forEach(_ -> node.admission().admit(TENANT, Work.DDL, 0));
+        CompletableFuture<Void> shard = new CompletableFuture<>();
+        for (int create = 0; create < 1000; create++) {
+            var _ = node.admission().admit(TENANT, Work.DDL, 0).submit(shard::join);
+        }
         node.advanceMs(1100);
         assertThatThrownBy(() ->
                         IntStream.range(0, 200).forEach(_ -> node.admission().admit(TENANT, Work.DDL, 0)))
                 .hasMessageContaining("'ddl' of 100");
+        shard.complete(null);
     }
 
     @Test

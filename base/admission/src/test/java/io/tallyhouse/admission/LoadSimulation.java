@@ -1,30 +1,35 @@
 package io.tallyhouse.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhouse.model.RequestException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.tallyhouse.runtime.scheduler.FairQueue;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Tenants that send commits at fixed rates to a node that finishes ten a millisecond, in the order it began them. */
+/** Tenants that send commits at fixed rates to a node whose shard finishes ten a millisecond, by tenant in turn. */
 final class LoadSimulation {
     static final int CAPACITY_PER_SECOND = 10_000;
+    private static final int SHARD_PATIENCE_MS = 2000;
 
     static final class Tally {
         int done;
         int refused;
+        int refusedLate;
         long longestMs;
-        long slowestRefusalMs;
     }
 
-    private final TestAdmission node = TestAdmission.with(Map.of("admission.slots", "100"));
-    private final Deque<Runnable> running = new ArrayDeque<>();
+    private record Commit(int tenant, Pass pass, long sentMs, Tally tally) {}
+
+    private final TestAdmission node = TestAdmission.with(Map.of());
+    private final FairQueue<Integer, Commit> running = new FairQueue<>(20);
     private long nowMs;
     private int mostRunning;
 
     /** Tallies the requests that were sent in this stretch. */
     Map<Integer, Tally> run(int seconds, Map<Integer, Integer> ratesByTenant) {
         Map<Integer, Tally> tallies = new HashMap<>();
+        mostRunning = 0;
         for (long endMs = nowMs + seconds * 1000L; nowMs < endMs; nowMs++) {
             ratesByTenant.forEach((tenant, rate) -> {
                 long phaseMs = nowMs + tenant;
@@ -34,14 +39,22 @@ final class LoadSimulation {
             });
             mostRunning = Math.max(mostRunning, running.size());
             for (int served = 0; served < CAPACITY_PER_SECOND / 1000 && !running.isEmpty(); served++) {
-                running.remove().run();
+                serve(requireNonNull(running.poll()));
             }
             node.nanos().addAndGet(1_000_000);
             if (nowMs % 20 == 0) {
                 node.admission().tick();
+                for (Commit overdue : running.removeOldest(commit -> nowMs - commit.sentMs > SHARD_PATIENCE_MS)) {
+                    overdue.tally.refusedLate++;
+                    overdue.pass.finish(Pass.Outcome.FAILED, 0);
+                }
             }
         }
         return tallies;
+    }
+
+    Admission admission() {
+        return node.admission();
     }
 
     int mostRunning() {
@@ -49,23 +62,17 @@ final class LoadSimulation {
     }
 
     private void send(int tenant, Tally tally) {
-        long sentMs = nowMs;
         try {
-            Pass pass = node.admission().admit(tenant, Work.COMMIT, 0);
-            var _ = pass.turn().whenComplete((_, refusal) -> {
-                if (refusal == null) {
-                    running.add(() -> {
-                        tally.done++;
-                        tally.longestMs = Math.max(tally.longestMs, nowMs - sentMs);
-                        pass.finish(Pass.Outcome.DONE, 0);
-                    });
-                } else {
-                    tally.refused++;
-                    tally.slowestRefusalMs = Math.max(tally.slowestRefusalMs, nowMs - sentMs);
-                }
-            });
+            running.add(tenant, new Commit(tenant, node.admission().admit(tenant, Work.COMMIT, 0), nowMs, tally));
         } catch (RequestException refusal) {
             tally.refused++;
         }
+    }
+
+    private void serve(Commit commit) {
+        running.charge(commit.tenant, 1);
+        commit.tally.done++;
+        commit.tally.longestMs = Math.max(commit.tally.longestMs, nowMs - commit.sentMs);
+        commit.pass.finish(Pass.Outcome.DONE, 0);
     }
 }

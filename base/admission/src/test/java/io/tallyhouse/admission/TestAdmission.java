@@ -3,6 +3,7 @@ package io.tallyhouse.admission;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,7 +16,8 @@ record TestAdmission(Admission admission, AtomicLong nanos) {
 
     static TestAdmission with(Map<String, String> settings, AtomicLong nanos) {
         return new TestAdmission(
-                new Admission(new Settings(settings), ModelledNode.CORES, nanos::get, new SimpleMeterRegistry()),
+                new Admission(
+                        new Settings(settings), new Scheduler(8, nanos::get), nanos::get, new SimpleMeterRegistry()),
                 nanos);
     }
 

@@ -6,6 +6,7 @@ import io.tallyhouse.catalog.table.proto.FileChanges.Addition;
 import io.tallyhouse.catalog.table.proto.FileChanges.Reference;
 import io.tallyhouse.catalog.table.proto.FileChanges.Removal;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.util.function.Consumer;
 
 /** Cuts a commit's file changes into parts, and passes each on as soon as another follows it. */
@@ -63,6 +64,7 @@ final class CommitParts {
     }
 
     private FileChanges.Builder withRoom(MessageLite change, int weight) {
+        Scheduler.giveWay();
         if (changes >= maxChanges || bytes >= maxChanges * BYTES_PER_CHANGE) {
             full.accept(part.build());
             part = FileChanges.newBuilder();

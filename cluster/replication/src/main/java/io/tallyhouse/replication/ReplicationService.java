@@ -9,6 +9,7 @@ import io.tallyhouse.replication.route.Router;
 import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.rows.RocksTuning;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
 import java.io.IOException;
@@ -40,12 +41,18 @@ public final class ReplicationService implements AutoCloseable {
     /** Opens the shared log under {@code directory}. No replica runs until it is {@linkplain Replicas#host hosted}. */
     public static ReplicationService start(
             Path directory, Transport transport, Settings settings, MeterRegistry metrics) {
+        return start(directory, transport, settings, metrics, new Scheduler());
+    }
+
+    /** Shares the node's scheduler with its other long work. */
+    public static ReplicationService start(
+            Path directory, Transport transport, Settings settings, MeterRegistry metrics, Scheduler scheduler) {
         return start(
                 directory,
                 transport,
                 settings,
                 metrics,
-                new SystemPlatform(settings, InstantSource.system(), transport.threadOf(Service.RAFT)),
+                new SystemPlatform(settings, InstantSource.system(), transport.threadOf(Service.RAFT), scheduler),
                 new RocksTuning(settings, metrics));
     }
 

@@ -3,7 +3,6 @@ package io.tallyhouse.s3;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.base.Throwables;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -16,10 +15,12 @@ import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.Permit;
+import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.s3.http.RequestMemory;
 import io.tallyhouse.s3.http.RequestTarget;
 import io.tallyhouse.s3.http.S3Exchange;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * One thread at a time uses it.
  */
 public final class RequestFlow {
-    /** A longer body outlasts its turn, and only the limit on bytes paces it from then on. */
-    private static final long MAX_WEIGHED_BYTES = 16 << 20;
-
     private final S3Dispatcher dispatcher;
     private final S3Exchange exchange;
     private final Seat seat;
@@ -60,10 +58,10 @@ public final class RequestFlow {
             // All credentials come with a pin or a hold. A node that is cut off reads nothing, for want of a majority.
             Runnable confirm = readsObject(call) ? permit::confirmForPin : permit::confirm;
             confirm.run();
-            turn = Futures.await(admit(call));
-            exchange.moveBytesUnder(turn, confirm);
-            dispatcher.run(requireNonNull(operation), call);
-        } catch (IOException | RuntimeException | Error problem) {
+            Pass pass = admit(call);
+            exchange.moveBytesUnder(pass, confirm);
+            failure = (pass.isLong() ? Futures.await(pass.submit(() -> serve(call))) : serve(call)).orElse(null);
+        } catch (RuntimeException | Error problem) {
             failure = problem;
         }
         exchange.moveBytesUnder(Pass.FREE, () -> {});
@@ -89,9 +87,9 @@ public final class RequestFlow {
             if (!ObjectWrites.isPlain(call) || !call.caller().permit().isConfirmed()) {
                 return false;
             }
-            served = admit(call)
-                    .thenComposeAsync(pass -> payForBody(pass, loop), onLoop)
-                    .thenCompose(_ -> dispatcher.writes().beginPut(call, onLoop));
+            Pass pass = admit(call);
+            takeMemory();
+            served = payForBody(pass, loop).thenCompose(_ -> dispatcher.writes().beginPut(call, onLoop));
         } catch (RuntimeException problem) {
             served = CompletableFuture.failedFuture(problem);
         }
@@ -99,6 +97,17 @@ public final class RequestFlow {
                 (_, failure) -> end(failure instanceof CompletionException wrapper ? wrapper.getCause() : failure),
                 onLoop);
         return true;
+    }
+
+    /** Returns its failure, if any. */
+    private Optional<Throwable> serve(Call call) {
+        try {
+            takeMemory();
+            dispatcher.run(requireNonNull(operation), call);
+            return Optional.empty();
+        } catch (IOException | RuntimeException | Error problem) {
+            return Optional.of(problem);
+        }
     }
 
     private boolean readsObject(Call call) {
@@ -122,29 +131,32 @@ public final class RequestFlow {
         }
     }
 
-    /** Completes when the request's turn has come. */
-    private CompletableFuture<Pass> admit(Call call) {
+    private Pass admit(Call call) {
         tenant = call.grant().table().tenant();
         takeSeat();
         exchange.identified();
         operation = Operation.of(exchange.request(), call.target());
         checkNames(call.target());
-        long neededBytes = RequestMemory.estimateBytes(operation, exchange.request());
-        dispatcher.memory().take(tenant, neededBytes);
-        memoryBytes = neededBytes;
-        Pass pass;
         try {
-            pass = dispatcher.admission().admit(tenant, Work.STORE, Math.min(bodyBytes(), MAX_WEIGHED_BYTES));
+            turn = dispatcher.admission().admit(tenant, work(call), bodyBytes());
+            return turn;
         } catch (RequestException refusal) {
             throw S3Error.SLOW_DOWN.because(refusal.getMessage());
         }
-        return pass.turn().handle((_, refusal) -> {
-            if (refusal != null) {
-                throw S3Error.SLOW_DOWN.because(
-                        String.valueOf(Throwables.getRootCause(refusal).getMessage()));
-            }
-            return pass;
-        });
+    }
+
+    private Work work(Call call) {
+        if (readsObject(call) && call.target().key().contains("/" + RenderedObjects.DIRECTORY)) {
+            return Work.RENDERING;
+        }
+        return exchange.request().method().equals(HttpMethod.PUT) && bodyBytes() > 0 ? Work.UPLOAD : Work.STORE;
+    }
+
+    /** Only once it runs, or a burst that waits for its turn would leave no memory for uploads. */
+    private void takeMemory() {
+        long neededBytes = RequestMemory.estimateBytes(requireNonNull(operation), exchange.request());
+        dispatcher.memory().take(tenant, neededBytes);
+        memoryBytes = neededBytes;
     }
 
     private void takeSeat() {
@@ -167,7 +179,6 @@ public final class RequestFlow {
 
     /** Completes, on the loop, once the tenant's limit on bytes allows the body. */
     private CompletableFuture<?> payForBody(Pass pass, EventLoop loop) {
-        turn = pass;
         CompletableFuture<Void> paid = new CompletableFuture<>();
         long pauseNanos = pass.moved(bodyBytes());
         if (pauseNanos > 0) {

@@ -23,6 +23,7 @@ import io.tallyhouse.model.store.StorageCredentials;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.UploadReceipts;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.s3.auth.SignedCredentials;
 import io.tallyhouse.transport.Tls;
 import java.io.ByteArrayInputStream;
@@ -84,7 +85,7 @@ public final class Front implements AutoCloseable {
         RenderedObjects rendered = (table, path, _) -> Optional.ofNullable(renderings.get(table.keyPrefix() + path))
                 .flatMap(store::stat)
                 .map(FoundObject::stored);
-        Admission admission = new Admission(new Settings(settings), System::nanoTime, meters);
+        Admission admission = new Admission(new Settings(settings), new Scheduler(), System::nanoTime, meters);
         pulse = new AdmissionTimers(admission);
         port = new S3Server(
                         store,

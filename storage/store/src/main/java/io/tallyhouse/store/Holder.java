@@ -70,6 +70,8 @@ final class Holder {
                 resources.register(new DiskThreads("store-index", INDEX_THREADS, Scheduling.PATIENT, disk.health()));
         DiskThreads fileThreads =
                 resources.register(new DiskThreads("store-files", FILE_THREADS, Scheduling.PROMPT, disk.health()));
+        DiskThreads packThreads =
+                resources.register(new DiskThreads("store-packs", FILE_THREADS, Scheduling.PROMPT, disk.health()));
         resources.register(jobs);
         Refiller refiller = resources.register(
                 new Refiller(disk, coordinator, repairPace(coordinator, strained, settings), meters));
@@ -98,7 +100,8 @@ final class Holder {
                 refiller,
                 acknowledgements,
                 indexThreads,
-                fileThreads);
+                fileThreads,
+                packThreads);
         coordinator.peers().serve(requests::answer);
 
         TombstoneSweeper sweeper = new TombstoneSweeper(disk, acknowledgements);

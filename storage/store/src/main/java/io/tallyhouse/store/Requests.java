@@ -1,6 +1,9 @@
 package io.tallyhouse.store;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.runtime.scheduler.Payer;
 import io.tallyhouse.store.agreement.Acceptor;
 import io.tallyhouse.store.agreement.Coordinator;
 import io.tallyhouse.store.agreement.Holders;
@@ -54,7 +57,8 @@ record Requests(
         Refiller refiller,
         Acknowledgements acknowledgements,
         DiskThreads indexThreads,
-        DiskThreads fileThreads) {
+        DiskThreads fileThreads,
+        DiskThreads packThreads) {
     private static final Logger LOG = LoggerFactory.getLogger(Requests.class);
     private static final Response DONE = Response.getDefaultInstance();
 
@@ -77,16 +81,26 @@ record Requests(
                         .thenApply(promises -> withPacts(promises.toBuilder()
                                 .putAllFences(acknowledgements.fences())
                                 .build()));
-            case ACCEPT -> accept(from, request.getAccept(), admit);
+            case ACCEPT -> acceptInTurn(from, request.getAccept(), admit);
             case OFFER -> relay(request);
             case SCAN ->
                 inPlacement(epoch, _ -> {
                     recovery.requireCaughtUp();
                     return indexThreads.run(request.getSerializedSize(), () -> scan(request.getScan()));
                 });
-            case READ -> fileThreads.run(Blocks.BLOCK_BYTES, () -> read(request.getRead()));
-            case READS -> fileThreads.run(Blocks.CHUNK_BYTES, () -> readAll(request.getReads()));
-            case APPEND -> fileThreads.run(request.getSerializedSize(), () -> append(request.getAppend()));
+            case READ ->
+                fileThreads.run(
+                        tenantOf(request.getRead().getKey()), Blocks.BLOCK_BYTES, () -> read(request.getRead()));
+            case READS ->
+                fileThreads.run(
+                        tenantOf(request.getReads().getReads(0).getKey()),
+                        Blocks.CHUNK_BYTES,
+                        () -> readAll(request.getReads()));
+            case APPEND ->
+                fileThreads.run(
+                        tenantOf(request.getAppend().getKey()),
+                        request.getSerializedSize(),
+                        () -> append(request.getAppend()));
             case DISCARD_UPLOAD -> {
                 disk.files().discard(request.getDiscardUpload());
                 yield CompletableFuture.completedFuture(DONE);
@@ -118,6 +132,24 @@ record Requests(
         for (int position = 0; position < keys.size(); position++) {
             holdings.requireHeld(List.of(keys.get(position)), request.getEpochs(position));
         }
+    }
+
+    private static int tenantOf(String key) {
+        return TableId.owningKey(key).map(TableId::tenant).orElse(Payer.NODE);
+    }
+
+    /**
+     * Votes reach the disk in the order in which they were admitted, so a large one waits its turn before that, as if it
+     * were still on the network. It keeps its thread until it is synced, which bounds the bytes ahead of a small one.
+     */
+    private CompletableFuture<Response> acceptInTurn(String from, Accept accept, Consumer<List<String>> admit) {
+        if (accept.getProposalsCount() != 1 || accept.getSerializedSize() <= 2 * Blocks.BLOCK_BYTES) {
+            return accept(from, accept, admit);
+        }
+        return packThreads.run(
+                tenantOf(accept.getProposals(0).getKey()),
+                accept.getSerializedSize(),
+                () -> Futures.await(accept(from, accept, admit)));
     }
 
     private CompletableFuture<Response> accept(String from, Accept accept, Consumer<List<String>> admit) {

@@ -4,25 +4,20 @@ import com.google.common.base.Ticker;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.runtime.FairSlots;
-import io.tallyhouse.runtime.Scheduling;
+import io.tallyhouse.runtime.scheduler.Scheduler;
+import io.tallyhouse.runtime.scheduler.WorkLine;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
- * The threads that parse events and write Parquet, and the memory for their rows. They are platform threads, because a
- * virtual one that computes keeps its carrier from commits. Each has a small allowance, and one at a time a large one.
+ * Bounds the memory of the tasks that parse events and write Parquet, which the node's scheduler runs. Each has a small
+ * allowance, and one at a time a large one.
  */
 final class Encoders implements AutoCloseable {
     private static final long SMALL_BYTES = 16 << 20;
     private static final long LARGE_BYTES = 256 << 20;
-    private static final int FREE_STEPS = 4;
 
     /** A task that has had the large allowance for this long ends, if another tenant is waiting for it. */
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(30);
@@ -30,17 +25,17 @@ final class Encoders implements AutoCloseable {
     /** After this long, a task that is between two lots of rows lets another tenant have the large allowance. */
     private static final Duration TURN = Duration.ofMillis(500);
 
-    /** Each keeps its thread, and at most a small allowance. */
+    /** Each keeps at most a small allowance. */
     private static final int MAX_PAUSED = 4;
 
     private static final int BYTES_BETWEEN_LOOKS = 1 << 20;
 
-    private final ExecutorService threads;
-    private final BiConsumer<Integer, Runnable> inTurn;
+    private final Scheduler scheduler;
     private final Ticker clock;
     private final FairSlots small;
     private final FairSlots large = new FairSlots(1);
     private final Semaphore pauses = new Semaphore(MAX_PAUSED);
+    private volatile boolean closed;
 
     /** Counts the memory of one task's rows. */
     final class Allowance {
@@ -50,7 +45,6 @@ final class Encoders implements AutoCloseable {
         private long postBytes;
         private long bytesSinceLook;
         private long heldSinceNanos;
-        private int steps;
         private boolean outgrown;
 
         private Allowance(int tenant, FairSlots places) {
@@ -61,16 +55,6 @@ final class Encoders implements AutoCloseable {
         /** Whether the task should take no further post. */
         boolean isSpent() {
             return usedBytes > SMALL_BYTES / 2;
-        }
-
-        /** A task starts at once. When it has proved long, each further step waits for its tenant's turn at the cores. */
-        void step(Runnable work) {
-            giveWayIfOverdue();
-            if (steps++ < FREE_STEPS && places == small) {
-                work.run();
-            } else {
-                inTurn.accept(tenant, work);
-            }
         }
 
         void giveWayIfOverdue() {
@@ -97,6 +81,7 @@ final class Encoders implements AutoCloseable {
         }
 
         void use(long bytes) {
+            Scheduler.giveWay();
             usedBytes += bytes;
             postBytes += bytes;
             bytesSinceLook += Math.max(0, bytes);
@@ -125,23 +110,14 @@ final class Encoders implements AutoCloseable {
         }
     }
 
-    /** For tasks that are not made of steps. */
-    Encoders(int count) {
-        this(count, (_, step) -> step.run());
-    }
-
     /** One more task than {@code count} may run, in the large allowance. */
-    Encoders(int count, BiConsumer<Integer, Runnable> inTurn) {
-        this(count, inTurn, Ticker.systemTicker());
+    Encoders(int count, Scheduler scheduler) {
+        this(count, scheduler, Ticker.systemTicker());
     }
 
-    Encoders(int count, BiConsumer<Integer, Runnable> inTurn, Ticker clock) {
+    Encoders(int count, Scheduler scheduler, Ticker clock) {
         this.clock = clock;
-        this.inTurn = inTurn;
-        threads = Executors.newFixedThreadPool(
-                count + 1 + MAX_PAUSED,
-                Scheduling.PATIENT.threads(
-                        Thread.ofPlatform().name("ingest-", 0).daemon().factory()));
+        this.scheduler = scheduler;
         small = new FairSlots(count);
     }
 
@@ -161,16 +137,18 @@ final class Encoders implements AutoCloseable {
 
     @Override
     public void close() {
-        threads.shutdown();
+        closed = true;
     }
 
     private <T> T run(Allowance allowance, Function<Allowance, T> task) {
         allowance.places.take(allowance.tenant).join();
         allowance.heldSinceNanos = clock.read();
         try {
-            return Futures.await(CompletableFuture.supplyAsync(() -> task.apply(allowance), threads));
-        } catch (RejectedExecutionException stopped) {
-            throw Failure.UNAVAILABLE.because("this node is stopping", stopped);
+            if (closed) {
+                throw Failure.UNAVAILABLE.because("this node is stopping");
+            }
+            return Futures.await(
+                    scheduler.proceed(new WorkLine(allowance.tenant, "encoding"), () -> task.apply(allowance)));
         } finally {
             allowance.places.giveBack(allowance.tenant);
         }

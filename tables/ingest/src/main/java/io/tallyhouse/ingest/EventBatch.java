@@ -92,8 +92,10 @@ record EventBatch(
         Schema schema = columns.schema();
         TableLayout next =
                 new TableLayout(layout.definition(), schema, layout.specs(), TableLayout.measuredColumns(schema));
-        Consumer<Map<Partition, List<StructLike>>> write = lot -> lot.forEach(
-                (partition, rows) -> memory.step(() -> writeFile(store, table, next, partition, rows, commit)));
+        Consumer<Map<Partition, List<StructLike>>> write = lot -> lot.forEach((partition, rows) -> {
+            memory.giveWayIfOverdue();
+            writeFile(store, table, next, partition, rows, commit);
+        });
         write.accept(partitions);
         if (inLots != null) {
             inLots.forEachLot(write);

@@ -20,6 +20,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.events.FileSink;
 import io.tallyhouse.model.events.Receipt;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -51,10 +52,10 @@ public final class FileIngest implements FileSink, AutoCloseable {
     private final PostedFiles posted;
     private final WritableTables writable;
 
-    public FileIngest(Catalog catalog, ObjectStore store, MeterRegistry metrics) {
+    public FileIngest(Catalog catalog, ObjectStore store, Scheduler scheduler, MeterRegistry metrics) {
         this.catalog = catalog;
         this.store = store;
-        this.posted = new PostedFiles(store::homeGroups, metrics);
+        this.posted = new PostedFiles(store::homeGroups, scheduler, metrics);
         // It keeps a dropped table's tombstone, and should not keep it longer than a load does.
         Duration writingTime =
                 Collections.min(List.of(LONGEST_WRITING_TIME, catalog.pins().holdDuration()));

@@ -20,10 +20,11 @@ import io.tallyhouse.model.events.EventSink;
 import io.tallyhouse.model.events.Receipt;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Payer;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 
@@ -40,26 +41,16 @@ public final class Ingest implements EventSink, AutoCloseable {
     private final Counter committedEvents;
     private final Counter committedBatches;
 
-    /**
-     * @param asTenant runs work so that it takes that tenant's turn at the shards, and not maintenance's
-     * @param inTurn runs a step of long work when the tenant's turn at the cores comes
-     */
-    public Ingest(
-            Catalog catalog,
-            ObjectStore store,
-            BiConsumer<Integer, Runnable> asTenant,
-            BiConsumer<Integer, Runnable> inTurn,
-            Settings settings,
-            MeterRegistry metrics) {
+    public Ingest(Catalog catalog, ObjectStore store, Scheduler scheduler, Settings settings, MeterRegistry metrics) {
         this.catalog = catalog;
         this.store = store;
         writable = new WritableTables(catalog, WRITING_TIME, "events");
-        encoders = new Encoders(settings.get(IngestSettings.THREADS), inTurn);
+        encoders = new Encoders(settings.get(IngestSettings.THREADS), scheduler);
         committedEvents = metrics.counter("tallyhouse.ingest.events");
         committedBatches = metrics.counter("tallyhouse.ingest.batches");
         lanes = new Lanes(
                 settings.get(IngestSettings.BATCH_INTERVAL),
-                (table, posts) -> asTenant.accept(table.id().tenant(), () -> land(table, posts)));
+                (table, posts) -> new Payer(table.id().tenant(), false).run(() -> land(table, posts)));
     }
 
     @Override

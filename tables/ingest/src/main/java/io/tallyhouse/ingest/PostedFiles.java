@@ -12,6 +12,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.store.HomeGroups;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -46,14 +47,16 @@ final class PostedFiles implements AutoCloseable {
             .maximumWeight(SHAPES_BYTES)
             .weigher((Columns columns, FileShape _) -> columns.estimatedBytes())
             .build();
-    private final Encoders checkers = new Encoders(CHECKING_THREADS);
-    private final Encoders rewriters = new Encoders(REWRITING_THREADS);
+    private final Encoders checkers;
+    private final Encoders rewriters;
     private final ReaderProcesses readers = ReaderProcesses.forSingleFiles(REWRITING_THREADS + 1);
     private final Supplier<HomeGroups> homeGroups;
     private final Counter kept;
     private final Counter rewritten;
 
-    PostedFiles(Supplier<HomeGroups> homeGroups, MeterRegistry metrics) {
+    PostedFiles(Supplier<HomeGroups> homeGroups, Scheduler scheduler, MeterRegistry metrics) {
+        checkers = new Encoders(CHECKING_THREADS, scheduler);
+        rewriters = new Encoders(REWRITING_THREADS, scheduler);
         this.homeGroups = homeGroups;
         kept = metrics.counter("tallyhouse.ingest.files.kept");
         rewritten = metrics.counter("tallyhouse.ingest.files.rewritten");

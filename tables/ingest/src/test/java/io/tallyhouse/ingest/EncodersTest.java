@@ -8,6 +8,8 @@ import com.google.common.base.Ticker;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.FairSlots;
+import io.tallyhouse.runtime.scheduler.Payer;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +29,7 @@ class EncodersTest {
     void backfillsOfFourTenantsDoNotDelayAFifth(long mebibytes, int atOnce) {
         CompletableFuture<Void> stored = new CompletableFuture<>();
         AtomicInteger storing = new AtomicInteger();
-        try (Encoders encoders = new Encoders(16)) {
+        try (Encoders encoders = new Encoders(16, new Scheduler())) {
             List<CompletableFuture<Integer>> backfills = IntStream.range(0, 32)
                     .mapToObj(post -> start(encoders, post % 4, memory -> {
                         memory.use(mebibytes << 20);
@@ -51,7 +53,7 @@ class EncodersTest {
 
     @Test
     void aTaskThatComesAfterTheStopIsToldToTryAgain() {
-        Encoders encoders = new Encoders(1);
+        Encoders encoders = new Encoders(1, new Scheduler());
         encoders.close();
 
         assertThatThrownBy(() -> encoders.run(1, _ -> 7))
@@ -61,23 +63,12 @@ class EncodersTest {
     }
 
     @Test
-    void onlyATaskOfManyStepsWaitsForTurnsAtTheCores() {
-        List<Integer> turns = new ArrayList<>();
-        AtomicInteger done = new AtomicInteger();
-        try (Encoders encoders = new Encoders(1, (tenant, step) -> {
-            turns.add(tenant);
-            step.run();
-        })) {
-            for (int steps : List.of(4, 7)) {
-                encoders.run(steps, memory -> {
-                    IntStream.range(0, steps).forEach(_ -> memory.step(done::incrementAndGet));
-                    return steps;
-                });
-            }
-        }
+    void aTaskIsItsTenantsLongWork() {
+        try (Encoders encoders = new Encoders(1, new Scheduler())) {
+            Payer payer = encoders.run(7, _ -> Payer.current());
 
-        assertThat(turns).containsExactly(7, 7, 7);
-        assertThat(done).hasValue(11);
+            assertThat(payer).isEqualTo(new Payer(7, true));
+        }
     }
 
     @Test
@@ -104,12 +95,13 @@ class EncodersTest {
                 return nanos.get();
             }
         };
-        try (Encoders encoders = new Encoders(2, (_, step) -> step.run(), clock)) {
+        try (Encoders encoders = new Encoders(2, new Scheduler(), clock)) {
             CompletableFuture<Integer> endless = start(encoders, 1, memory -> {
                 memory.use(50 << 20);
                 nanos.addAndGet(Duration.ofMinutes(1).toNanos());
                 while (true) {
-                    memory.step(steps::incrementAndGet);
+                    memory.giveWayIfOverdue();
+                    steps.incrementAndGet();
                 }
             });
             await().until(() -> steps.get() > 100);
@@ -131,7 +123,7 @@ class EncodersTest {
         AtomicInteger lotsHeld = new AtomicInteger();
         AtomicInteger lots = new AtomicInteger();
         CompletableFuture<Void> otherIsDone = new CompletableFuture<>();
-        try (Encoders encoders = new Encoders(1)) {
+        try (Encoders encoders = new Encoders(1, new Scheduler())) {
             CompletableFuture<Integer> backfill = start(encoders, 1, memory -> {
                 while (!otherIsDone.isDone()) {
                     memory.useInTurns(200 << 20);

@@ -10,6 +10,7 @@ import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
@@ -32,7 +33,7 @@ class RewriteTest {
     private final AtomicLong nanos = new AtomicLong();
 
     @AutoClose
-    private final Encoders encoders = new Encoders(1, (_, step) -> step.run(), new Ticker() {
+    private final Encoders encoders = new Encoders(1, new Scheduler(), new Ticker() {
         @Override
         public long read() {
             return nanos.get();

@@ -23,6 +23,7 @@ import io.tallyhouse.model.events.EventOptions;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.model.events.Receipt;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,8 +53,7 @@ final class Sender implements AutoCloseable {
         ingest = new Ingest(
                 watched,
                 warehouse.store,
-                (_, work) -> work.run(),
-                (_, work) -> work.run(),
+                new Scheduler(),
                 new Settings(Map.of("ingest.batch-ms", "1")),
                 new SimpleMeterRegistry());
     }

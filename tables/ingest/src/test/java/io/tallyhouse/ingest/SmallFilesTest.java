@@ -15,6 +15,7 @@ import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.store.HomeGroups;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -82,7 +83,7 @@ class SmallFilesTest {
         byte[] content = fromJava(CompressionCodecName.SNAPPY, true);
         List<ProcessHandle> before = ProcessHandle.current().children().toList();
         SimpleMeterRegistry metrics = new SimpleMeterRegistry();
-        try (PostedFiles posted = new PostedFiles(() -> HomeGroups.ALL, metrics)) {
+        try (PostedFiles posted = new PostedFiles(() -> HomeGroups.ALL, new Scheduler(), metrics)) {
             assertThat(posted.prepare(table.id, layout, content, false)).hasSize(1);
 
             assertThat(metrics.counter("tallyhouse.ingest.files.kept").count()).isOne();

@@ -8,7 +8,6 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.catalog.Upkeep.Chore;
-import io.tallyhouse.runtime.Scheduling;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +41,7 @@ final class ChoreLoop implements AutoCloseable {
     }
 
     /** @param slots how many turns run at once */
-    record Plan(Chore chore, Job job, int tablesPerTurn, int slots, Duration lease, Thread.Builder threads) {}
+    record Plan(Chore chore, Job job, int tablesPerTurn, int slots, Duration lease, ThreadFactory threads) {}
 
     private final Plan plan;
     private final Upkeep upkeep;
@@ -58,8 +57,7 @@ final class ChoreLoop implements AutoCloseable {
         this.upkeep = upkeep;
         this.metrics = metrics;
         this.name = plan.chore().name().toLowerCase(Locale.ROOT);
-        this.threads =
-                Executors.newCachedThreadPool(threadFactory(plan.threads().name(name + "-", 0)));
+        this.threads = Executors.newCachedThreadPool(plan.threads());
         this.freeSlots = new Semaphore(plan.slots());
     }
 
@@ -77,12 +75,6 @@ final class ChoreLoop implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
-    }
-
-    private static ThreadFactory threadFactory(Thread.Builder builder) {
-        ThreadFactory factory = builder.factory();
-        // At a low priority, merges fall behind on a full machine, and files pile up just when commits are most.
-        return builder instanceof Thread.Builder.OfVirtual ? factory : Scheduling.PATIENT.threads(factory);
     }
 
     private void dispatch() {

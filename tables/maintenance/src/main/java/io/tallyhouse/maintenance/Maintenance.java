@@ -14,12 +14,15 @@ import io.tallyhouse.model.catalog.Upkeep.Chore;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.runtime.Pacer;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Payer;
+import io.tallyhouse.runtime.scheduler.Scheduler;
+import io.tallyhouse.runtime.scheduler.WorkLine;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -49,6 +52,7 @@ public final class Maintenance implements AutoCloseable {
             Catalog catalog,
             ObjectStore store,
             InstantSource clock,
+            Scheduler scheduler,
             BooleanSupplier yielding,
             Settings settings,
             MeterRegistry metrics) {
@@ -67,8 +71,8 @@ public final class Maintenance implements AutoCloseable {
         };
 
         Duration sweepLease = lease.multipliedBy(LEASES_PER_SWEEP);
-        // Virtual threads are not pre-empted, so a long merge on one would hold up the commits queued behind it.
-        Supplier<Thread.Builder> merging = () -> Thread.ofPlatform().daemon();
+        ThreadFactory deleting = scheduler.threads(new WorkLine(Payer.NODE, "collection"));
+        ThreadFactory merging = scheduler.threads(new WorkLine(Payer.NODE, "compaction"));
         Map<Chore, ChoreLoop> loops = Stream.of(
                         new Plan(
                                 Chore.COLLECT,
@@ -76,16 +80,16 @@ public final class Maintenance implements AutoCloseable {
                                 Collector.TABLES_PER_TURN,
                                 COLLECTIONS_AT_ONCE,
                                 lease,
-                                Thread.ofVirtual()),
-                        new Plan(Chore.SWEEP, sweep, 1, TABLES_SWEPT_AT_ONCE, sweepLease, Thread.ofVirtual()),
+                                deleting),
+                        new Plan(Chore.SWEEP, sweep, 1, TABLES_SWEPT_AT_ONCE, sweepLease, deleting),
                         new Plan(
                                 Chore.COMPACT,
                                 compactor::compact,
                                 TABLES_COMPACTED_IN_A_TURN,
                                 otherThreads,
                                 lease,
-                                merging.get()),
-                        new Plan(Chore.COMPACT_CROWDED, compactor::compact, 1, crowdedThreads, lease, merging.get()))
+                                merging),
+                        new Plan(Chore.COMPACT_CROWDED, compactor::compact, 1, crowdedThreads, lease, merging))
                 .collect(Collectors.toMap(Plan::chore, plan -> ChoreLoop.start(plan, catalog.upkeep(), metrics)));
         requireNonNull(loops.get(Chore.COMPACT)).runAside(() -> Rehearsal.run(readers));
         return new Maintenance(loops, readers);

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.tallyhouse.maintenance.collection.Collector;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -101,7 +102,13 @@ class MaintenanceTest {
 
     private Maintenance start(Settings settings) {
         Maintenance maintenance = Maintenance.start(
-                worker.catalog, worker.store, InstantSource.system(), () -> false, settings, worker.metrics);
+                worker.catalog,
+                worker.store,
+                InstantSource.system(),
+                new Scheduler(),
+                () -> false,
+                settings,
+                worker.metrics);
         warehouse.catalog.upkeep().onDue((chore, shard, _) -> maintenance.offer(chore, shard));
         return maintenance;
     }

@@ -3,15 +3,12 @@ package io.tallyhouse.gateway.http;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.handler.codec.http.HttpMethod;
-import io.tallyhouse.admission.Admission;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Steps;
-import io.tallyhouse.runtime.Scheduling;
-import io.tallyhouse.runtime.SharedBudget;
+import io.tallyhouse.runtime.scheduler.Payer;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -19,19 +16,23 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the handlers of admitted requests: on the network thread if they are small and never block, or else on their own. */
+/**
+ * Runs the handlers of admitted requests. Long ones go to the node's scheduler. A short one stays on the network thread
+ * if it is small and never blocks, and otherwise gets a thread of its own.
+ */
 final class Answers {
     private static final Logger LOG = LoggerFactory.getLogger(Answers.class);
     /** Parsing this much holds a network thread's other connections for a fraction of a millisecond. */
     private static final int MAX_THREADLESS_BYTES = 16 << 10;
 
-    private static final int LONG_THREADS_PER_TENANT = 96;
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 3, 5, 10, 25, 50, 100, 250, 1000, 5000)
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
@@ -40,12 +41,6 @@ final class Answers {
 
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("request").factory());
-    /** Long work on a virtual thread would keep a carrier, and a core, from requests that are in a hurry. */
-    private final ExecutorService longThreads = Executors.newCachedThreadPool(Scheduling.PATIENT.threads(
-            Thread.ofPlatform().name("long-request-", 1).daemon().factory()));
-
-    private final SharedBudget longRequests =
-            SharedBudget.withShare(LONG_THREADS_PER_TENANT, "too many long requests are in progress");
     private final Map<Outcome, Timer> timers = new ConcurrentHashMap<>();
     private final MeterRegistry metrics;
 
@@ -60,30 +55,12 @@ final class Answers {
             record(exchange, response);
             reply.accept(response);
         };
-        CompletableFuture<Void> turn = exchange.pass().turn();
-        if (turn.state() == CompletableFuture.State.SUCCESS) {
-            run(exchange, network, done);
-        } else {
-            var _ = turn.whenCompleteAsync(
-                    (_, refusal) -> {
-                        if (refusal == null) {
-                            run(exchange, network, done);
-                        } else {
-                            done.accept(failure(exchange, refusal));
-                        }
-                    },
-                    network);
-        }
-    }
-
-    private void run(HttpExchange exchange, Executor network, Consumer<Response> done) {
-        if (exchange.route().handler() instanceof Handler.NonBlocking handler && needsNoThread(exchange)) {
+        if (exchange.pass().isLong()) {
+            var _ = exchange.pass().submit(() -> answer(exchange)).whenCompleteAsync(ending(exchange, done), network);
+        } else if (exchange.route().handler() instanceof Handler.NonBlocking handler && needsNoThread(exchange)) {
             Steps steps = new Steps(onBehalf(exchange, threads), onBehalf(exchange, network));
             var _ = Steps.now(() -> onBehalf(exchange, () -> handler.start(exchange.request(), steps)))
-                    .whenCompleteAsync(
-                            (response, problem) -> done.accept(
-                                    finish(exchange, problem == null ? response : failure(exchange, problem))),
-                            network);
+                    .whenCompleteAsync(ending(exchange, done), network);
         } else {
             onThread(exchange, network, done);
         }
@@ -91,7 +68,6 @@ final class Answers {
 
     void close() {
         threads.shutdownNow();
-        longThreads.shutdownNow();
     }
 
     private boolean needsNoThread(HttpExchange exchange) {
@@ -100,27 +76,15 @@ final class Answers {
 
     private void onThread(HttpExchange exchange, Executor network, Consumer<Response> done) {
         try {
-            if (exchange.pass().runsLong()) {
-                longRequests.take(exchange.caller(), 1);
-                longThreads.execute(() -> {
-                    try {
-                        done.accept(answerInTurn(exchange));
-                    } finally {
-                        longRequests.giveBack(exchange.caller(), 1);
-                    }
-                });
-            } else {
-                threads.execute(() -> done.accept(answerInTurn(exchange)));
-            }
-        } catch (RequestException full) {
-            network.execute(() -> done.accept(finish(exchange, Response.error(full))));
+            threads.execute(() -> done.accept(finish(exchange, onBehalf(exchange, () -> answer(exchange)))));
         } catch (RejectedExecutionException stopped) {
-            network.execute(() -> done.accept(Response.error(stopping())));
+            network.execute(() -> done.accept(finish(exchange, Response.error(stopping()))));
         }
     }
 
-    private Response answerInTurn(HttpExchange exchange) {
-        return finish(exchange, onBehalf(exchange, () -> answer(exchange)));
+    private static BiConsumer<Response, @Nullable Throwable> ending(HttpExchange exchange, Consumer<Response> done) {
+        return (response, problem) ->
+                done.accept(finish(exchange, problem == null ? response : failure(exchange, problem)));
     }
 
     private Response answer(HttpExchange exchange) {
@@ -142,9 +106,7 @@ final class Answers {
     }
 
     private static <T> T onBehalf(HttpExchange exchange, Supplier<T> work) {
-        return exchange.client().isEmpty()
-                ? work.get()
-                : Admission.onBehalfOf(exchange.client().get().tenant().id(), work);
+        return exchange.client().isEmpty() ? work.get() : new Payer(exchange.caller(), false).call(work);
     }
 
     private static Response failure(HttpExchange exchange, Throwable problem) {

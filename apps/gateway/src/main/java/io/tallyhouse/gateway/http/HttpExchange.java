@@ -95,7 +95,7 @@ final class HttpExchange {
                 wire::isStopping);
     }
 
-    /** Takes the whole request to its queue. The operator and health checks never wait. */
+    /** Charges the whole request. The operator and health checks never wait. */
     void enter(Admission admission) {
         if (client != null) {
             pass = admission.admit(client.tenant().id(), route.work(), body.size());

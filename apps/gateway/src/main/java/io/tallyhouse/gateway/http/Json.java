@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -85,6 +86,7 @@ public final class Json {
             public void write(byte[] more, int offset, int length) {
                 progress.accept((long) bytes.size() + length);
                 bytes.write(more, offset, length);
+                Scheduler.giveWay();
             }
         };
         try (JsonGenerator json = MAPPER.createGenerator(reporting)) {

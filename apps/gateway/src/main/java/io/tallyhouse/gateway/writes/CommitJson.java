@@ -20,6 +20,7 @@ import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.Receipt;
 import io.tallyhouse.model.store.UploadReceipts;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -76,6 +77,7 @@ final class CommitJson {
                 .setLayoutVersion(layout.definition().getVersion())
                 .addAllKeys(keys);
         for (JsonNode json : body.list("add-files", JsonNode::isObject, "objects")) {
+            Scheduler.giveWay();
             Fields file = new Fields(json);
             FileEntry entry;
             try {

@@ -95,10 +95,10 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
     /** It is DDL like any other, or posting would be a way round that limit. */
     private TableId stage(DefinitionChange definition) {
         Pass pass = backend.admission().admit(request.tenant().id(), Work.DDL, 0);
-        Futures.await(pass.turn());
         Pass.Outcome outcome = Pass.Outcome.FAILED;
         try {
-            TableId table = names().stage(request.tenant(), request.tableName(), _ -> definition, Optional.empty());
+            TableId table = Futures.await(pass.submit(
+                    () -> names().stage(request.tenant(), request.tableName(), _ -> definition, Optional.empty())));
             outcome = Pass.Outcome.DONE;
             return table;
         } finally {

@@ -53,9 +53,10 @@ public final class KnownSettings {
     static void check(Settings settings) {
         List<String> keys = ALL.stream().map(Setting::key).toList();
         for (String key : settings.given().keySet()) {
-            if (AdmissionSettings.REMOVED.containsKey(key)) {
-                throw new IllegalArgumentException("delete the setting '%s', which no longer exists: %s"
-                        .formatted(key, AdmissionSettings.REMOVED.get(key)));
+            if (AdmissionSettings.REMOVED.matcher(key).matches()) {
+                throw new IllegalArgumentException(
+                        "delete the setting '%s', which no longer exists: a node sizes its queues by itself"
+                                .formatted(key));
             }
             if (!keys.contains(key)) {
                 String nearest = keys.stream()

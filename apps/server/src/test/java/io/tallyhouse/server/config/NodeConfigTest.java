@@ -57,7 +57,8 @@ class NodeConfigTest {
             cluster.secret        | short                 | at least 32 characters
             admin.token           | short                 | at least 32 characters
             member.a.uri          | x                     | unknown setting 'member.a.uri'
-            admission.store-slots | 64                    | the store has half of admission.slots
+            admission.store-slots | 64                    | a node sizes its queues by itself
+            admission.slots       | 64                    | delete the setting 'admission.slots'
             member.a.roles        | catalog,stoer         | some of catalog, store and worker
             member.a.peer-address | 127.0.0.1             | expected host:port
             member.a.url          | https://127.0.0.1:1   | expected http://host:port

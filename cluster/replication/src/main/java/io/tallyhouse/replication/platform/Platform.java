@@ -23,6 +23,11 @@ public interface Platform extends AutoCloseable {
 
     Executor queries();
 
+    /** For the queries that a tenant's long work sends. */
+    default Executor longQueries(int tenant) {
+        return queries();
+    }
+
     long nanoTime();
 
     long wallTimeMs();

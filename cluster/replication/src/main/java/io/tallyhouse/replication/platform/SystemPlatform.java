@@ -4,6 +4,8 @@ import com.google.common.hash.Hashing;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.scheduler.Scheduler;
+import io.tallyhouse.runtime.scheduler.WorkLine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,15 +43,21 @@ public final class SystemPlatform implements Platform {
     private final ExecutorService appliers;
     private final ExecutorService backgroundAppliers;
     private final ExecutorService queries;
+    private final Scheduler scheduler;
     private final SecureRandom random = new SecureRandom();
     private final InstantSource wallClock;
 
     public SystemPlatform(Settings settings, InstantSource wallClock) {
-        this(settings, wallClock, Optional.empty());
+        this(settings, wallClock, Optional.empty(), new Scheduler());
     }
 
     /** @param raftThread the thread of the Raft connections, which then runs the groups too */
-    public SystemPlatform(Settings settings, InstantSource wallClock, Optional<ScheduledExecutorService> raftThread) {
+    public SystemPlatform(
+            Settings settings,
+            InstantSource wallClock,
+            Optional<ScheduledExecutorService> raftThread,
+            Scheduler scheduler) {
+        this.scheduler = scheduler;
         this.loop = new ThreadLoop(raftThread.orElse(ownLoopThread));
         // A thread that is busier is woken less often, and finds more of its code and rows still in the cache.
         int threads = Math.min(
@@ -89,6 +97,14 @@ public final class SystemPlatform implements Platform {
     @Override
     public Executor queries() {
         return unlessClosed(queries);
+    }
+
+    @Override
+    public Executor longQueries(int tenant) {
+        return query -> scheduler
+                .threads(new WorkLine(tenant, "shard query"))
+                .newThread(query)
+                .start();
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.tallyhouse.replication.wire.MemberChange;
 import io.tallyhouse.replication.wire.Members;
 import io.tallyhouse.replication.wire.Reply;
 import io.tallyhouse.replication.wire.Standing;
+import io.tallyhouse.runtime.scheduler.Payer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -70,8 +71,8 @@ final class LeaderDesk {
 
     CompletableFuture<Reply> submit(LeaderRequest request) {
         return switch (request.getBodyCase()) {
-            case COMMAND -> enqueue(proposals.queue(), request.getCommand());
-            case QUERY -> enqueue(queries.queue(), request.getQuery());
+            case COMMAND -> enqueue(proposals.queue(), request.getCommand(), request);
+            case QUERY -> enqueue(queries.queue(), request.getQuery(), request);
             case STANDING -> onLoop(this::rollCall);
             case CHANGE -> onLoop(() -> change(request.getChange()));
             case HAND_OVER_TO ->
@@ -134,8 +135,8 @@ final class LeaderDesk {
         }
     }
 
-    private CompletableFuture<Reply> enqueue(RequestQueue queue, ByteString payload) {
-        CompletableFuture<Reply> reply = queue.add(payload);
+    private CompletableFuture<Reply> enqueue(RequestQueue queue, ByteString payload, LeaderRequest request) {
+        CompletableFuture<Reply> reply = queue.add(payload, new Payer(request.getTenant(), request.getIsLong()));
         wake();
         return reply;
     }

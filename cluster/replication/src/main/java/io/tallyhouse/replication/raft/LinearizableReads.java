@@ -51,7 +51,7 @@ final class LinearizableReads {
         this.node = node;
         this.rows = rows;
         this.clock = clock;
-        this.queue = new RequestQueue(context);
+        this.queue = new RequestQueue(context.group(), context.platform()::nanoTime);
         this.halt = halt;
     }
 
@@ -63,7 +63,7 @@ final class LinearizableReads {
         if (queue.isEmpty()) {
             return;
         }
-        List<RequestQueue.Request> requests = queue.take(Integer.MAX_VALUE, Long.MAX_VALUE);
+        List<RequestQueue.Request> requests = queue.takeAll();
         waiting.add(requests);
         var _ = node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
                 .whenComplete((confirmed, _) -> {
@@ -79,7 +79,9 @@ final class LinearizableReads {
     /** MicroRaft lets a leader that hears only from learners stay, with its queries unconfirmed. */
     void expire() {
         queue.refuseOverdue();
-        waiting.stream().filter(requests -> queue.isOverdue(requests.getLast())).forEach(this::redirect);
+        waiting.stream()
+                .filter(requests -> requests.stream().allMatch(queue::isOverdue))
+                .forEach(this::redirect);
     }
 
     void close() {
@@ -119,10 +121,11 @@ final class LinearizableReads {
             }
             queue.answer(request, reply);
         };
-        for (RequestQueue.Request request : requests.subList(1, requests.size())) {
-            readers.execute(() -> answer.accept(request));
+        int keptHere = requests.getFirst().payer().isLong() ? 0 : 1;
+        for (RequestQueue.Request request : requests.subList(keptHere, requests.size())) {
+            readers.executeFor(request.payer(), () -> answer.accept(request));
         }
-        answer.accept(requests.getFirst());
+        requests.subList(0, keptHere).forEach(answer);
     }
 
     private Reply run(ByteString query, LogPosition position, RowSnapshot snapshot) {

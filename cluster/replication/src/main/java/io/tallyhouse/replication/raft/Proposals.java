@@ -71,7 +71,7 @@ final class Proposals {
         this.node = node;
         this.rows = rows;
         this.clock = clock;
-        this.queue = new RequestQueue(context);
+        this.queue = new RequestQueue(context.group(), context.platform()::nanoTime);
         this.entrySizes = context.metrics().summary("replication.entry.commands");
         this.queuedTimes = new StepTimer("replication.entry.queued", context.metrics(), context.platform());
         this.replicatingTimes = new StepTimer("replication.entry.replicating", context.metrics(), context.platform());
@@ -86,7 +86,7 @@ final class Proposals {
 
     /** From any thread: whether {@link #appendNext} has work that it will not be called for anyway. */
     boolean isReady() {
-        return replicating.get() < MAX_REPLICATING && !queue.isEmpty();
+        return replicating.get() < MAX_REPLICATING && queue.hasNext();
     }
 
     void appendNext() {
@@ -94,14 +94,14 @@ final class Proposals {
         boolean lacksRoom = followers.lackRoom();
         if (lacksRoom) {
             queue.answer(
-                    queue.take(Integer.MAX_VALUE, Long.MAX_VALUE),
+                    queue.takeAll(),
                     LeaderReplies.failure(
                             Failure.UNAVAILABLE, "too many of the disks of group " + context.group() + " are full"));
         }
         // Around a change of members, each entry must tell the followers that the one before it is committed.
         boolean settled = state.commitIndex() - state.effectiveGroupMembers().getLogIndex() >= ENTRIES_AFTER_CHANGE;
         long uncommitted = state.log().lastLogOrSnapshotIndex() - state.commitIndex();
-        if (uncommitted >= (settled && !queue.isEmpty() ? MAX_REPLICATING : 1)
+        if (uncommitted >= (settled && queue.hasNext() ? MAX_REPLICATING : 1)
                 || applying.size() >= MAX_UNAPPLIED_ENTRIES
                 || context.log().isBacklogged()) {
             return;
@@ -110,7 +110,7 @@ final class Proposals {
         boolean afterBackup =
                 termThatMovedIds != state.term() && context.log().state().getCopied();
         if (!afterBackup
-                && queue.isEmpty()
+                && !queue.hasNext()
                 && settled
                 && now.logTimeMs() - rows.applied().getLogTimeMs() < IDLE_ENTRY_MS) {
             return;
@@ -167,11 +167,13 @@ final class Proposals {
             queue.answer(requests, unknown);
         } else {
             long committedNanos = replicatingTimes.finish(sentNanos);
+            queue.replicatedIn(committedNanos - sentNanos);
             var _ = committed.getResult().thenAccept(replies -> {
                 applyingTimes.finish(committedNanos);
                 for (int i = 0; i < requests.size(); i++) {
                     queue.answer(requests.get(i), LeaderReplies.result(replies.get(i)));
                 }
+                wake.run();
             });
         }
         wake.run();

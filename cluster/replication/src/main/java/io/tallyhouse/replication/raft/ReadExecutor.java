@@ -2,6 +2,7 @@ package io.tallyhouse.replication.raft;
 
 import io.tallyhouse.replication.platform.Platform;
 import io.tallyhouse.runtime.DiskHealth;
+import io.tallyhouse.runtime.scheduler.Payer;
 import java.util.concurrent.Executor;
 
 /** Runs one group's queries on the node's threads, and notices when none of them ends any more. Thread-safe. */
@@ -16,8 +17,16 @@ final class ReadExecutor implements Executor {
 
     @Override
     public void execute(Runnable query) {
+        runOn(platform.queries(), query);
+    }
+
+    void executeFor(Payer payer, Runnable query) {
+        runOn(payer.isLong() ? platform.longQueries(payer.tenant()) : platform.queries(), query);
+    }
+
+    private void runOn(Executor threads, Runnable query) {
         begun();
-        platform.queries().execute(() -> {
+        threads.execute(() -> {
             try {
                 query.run();
             } finally {

@@ -1,62 +1,159 @@
 package io.tallyhouse.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.wire.Reply;
+import io.tallyhouse.runtime.scheduler.FairQueue;
+import io.tallyhouse.runtime.scheduler.Payer;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
-/** Requests that wait for a leader. Each counts against the bound until it is answered. Thread-safe. */
+/**
+ * Requests that wait for a leader, which takes them by tenant in turn. It takes only so many bytes before some have been
+ * answered, since nothing can pass a command that is in the log. Thread-safe.
+ */
 final class RequestQueue {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final long MAX_BYTES = 16 << 20;
+    /** A full queue has this much more for the tenants that have nothing waiting. */
+    private static final long RESERVE_BYTES = 4 << 20;
+
     private static final int OVERHEAD_BYTES = 1024;
+    private static final int CREDIT_BYTES = 32 << 10;
+    /** A larger request is long work, whoever sent it. */
+    private static final int SHORT_REQUEST_BYTES = 128 << 10;
 
-    record Request(ByteString payload, long arrivalNanos, CompletableFuture<Reply> reply) {}
+    /** About 600 small commits, which is enough for tens of thousands a second. */
+    private static final long SHORT_BYTES_IN_FLIGHT = 1 << 20;
+    /** A short command waits behind at most this much long work, and one command more. */
+    private static final long LONG_BYTES_IN_FLIGHT = 48 << 10;
+    /** Where an entry takes longer to replicate, long work needs that many times more in flight to keep its rate. */
+    private static final long USUAL_ROUND_NANOS = 4_000_000;
 
-    private final Deque<Request> waiting = new ArrayDeque<>();
-    private final AtomicLong bytes = new AtomicLong();
-    private final GroupContext context;
-    private boolean closed;
+    private static final int MOST_ROUNDS = 64;
 
-    RequestQueue(GroupContext context) {
-        this.context = context;
+    /** One command or query. */
+    static final class Request {
+        private final ByteString payload;
+        private final Payer payer;
+        private final long arrivalNanos;
+        private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+        private volatile boolean isInFlight;
+
+        private Request(ByteString payload, Payer payer, long arrivalNanos) {
+            this.payload = payload;
+            this.payer = payer;
+            this.arrivalNanos = arrivalNanos;
+        }
+
+        ByteString payload() {
+            return payload;
+        }
+
+        Payer payer() {
+            return payer;
+        }
+
+        long arrivalNanos() {
+            return arrivalNanos;
+        }
+
+        CompletableFuture<Reply> reply() {
+            return reply;
+        }
+
+        private long bytes() {
+            return (long) payload.size() + OVERHEAD_BYTES;
+        }
     }
 
-    CompletableFuture<Reply> add(ByteString payload) {
-        Request request = new Request(payload, context.platform().nanoTime(), new CompletableFuture<>());
-        if (bytes.addAndGet(payload.size() + OVERHEAD_BYTES) > MAX_BYTES) {
-            answer(request, overloaded());
-        } else if (!enqueue(request)) {
-            answer(request, LeaderReplies.NOT_LEADER);
+    /** Short and long requests each have one, so that neither kind can starve the other. */
+    private record Lane(FairQueue<Integer, Request> waiting, AtomicLong bytesInFlight) {
+        Lane() {
+            this(new FairQueue<>(CREDIT_BYTES), new AtomicLong());
         }
-        return request.reply();
+
+        boolean hasNext(long mostInFlight) {
+            return !waiting.isEmpty() && bytesInFlight.get() < mostInFlight;
+        }
+
+        Request next() {
+            Request request = requireNonNull(waiting.poll());
+            waiting.charge(request.payer.tenant(), request.bytes());
+            bytesInFlight.addAndGet(request.bytes());
+            request.isInFlight = true;
+            return request;
+        }
+    }
+
+    private final Lane shortLane = new Lane();
+    private final Lane longLane = new Lane();
+    private final AtomicLong bytes = new AtomicLong();
+    private final LongSupplier nanoTime;
+    private final Reply overloaded;
+    private volatile long mostLongInFlight = LONG_BYTES_IN_FLIGHT;
+    private boolean tookLong;
+    private boolean closed;
+
+    RequestQueue(int group, LongSupplier nanoTime) {
+        this.nanoTime = nanoTime;
+        this.overloaded =
+                LeaderReplies.failure(Failure.UNAVAILABLE, "group " + group + " is not keeping up with its requests");
+    }
+
+    CompletableFuture<Reply> add(ByteString payload, Payer payer) {
+        Request request = new Request(payload, payer, nanoTime.getAsLong());
+        enqueue(request).ifPresent(refusal -> answer(request, refusal));
+        return request.reply;
     }
 
     synchronized boolean isEmpty() {
-        return waiting.isEmpty();
+        return shortLane.waiting.isEmpty() && longLane.waiting.isEmpty();
     }
 
-    /** Takes at least one request, if there is any. */
+    /** Whether {@link #take} would return any. An answer can change that. */
+    synchronized boolean hasNext() {
+        return shortLane.hasNext(SHORT_BYTES_IN_FLIGHT) || longLane.hasNext(mostLongInFlight);
+    }
+
+    /** The commands for one entry. The last may pass the bound on its bytes. */
     synchronized List<Request> take(int maxCount, long maxBytes) {
         List<Request> taken = new ArrayList<>();
-        long takenBytes = 0;
-        while (!waiting.isEmpty() && taken.size() < maxCount && takenBytes < maxBytes) {
-            taken.add(waiting.removeFirst());
-            takenBytes += taken.getLast().payload().size();
+        for (long takenBytes = 0; taken.size() < maxCount && takenBytes < maxBytes && hasNext(); ) {
+            boolean isLong =
+                    longLane.hasNext(mostLongInFlight) && !(tookLong && shortLane.hasNext(SHORT_BYTES_IN_FLIGHT));
+            tookLong = isLong;
+            taken.add((isLong ? longLane : shortLane).next());
+            takenBytes += taken.getLast().payload.size();
         }
         return taken;
     }
 
+    /** The short ones come first. */
+    List<Request> takeAll() {
+        return removeOldest(_ -> true);
+    }
+
+    /** Tells it how long the latest entry took to reach a majority. */
+    void replicatedIn(long nanos) {
+        mostLongInFlight = LONG_BYTES_IN_FLIGHT * Math.clamp(nanos / USUAL_ROUND_NANOS, 1, MOST_ROUNDS);
+    }
+
     /** The first answer counts. */
     void answer(Request request, Reply reply) {
-        if (request.reply().complete(reply)) {
-            bytes.addAndGet(-(request.payload().size() + OVERHEAD_BYTES));
+        if (request.reply.complete(reply)) {
+            bytes.addAndGet(-request.bytes());
+            if (request.isInFlight) {
+                laneOf(request).bytesInFlight.addAndGet(-request.bytes());
+            }
         }
     }
 
@@ -65,17 +162,11 @@ final class RequestQueue {
     }
 
     void redirectAll() {
-        answer(take(Integer.MAX_VALUE, Long.MAX_VALUE), LeaderReplies.NOT_LEADER);
+        answer(takeAll(), LeaderReplies.NOT_LEADER);
     }
 
     void refuseOverdue() {
-        List<Request> overdue = new ArrayList<>();
-        synchronized (this) {
-            while (!waiting.isEmpty() && isOverdue(waiting.getFirst())) {
-                overdue.add(waiting.removeFirst());
-            }
-        }
-        overdue.forEach(request -> answer(request, overloaded()));
+        answer(removeOldest(this::isOverdue), overloaded);
     }
 
     boolean isOverdue(Request request) {
@@ -83,7 +174,7 @@ final class RequestQueue {
     }
 
     boolean isOverdue(long sinceNanos) {
-        return context.platform().nanoTime() - sinceNanos > PATIENCE.toNanos();
+        return nanoTime.getAsLong() - sinceNanos > PATIENCE.toNanos();
     }
 
     void close() {
@@ -93,12 +184,32 @@ final class RequestQueue {
         redirectAll();
     }
 
-    private synchronized boolean enqueue(Request request) {
-        return !closed && waiting.add(request);
+    Reply overloaded() {
+        return overloaded;
     }
 
-    Reply overloaded() {
-        return LeaderReplies.failure(
-                Failure.UNAVAILABLE, "group " + context.group() + " is not keeping up with its requests");
+    /** Returns the refusal, if any. */
+    private synchronized Optional<Reply> enqueue(Request request) {
+        FairQueue<Integer, Request> waiting = laneOf(request).waiting;
+        int tenant = request.payer.tenant();
+        long excessBytes = bytes.addAndGet(request.bytes()) - MAX_BYTES;
+        if (excessBytes > 0 && (excessBytes > RESERVE_BYTES || waiting.oldestOf(tenant) != null)) {
+            return Optional.of(overloaded);
+        }
+        if (closed) {
+            return Optional.of(LeaderReplies.NOT_LEADER);
+        }
+        waiting.add(tenant, request);
+        return Optional.empty();
+    }
+
+    private synchronized List<Request> removeOldest(Predicate<Request> test) {
+        List<Request> removed = shortLane.waiting.removeOldest(test);
+        removed.addAll(longLane.waiting.removeOldest(test));
+        return removed;
+    }
+
+    private Lane laneOf(Request request) {
+        return request.payer.isLong() || request.payload.size() > SHORT_REQUEST_BYTES ? longLane : shortLane;
     }
 }

@@ -16,6 +16,7 @@ import io.tallyhouse.replication.replica.Replica;
 import io.tallyhouse.replication.wire.LeaderRequest;
 import io.tallyhouse.replication.wire.Reply;
 import io.tallyhouse.replication.wire.Standing;
+import io.tallyhouse.runtime.scheduler.Payer;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
@@ -70,13 +71,12 @@ public final class Router implements Groups {
 
     @Override
     public CompletableFuture<ByteString> propose(int group, ByteString command) {
-        return send(
-                LeaderRequest.newBuilder().setGroup(group).setCommand(command).build());
+        return send(paidRequest(group).setCommand(command).build());
     }
 
     @Override
     public CompletableFuture<ByteString> query(int group, ByteString query) {
-        return send(LeaderRequest.newBuilder().setGroup(group).setQuery(query).build());
+        return send(paidRequest(group).setQuery(query).build());
     }
 
     @Override
@@ -109,6 +109,14 @@ public final class Router implements Groups {
     CompletableFuture<Standing> leaderStanding(int group) {
         return send(LeaderRequest.newBuilder().setGroup(group).setStanding(true).build())
                 .thenApply(bytes -> Messages.parse(Standing.parser(), bytes));
+    }
+
+    private static LeaderRequest.Builder paidRequest(int group) {
+        Payer payer = Payer.current();
+        return LeaderRequest.newBuilder()
+                .setGroup(group)
+                .setTenant(payer.tenant())
+                .setIsLong(payer.isLong());
     }
 
     private Optional<RaftGroup> raft(int group) {

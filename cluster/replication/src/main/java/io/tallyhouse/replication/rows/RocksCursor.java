@@ -1,6 +1,7 @@
 package io.tallyhouse.replication.rows;
 
 import io.tallyhouse.replication.Rows;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.util.Arrays;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -58,6 +59,7 @@ final class RocksCursor implements Rows.Cursor {
     @Override
     public void next() {
         checkValid();
+        Scheduler.giveWay();
         iterator.next();
         load();
     }

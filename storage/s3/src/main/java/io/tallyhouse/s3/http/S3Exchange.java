@@ -21,6 +21,7 @@ import io.netty.util.AsciiString;
 import io.tallyhouse.admission.Pass;
 import io.tallyhouse.admission.RecentRefusals;
 import io.tallyhouse.http.ServerExchange;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.s3.S3Error;
 import io.tallyhouse.s3.Xml;
 import java.io.InputStream;
@@ -147,6 +148,7 @@ public final class S3Exchange {
                 Uninterruptibles.sleepUninterruptibly(pauseNanos, TimeUnit.NANOSECONDS);
             }
             accessCheck.run();
+            Scheduler.giveWay();
         }
     }
 

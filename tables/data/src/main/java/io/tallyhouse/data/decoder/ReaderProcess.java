@@ -6,6 +6,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.runtime.ChildJvm;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -98,6 +99,7 @@ final class ReaderProcess {
         for (int filesLeft = request.getFilesCount(); filesLeft > 0; ) {
             Cue cue = nextCue();
             caller.accept(cue);
+            Scheduler.giveWay();
             if (cue.hasProblem()) {
                 filesLeft--;
             } else if (cue.hasWanted()) {

@@ -3,6 +3,7 @@ package io.tallyhouse.data.parquet;
 import io.tallyhouse.data.columns.EscapedNames;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URL;
@@ -85,6 +86,7 @@ public final class RowWriter {
     }
 
     public void add(StructLike row) {
+        Scheduler.giveWay();
         try {
             appender.add(row);
         } catch (UncheckedIOException problem) {

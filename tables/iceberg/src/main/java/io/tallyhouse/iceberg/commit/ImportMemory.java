@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg.commit;
 import io.tallyhouse.iceberg.IcebergSettings;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.runtime.SharedBudget;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 
 /** Shares a node's memory for reading engines' commits. A small commit needs none of it, so it is never kept waiting. */
 public final class ImportMemory {
@@ -27,6 +28,7 @@ public final class ImportMemory {
         }
 
         void take(long bytes) {
+            Scheduler.giveWay();
             if (heldBytes + bytes > limitBytes) {
                 throw Failure.TOO_LARGE.because("the commit changes too many files to read in %d MB (%s); split it"
                         .formatted(limitBytes >> 20, IcebergSettings.IMPORT_BYTES.key()));

@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.metadata;
 
 import com.google.common.base.Suppliers;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -45,6 +46,7 @@ final class SnapshotBlock implements ListedSnapshot.Text {
         }
         Opener opener = new Opener();
         for (; from + SIZE <= line.size(); from += SIZE) {
+            Scheduler.giveWay();
             List<ListedSnapshot> run = line.subList(from, from + SIZE);
             Collections.copy(
                     run, new SnapshotBlock(run.stream().map(opener::loose).toList()).members);

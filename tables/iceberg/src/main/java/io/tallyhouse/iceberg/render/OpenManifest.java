@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg.render;
 import io.tallyhouse.iceberg.compat.DistinctAvroNames;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -101,6 +102,7 @@ final class OpenManifest<F extends ContentFile<F>> {
     }
 
     private F counted(ContentFile<?> file) {
+        Scheduler.giveWay();
         files++;
         return fileType.cast(file);
     }

@@ -11,7 +11,7 @@ enum Days {
     WEEK(-6, 1),
     HALF_YEAR(-Shapes.BACKFILL_DAYS, 1),
     /** Of the largest table, from before any backfill. */
-    THOUSAND_FILES(-Shapes.BACKFILL_DAYS - 1000 / Scheduler.LARGEST_TABLES_FILES_A_DAY, -Shapes.BACKFILL_DAYS);
+    THOUSAND_FILES(-Shapes.BACKFILL_DAYS - 1000 / MixScheduler.LARGEST_TABLES_FILES_A_DAY, -Shapes.BACKFILL_DAYS);
 
     private final long fromMicros;
     private final long toMicros;

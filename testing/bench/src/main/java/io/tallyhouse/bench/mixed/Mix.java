@@ -58,7 +58,7 @@ public record Mix(
                 Shapes.FEWEST_COLUMNS,
                 Shapes.MOST_COLUMNS,
                 1,
-                Scheduler.BACKFILL_SHARE,
+                MixScheduler.BACKFILL_SHARE,
                 1,
                 tickMs,
                 86_400,

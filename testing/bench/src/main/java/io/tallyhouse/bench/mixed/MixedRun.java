@@ -54,7 +54,7 @@ public final class MixedRun {
     public MixedRun(Target target, Mix mix, Part part, Map<String, String> tableProperties, Seeding seeding)
             throws InterruptedException {
         this.target = target;
-        this.schedule = Scheduler.schedule(mix, part);
+        this.schedule = MixScheduler.schedule(mix, part);
         // The engines' tables come first, since the last of a fleet are spread evenly over its tenants.
         int first = schedule.engineShapes().tables();
         Workload size = mix.workload(part.of() * (first + schedule.shapes().tables()), 0)

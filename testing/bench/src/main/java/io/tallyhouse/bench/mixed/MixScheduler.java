@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * Draws the whole load, and keeps one generator's part. Every other request is a fixed share of the native commits'
  * arrivals, so it is Poisson too, climbs with them in the warm-up, and scales with the rate.
  */
-final class Scheduler {
+final class MixScheduler {
     static final double BACKFILL_SHARE = 0.001;
     static final int LARGEST_TABLES_FILES_A_DAY = 2;
 
@@ -46,7 +46,7 @@ final class Scheduler {
     private final List<Schedule.Query> queries = new ArrayList<>();
     private final List<Schedule.Swap> swaps = new ArrayList<>();
 
-    private Scheduler(Mix mix, Part part) {
+    private MixScheduler(Mix mix, Part part) {
         this.mix = mix;
         this.part = part;
         this.random = new SplittableRandom(mix.seed()).split().split();
@@ -55,7 +55,7 @@ final class Scheduler {
     }
 
     static Schedule schedule(Mix mix, Part part) {
-        return new Scheduler(mix, part).draw();
+        return new MixScheduler(mix, part).draw();
     }
 
     private Schedule draw() {

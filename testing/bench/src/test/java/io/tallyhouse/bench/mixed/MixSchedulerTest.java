@@ -17,10 +17,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class SchedulerTest {
+class MixSchedulerTest {
     private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
     private static final Mix MIX = new Mix(2000, 100, 0, 0, 1, 0, false, 5);
-    private static final Schedule WHOLE = Scheduler.schedule(MIX, Part.WHOLE);
+    private static final Schedule WHOLE = MixScheduler.schedule(MIX, Part.WHOLE);
     private static final List<Plan.Entry> WRITES = live(WHOLE.writes());
 
     @Test
@@ -40,7 +40,7 @@ class SchedulerTest {
 
     @Test
     void aLoneBurstAddsOneAppendToEachOfThatManyTablesWithinFourSeconds() {
-        Schedule burst = Scheduler.schedule(new Mix(1, 20, 0, 0, 1, 1000, false, 5), Part.WHOLE);
+        Schedule burst = MixScheduler.schedule(new Mix(1, 20, 0, 0, 1, 1000, false, 5), Part.WHOLE);
 
         assertThat(live(burst.appends()).stream()
                         .filter(append -> append.dueNanos() >= 10 * SECOND && append.dueNanos() < 14 * SECOND)
@@ -51,7 +51,7 @@ class SchedulerTest {
 
     @Test
     void enginesThatFireTogetherDoSoOnceAMinuteEachOnItsOwnTable() {
-        Schedule together = Scheduler.schedule(new Mix(1000, 120, 10, 0, 1, 0, true, 5), Part.WHOLE);
+        Schedule together = MixScheduler.schedule(new Mix(1000, 120, 10, 0, 1, 0, true, 5), Part.WHOLE);
 
         List<Plan.Entry> timed = live(together.appends()).stream()
                 .filter(append -> append.dueNanos() >= 10 * SECOND)
@@ -91,7 +91,7 @@ class SchedulerTest {
         assertThat(daysOf(history.getLast())).hasSize(60);
         assertThat(history.stream()
                         .filter(commit -> commit.table() == HotSet.LARGEST_TABLE)
-                        .flatMap(SchedulerTest::filesOf)
+                        .flatMap(MixSchedulerTest::filesOf)
                         .filter(Days.THOUSAND_FILES::has))
                 .hasSize(1000);
 
@@ -114,7 +114,7 @@ class SchedulerTest {
     void thePartsMakeUpTheWhole() {
         List<Part> parts = List.of(new Part(1, 2), new Part(2, 2));
         Map<Part, Schedule> shares =
-                parts.stream().collect(Collectors.toMap(part -> part, part -> Scheduler.schedule(MIX, part)));
+                parts.stream().collect(Collectors.toMap(part -> part, part -> MixScheduler.schedule(MIX, part)));
 
         assertThat(parts.stream()
                         .flatMap(part -> describe(shares.get(part), part))

@@ -1,0 +1,28 @@
+package io.tallyhouse.runtime.scheduler;
+
+/** What the {@link RunQueue} knows of one piece of long work. The queue's lock guards it. */
+final class LongJob {
+    enum State {
+        /** It has not begun, so it can still be refused. */
+        NEW,
+        REFUSED,
+        /** It has begun, and counts against the number that may. */
+        OPEN,
+        /** It has begun, but waits so long for something of its own, such as a leader, that another may begin. */
+        STALLED,
+        /** It is part of work that was accepted earlier, and that something else bounds. */
+        UNCOUNTED
+    }
+
+    final WorkLine line;
+    State state;
+    /** When it came, and later when it last stopped running. */
+    long sinceNanos;
+    /** Its threads that are running or ready to. */
+    int runnableThreads;
+
+    LongJob(WorkLine line, State state) {
+        this.line = line;
+        this.state = state;
+    }
+}

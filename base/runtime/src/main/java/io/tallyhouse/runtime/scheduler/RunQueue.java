@@ -1,0 +1,206 @@
+package io.tallyhouse.runtime.scheduler;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.tallyhouse.runtime.scheduler.LongJob.State;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which long jobs may begin, and which slice runs next. Most of a job's cost falls on other threads and nodes,
+ * so the jobs that have begun are bounded as well as the slices that run. It has no threads or clock, and is not thread-safe.
+ */
+final class RunQueue {
+    static final long SLICE_NANOS = 1_000_000;
+    /** A slice that lasts longer is in code that cannot give way, or waits for a disk or a child process. */
+    static final long OVERRUN_NANOS = 2 * SLICE_NANOS;
+
+    /** Stock clients do not all resend, and give up after 30 s or more. */
+    private static final long PATIENCE_NANOS = 20_000_000_000L;
+
+    private static final long HELD_BACK_NANOS = 1_000_000_000;
+    private static final long STALLED_NANOS = 250_000_000;
+    /** Each may hold a page of a listing. */
+    private static final int MOST_STALLED = 96;
+
+    /** A job computes for about an eighth of its time. */
+    private static final int JOBS_PER_PLACE = 8;
+    /** Other programs can keep the cores full for ever, so long work always has this much. */
+    private static final int LEAST_WIDTH = 2 * JOBS_PER_PLACE;
+    /** Where round trips are slow, even a small pool needs this many jobs to keep it busy. */
+    private static final int WIDTH_FOR_SLOW_LINKS = 128;
+
+    /** Each try at a larger width delays short work, so the width at which that happened is regained only in 0.6 s. */
+    private static final double CEILING_FALL = 0.75;
+
+    private static final double CEILING_RISE = 1.01;
+
+    /** About what the shard or the store spends on whatever a job waits for. */
+    private static final long WAIT_COST_NANOS = 250_000;
+    /** Enough for a few requests in a row, such as a query's. */
+    private static final long CREDIT_NANOS = 20 * SLICE_NANOS;
+    /** Maintenance works for all tenants, so it has the share of this many. */
+    private static final int NODE_SHARES = 8;
+
+    private final FairQueue<WorkLine, TimeSlice> waiting = new FairQueue<>(CREDIT_NANOS);
+    private final FairQueue<WorkLine, TimeSlice> ready = new FairQueue<>(CREDIT_NANOS);
+    private final Deque<TimeSlice> urgent = new ArrayDeque<>();
+    /** In the order in which they began. */
+    private final List<TimeSlice> running = new ArrayList<>();
+
+    private final Set<LongJob> open = new LinkedHashSet<>();
+    private final Multiset<WorkLine> openLines = HashMultiset.create();
+    private final int mostPlaces;
+    private final int mostWidth;
+    private final int restingWidth;
+    /** How many jobs may be open. */
+    private int width;
+
+    private double ceiling;
+    private int stalled;
+
+    RunQueue(int cores) {
+        mostPlaces = Math.max(1, cores * 3 / 4);
+        mostWidth = Math.max(WIDTH_FOR_SLOW_LINKS, mostPlaces * JOBS_PER_PLACE);
+        restingWidth = Math.max(2 * LEAST_WIDTH, cores);
+        width = restingWidth;
+        ceiling = mostWidth;
+    }
+
+    /** Queues a job's first slice. Returns false if its line's delay shows that it would wait in vain. */
+    boolean offer(TimeSlice first, long nowNanos) {
+        TimeSlice oldest = waiting.oldestOf(first.job.line);
+        if (oldest != null && hasWaited(oldest, PATIENCE_NANOS / 2, nowNanos)) {
+            return false;
+        }
+        first.job.sinceNanos = nowNanos;
+        waiting.limitLead(first.job.line, first.job.line.bringsMore() ? CREDIT_NANOS / 4 : CREDIT_NANOS);
+        waiting.add(first.job.line, first);
+        return true;
+    }
+
+    /** @param inTurn false if others may be waiting for it, as for the next owner of a lock */
+    void resume(TimeSlice slice, boolean inTurn) {
+        slice.job.runnableThreads++;
+        if (inTurn) {
+            ready.add(slice.job.line, slice);
+        } else {
+            urgent.add(slice);
+        }
+    }
+
+    /** A slice to run now, if there is a place for one. Report its end to {@link #ran}. */
+    @Nullable
+    TimeSlice next(long nowNanos) {
+        beginJobs();
+        boolean isFull = running.size() >= places();
+        if (isFull && nowNanos - running.getLast().beganNanos < OVERRUN_NANOS) {
+            return null;
+        }
+        TimeSlice slice = urgent.isEmpty() ? ready.poll(line -> !isFull || !isRunning(line)) : urgent.remove();
+        if (slice != null) {
+            slice.beganNanos = nowNanos;
+            running.add(slice);
+        }
+        return slice;
+    }
+
+    void ran(TimeSlice slice, long cpuNanos, long nowNanos) {
+        LongJob job = slice.job;
+        running.remove(slice);
+        job.runnableThreads--;
+        job.sinceNanos = nowNanos;
+        ready.charge(job.line, job.line.tenant() == Payer.NODE ? cpuNanos / NODE_SHARES : cpuNanos);
+        if (job.state == State.OPEN || job.state == State.STALLED) {
+            waiting.charge(job.line, cpuNanos + (slice.end == TimeSlice.End.WAITS ? WAIT_COST_NANOS : 0));
+        }
+        if (slice.end == TimeSlice.End.FINISHED) {
+            stalled -= job.state == State.STALLED ? 1 : 0;
+            close(job, State.UNCOUNTED);
+        }
+    }
+
+    /**
+     * Narrows fast and widens slowly. With nothing waiting it returns to a small width, so that a burst does not find a large one.
+     *
+     * @param isCrowded whether short work has had to wait for cores since the last call
+     */
+    void tick(boolean isCrowded, long nowNanos) {
+        ceiling = Math.clamp(isCrowded ? width * CEILING_FALL : ceiling * CEILING_RISE, LEAST_WIDTH, mostWidth);
+        boolean wouldGain = wantsPlace() ? width < mostPlaces * JOBS_PER_PLACE : !waiting.isEmpty();
+        int change = wouldGain ? JOBS_PER_PLACE : Integer.signum(wantsPlace() ? 0 : restingWidth - width);
+        width = Math.min(width + change, (int) ceiling);
+        for (LongJob job : List.copyOf(open)) {
+            if (stalled < MOST_STALLED && job.runnableThreads == 0 && nowNanos - job.sinceNanos > STALLED_NANOS) {
+                stalled++;
+                close(job, State.STALLED);
+            }
+        }
+        for (TimeSlice late : waiting.removeOldest(first -> hasWaited(first, PATIENCE_NANOS, nowNanos))) {
+            late.job.state = State.REFUSED;
+            resume(late, false);
+        }
+        // Work that has begun is never refused, and however much it has used, it is not left to stand.
+        urgent.addAll(ready.removeOldest(slice -> hasWaited(slice, PATIENCE_NANOS, nowNanos)));
+    }
+
+    /** Whether a running slice should end when its time is up. */
+    boolean wantsPlace() {
+        return !ready.isEmpty() || !urgent.isEmpty() || running.size() > places();
+    }
+
+    /** The tenants that ask for more than their share, and not just for a moment. */
+    Set<Integer> heldBack(long nowNanos) {
+        return waiting.callersWhoseOldest(first -> hasWaited(first, HELD_BACK_NANOS, nowNanos)).stream()
+                .map(WorkLine::tenant)
+                .collect(Collectors.toSet());
+    }
+
+    int places() {
+        return Math.min(mostPlaces, width / JOBS_PER_PLACE);
+    }
+
+    int waitingJobs() {
+        return waiting.size();
+    }
+
+    /** A line with nothing open may pass the width, if it is light or if a few lines hold all of that. */
+    private void beginJobs() {
+        while (!waiting.isEmpty()
+                && (openLines.elementSet().size() < width || (open.size() < 2 * width && waiting.leadOfNext() > 0))) {
+            TimeSlice first = waiting.poll(line -> open.size() < width || !openLines.contains(line));
+            if (first == null) {
+                return;
+            }
+            first.job.state = State.OPEN;
+            open.add(first.job);
+            openLines.add(first.job.line);
+            // Otherwise the line would stay first until its job had run, and take every opening meanwhile.
+            waiting.charge(first.job.line, WAIT_COST_NANOS);
+            // A member of a crowd begins a job so seldom that it would otherwise look light among those that run.
+            ready.limitLead(first.job.line, waiting.leadOf(first.job.line));
+            resume(first, true);
+        }
+    }
+
+    private void close(LongJob job, State next) {
+        if (open.remove(job)) {
+            openLines.remove(job.line);
+        }
+        job.state = next;
+    }
+
+    private boolean isRunning(WorkLine line) {
+        return running.stream().anyMatch(slice -> slice.job.line.equals(line));
+    }
+
+    private static boolean hasWaited(TimeSlice slice, long nanos, long nowNanos) {
+        return nowNanos - slice.job.sinceNanos > nanos;
+    }
+}
