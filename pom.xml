@@ -33,6 +33,7 @@
     <module>tables/maintenance</module>
     <module>tables/query</module>
     <module>apps/gateway</module>
+    <module>apps/backup</module>
     <module>apps/server</module>
     <module>apps/client</module>
     <module>apps/cli</module>

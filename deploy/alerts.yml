@@ -81,6 +81,15 @@ groups:
           summary: "Tables have waited over five minutes for the chore {{ $labels.chore }}."
           runbook: guides/runbook.md#maintenance-is-behind
 
+      # The age is NaN until the first backup.
+      - alert: TallyhouseBackupOld
+        expr: absent(tallyhouse_backup_age_seconds{job="tallyhouse"} < 26 * 3600)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The newest finished backup is over 26 hours old, or there is none.
+          runbook: guides/runbook.md#backups
+
       - alert: TallyhouseUnknownOutcomes
         expr: >-
           sum(rate(tallyhouse_http_requests_seconds_count{job="tallyhouse", status="500"}[5m]))

@@ -1424,6 +1424,18 @@ paths:
       responses:
         '204': {description: They are being founded}
         default: {$ref: '#/components/responses/Error'}
+  /admin/v1/backup-steps:
+    post:
+      tags: [admin]
+      summary: Take one step of a backup or a restore. Only the `backup` and `restore` commands of the same release should call it
+      security: [{operator: []}]
+      requestBody:
+        content: {application/x-protobuf: {schema: {type: string, format: binary}}}
+      responses:
+        '200':
+          description: The step's result
+          content: {application/x-protobuf: {schema: {type: string, format: binary}}}
+        default: {$ref: '#/components/responses/Error'}
   /admin/v1/check:
     get:
       tags: [admin]

@@ -39,6 +39,7 @@ export function clusterPage(_, signal) {
         "Healthy shards": share(shards, (shard) => shard.healthy),
         "Greatest lag": count(Math.max(...shards.map(lag))),
         Placement: settled ? "settled" : "changing",
+        "Last backup": lastBackup(nodes),
       }),
       h(
         "div.halves",
@@ -54,6 +55,11 @@ export function clusterPage(_, signal) {
     ];
   });
   return [heading("Cluster", `As ${location.host} sees it.`), view];
+}
+
+function lastBackup(nodes) {
+  const seconds = Math.min(...nodes.map((node) => node.figures["tallyhouse.backup.age"] ?? Infinity));
+  return seconds === Infinity ? "none" : `${duration(1000 * seconds)} ago`;
 }
 
 function nodeGrid(nodes, shards) {

@@ -226,6 +226,15 @@ public final class Admin {
                 .toList();
     }
 
+    /**
+     * For the {@code backup} and {@code restore} commands, whose messages may change with any release.
+     *
+     * @param work how long the step takes when all is well
+     */
+    public byte[] backupStep(byte[] request, Duration work) {
+        return rest.allowing(work).post(ADMIN.to("backup-steps"), "application/x-protobuf", request, Resend.FREELY);
+    }
+
     /** Adds shards until there are this many. */
     public void setShardCount(int count) {
         rest.send("PUT", ADMIN.to("shards"), Map.of("count", count), Resend.REPEATABLE);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.gateway.admin.AuditRoutes;
+import io.tallyhouse.gateway.admin.BackupRoutes;
 import io.tallyhouse.gateway.admin.MembershipRoutes;
 import io.tallyhouse.gateway.admin.RebuildRoutes;
 import io.tallyhouse.gateway.http.Route;
@@ -35,6 +36,7 @@ class EveryRouteTest {
                     new FileRoutes(backend, new NoEvents(backend), (_, response) -> response),
                     new AuditRoutes(_ -> Map.of(), List::of),
                     new RebuildRoutes(new FixedMembership()),
+                    new BackupRoutes(step -> step),
                     new MembershipRoutes(new FixedMembership(), (_, _) -> OneNodeCluster.NODE),
                     new IcebergRoutes(
                             backend,

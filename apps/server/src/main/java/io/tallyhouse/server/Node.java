@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.AdmissionTimers;
+import io.tallyhouse.backup.node.BackupService;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.home.HomeMachine;
@@ -22,6 +23,7 @@ import io.tallyhouse.gateway.GatewaySettings;
 import io.tallyhouse.gateway.NodeView;
 import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.admin.AuditRoutes;
+import io.tallyhouse.gateway.admin.BackupRoutes;
 import io.tallyhouse.gateway.admin.MembershipRoutes;
 import io.tallyhouse.gateway.admin.RebuildRoutes;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
@@ -70,6 +72,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -267,6 +270,7 @@ public final class Node implements AutoCloseable {
                         new QueryRoutes(backend, queries, new Paging(signing)),
                         new MembershipRoutes(cluster.admin(), this::newMember),
                         new RebuildRoutes(cluster.admin()),
+                        backupRoutes(cluster, direct, objects, home),
                         new AuditRoutes(new Audit(catalog, objects, clock)::page, cluster::stoppedAnywhere)),
                 settings,
                 metrics));
@@ -283,6 +287,12 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() throws IOException {
         started.close();
+    }
+
+    private BackupRoutes backupRoutes(ClusterService cluster, Groups groups, ObjectStore objects, Home home) {
+        Function<Groups, TableShards> clients =
+                shown -> new TableShards(shown, new MappedShards(cluster), objects, settings);
+        return new BackupRoutes(new BackupService(cluster, groups, clients, objects, home)::answer);
     }
 
     private void suspectABackupIf(boolean mayBeOne, Home home, ClusterService cluster) {

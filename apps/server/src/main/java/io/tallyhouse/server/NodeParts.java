@@ -52,6 +52,7 @@ record NodeParts(
             "store.copies.wanted",
             "store.repair.backlog.age.seconds",
             "store.scrub.age.seconds",
+            "tallyhouse.backup.age",
             "tallyhouse.backlog.tables",
             "tallyhouse.backlog.age",
             "transport.links.cut");

@@ -91,6 +91,7 @@ public final class HomeMachine implements StateMachine {
                 KeyRows.remember(command, KeyringRows.rotate(command, position, rows), position, rows);
             case REVOKE_CREDENTIAL ->
                 KeyRows.remember(command, KeyringRows.revoke(command, position, rows), position, rows);
+            case RESTORE_KEYRING -> KeyringRows.restore(command, position, rows);
             case AUDIT -> AuditRows.write(command, position, rows);
             case SET_RETENTION ->
                 KeyRows.remember(command, AccountRows.setRetention(command, position, rows), position, rows);

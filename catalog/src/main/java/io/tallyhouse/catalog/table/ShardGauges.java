@@ -27,6 +27,9 @@ public record ShardGauges(Supplier<List<Survey>> surveys) {
                                     .sum())
                     .register(metrics);
         }
+        Gauge.builder("tallyhouse.backup.age", this::backupAgeSeconds)
+                .baseUnit("seconds")
+                .register(metrics);
         for (Queue queue : DueQueues.QUEUES) {
             String name = queue.name().toLowerCase(Locale.ROOT);
             Gauge.builder(
@@ -41,6 +44,15 @@ public record ShardGauges(Supplier<List<Survey>> surveys) {
                     .baseUnit("seconds")
                     .register(metrics);
         }
+    }
+
+    /** Not a number if none of these shards has been backed up. */
+    private double backupAgeSeconds() {
+        return surveys.get().stream()
+                .filter(Survey::hasBackupAgeMs)
+                .mapToDouble(survey -> survey.getBackupAgeMs() / 1000.0)
+                .min()
+                .orElse(Double.NaN);
     }
 
     private long longestWaitMs(Queue queue) {

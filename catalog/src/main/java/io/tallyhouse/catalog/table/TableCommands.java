@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table;
 
 import io.tallyhouse.catalog.DraftRows;
+import io.tallyhouse.catalog.backups.BackupRows;
 import io.tallyhouse.catalog.commit.CommitApplier;
 import io.tallyhouse.catalog.commit.RequestKeys;
 import io.tallyhouse.catalog.commit.StagedCommitRows;
@@ -48,6 +49,7 @@ final class TableCommands {
             case CLAIM -> claim(command.getClaim());
             case TIDY -> tidy(command.getTidy());
             case SEVERAL -> several(command.getSeveral());
+            case HOLD_FOR_BACKUP -> BackupRows.hold(command.getHoldForBackup(), now, rows);
             case BEGIN_ERA -> {
                 Rebuilds.record(Duration.ZERO, now, rows);
                 yield TableReply.newBuilder();

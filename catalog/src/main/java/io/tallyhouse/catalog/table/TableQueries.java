@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import io.tallyhouse.catalog.backups.BackupRows;
 import io.tallyhouse.catalog.commit.Edits;
 import io.tallyhouse.catalog.commit.RequestKeys;
 import io.tallyhouse.catalog.commit.StreamingWriters;
@@ -41,8 +42,9 @@ final class TableQueries {
         return switch (query.getQueryCase()) {
             case NAMING -> naming(target, now, rows);
             case DUE -> dueIndex.due(rows, target.getShard(), query.getDue(), now);
-            case SURVEY -> TableReply.newBuilder().setSurvey(dueIndex.survey(rows, now));
-            case DOOMED -> Chores.doomed(query, now, rows);
+            case SURVEY -> TableReply.newBuilder().setSurvey(BackupRows.withAge(dueIndex.survey(rows, now), now, rows));
+            case DOOMED -> BackupRows.isHeld(now, rows) ? TableReply.newBuilder() : Chores.doomed(query, now, rows);
+            case LANDING_AMONG -> BackupRows.landingAmong(query.getLandingAmong(), rows);
             case PINS_OF_TENANT ->
                 TableReply.newBuilder().addAllListedPins(PinIndex.page(target, query.getPinsOfTenant(), rows));
             case TABLES ->

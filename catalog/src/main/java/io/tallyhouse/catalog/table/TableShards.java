@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import io.tallyhouse.catalog.backups.ShardBackups;
 import io.tallyhouse.catalog.commit.Committer;
 import io.tallyhouse.catalog.commit.StoreChecks;
 import io.tallyhouse.catalog.names.ShardLifecycle;
@@ -42,6 +43,10 @@ public final class TableShards {
 
     public Catalog catalog() {
         return catalog;
+    }
+
+    public ShardBackups backups() {
+        return new ShardBackups(shards);
     }
 
     public TableLifecycle lifecycle() {

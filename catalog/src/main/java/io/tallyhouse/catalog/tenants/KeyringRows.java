@@ -11,6 +11,7 @@ import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.catalog.home.proto.KeyringOrBuilder;
+import io.tallyhouse.catalog.home.proto.RestoredKeyring;
 import io.tallyhouse.catalog.home.proto.SecretRow;
 import io.tallyhouse.catalog.home.proto.Suspension;
 import io.tallyhouse.model.Failure;
@@ -119,6 +120,24 @@ public final class KeyringRows {
                     position,
                     rows);
         }
+        return HomeReply.getDefaultInstance();
+    }
+
+    /** The suspension gets a version above the registry's, so the review that follows a restore takes it there. */
+    public static HomeReply restore(HomeCommand command, LogPosition position, WritableRows rows) {
+        AccountRows.requireLive(command.getTenant(), rows);
+        RestoredKeyring restored = command.getRestoreKeyring();
+        Keyring.Builder keyring = restored.getKeyring().toBuilder().clearHomeShard();
+        Suspension.Builder suspension = keyring.getSuspensionBuilder();
+        suspension
+                .setSuspended(suspension.getSuspended() || restored.getSuspend())
+                .setVersion(HomeRows.idFloor(rows).next(suspension.getVersion()));
+        save(
+                command,
+                keyring,
+                AuditRows.admin("restore-from-backup", "").setDetail(suspension.getSuspended() ? "suspended" : ""),
+                position,
+                rows);
         return HomeReply.getDefaultInstance();
     }
 

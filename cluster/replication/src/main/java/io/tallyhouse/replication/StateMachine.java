@@ -3,7 +3,10 @@ package io.tallyhouse.replication;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 
-/** The logic of a group. All of its state is in the rows, so a replica can be rebuilt by copying them. */
+/**
+ * The logic of a group. All of its state is in the rows, so a replica can be rebuilt by copying them. Commands, queries
+ * and replies that start with 0xFF are reserved.
+ */
 public interface StateMachine {
     /**
      * Runs on every replica, one command at a time, and must be deterministic. A refusal is a reply like any other:

@@ -51,14 +51,28 @@ public final class ReplicatedStore implements ObjectStore {
 
     @Override
     public StoredObject put(String key, InputStream content, Supplier<ByteString> md5) {
+        StagedBytes staged = stage(key, content).withMd5(md5.get());
+        return describe(key, new Put(coordinator, offers, key, staged).await());
+    }
+
+    @Override
+    public StoredObject putBack(StoredObject original, InputStream content) {
+        String key = original.key();
+        StagedBytes staged = stage(key, content).writtenAs(original);
+        if (!describe(key, staged.write()).equals(original)) {
+            coordinator.uploader().discard(staged);
+            throw Failure.INVALID.because("these are not the bytes of object " + key);
+        }
+        return describe(key, new Put(coordinator, offers, key, staged).await());
+    }
+
+    private StagedBytes stage(String key, InputStream content) {
         if (!isKey(key)) {
             throw Failure.INVALID.because("a key is 1 to " + MAX_KEY_BYTES + " bytes of UTF-8");
         }
-        StagedBytes staged = coordinator
+        return coordinator
                 .uploader()
-                .stage(key, content, coordinator.placement().holders(key))
-                .withMd5(md5.get());
-        return describe(key, new Put(coordinator, offers, key, staged).await());
+                .stage(key, content, coordinator.placement().holders(key));
     }
 
     @Override

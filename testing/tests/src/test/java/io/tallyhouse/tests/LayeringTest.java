@@ -69,8 +69,10 @@ class LayeringTest {
                             "maintenance",
                             "query",
                             "gateway",
+                            "backup",
                             "client")),
-            entry("cli", List.of("runtime", "data", "transport", "membership", "ingest", "client", "server")),
+            entry("backup", List.of("runtime", "data", "replication", "membership", "catalog", "client")),
+            entry("cli", List.of("backup", "runtime", "data", "transport", "membership", "ingest", "client", "server")),
             entry(
                     "bench",
                     List.of(

@@ -119,6 +119,13 @@ public final class Rest {
         return RestJson.read(send(request, route, resend, json.length).body());
     }
 
+    /** For a request and a reply that are not JSON. */
+    public byte[] post(RoutePath route, String mediaType, byte[] body, Resend resend) {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body)).header("Content-Type", mediaType);
+        return send(request, route, resend, body.length).body();
+    }
+
     /** For a reply that is not JSON. */
     public byte[] getBytes(RoutePath route) {
         return send(HttpRequest.newBuilder(), route, Resend.FREELY, 0).body();

@@ -32,7 +32,7 @@ public record Attribution(Guard guard, AuditLog log) {
     private Response asOperator(Route route, Request request) {
         // The token may have been replaced while the body trickled in.
         guard.requireOperator(request.header("Authorization").orElse(null));
-        if (route.method().equals(HttpMethod.GET)) {
+        if (route.method().equals(HttpMethod.GET) || route.handler() instanceof Handler.SelfAuditing) {
             return route.handler().handle(request);
         }
         AuditLog.Act act = new AuditLog.Act(route.toString(), subject(route, request), detail(request));

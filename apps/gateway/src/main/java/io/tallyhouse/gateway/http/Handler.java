@@ -7,6 +7,9 @@ import java.util.concurrent.CompletableFuture;
 public interface Handler {
     Response handle(Request request);
 
+    /** An operator's handler that most often only moves bytes, and itself tells the audit log of what matters. */
+    interface SelfAuditing extends Handler {}
+
     /** A handler whose usual requests are too frequent to be given a thread each. */
     interface NonBlocking extends Handler {
         /** Runs on a network thread, for small requests, so whatever may block is one of the steps. */

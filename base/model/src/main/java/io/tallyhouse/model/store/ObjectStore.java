@@ -47,6 +47,14 @@ public interface ObjectStore {
                 () -> put(key, new ByteArrayInputStream(content), () -> md5), Thread::startVirtualThread);
     }
 
+    /**
+     * {@link #put} for a restore: the object gets the write id and time that another cluster gave it, since the restored
+     * catalog knows it by those. Nothing may delete the key meanwhile. Content that does not match is {@code INVALID}.
+     */
+    default StoredObject putBack(StoredObject original, InputStream content) {
+        throw Failure.UNSUPPORTED.because("this store cannot be restored into");
+    }
+
     /** The keys that are cheapest to put through this node. It never blocks. */
     default HomeGroups homeGroups() {
         return HomeGroups.ALL;

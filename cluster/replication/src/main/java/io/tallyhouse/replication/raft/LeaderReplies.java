@@ -2,6 +2,7 @@ package io.tallyhouse.replication.raft;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.export.ExportMessages;
 import io.tallyhouse.replication.wire.Reply;
 
 /** The answers of a replica that was asked as the leader. */
@@ -13,6 +14,13 @@ public final class LeaderReplies {
 
     public static Reply result(ByteString result) {
         return Reply.newBuilder().setResult(result).build();
+    }
+
+    /** For a command that was committed. A group that is importing rows has passed it over. */
+    static Reply applied(ByteString result) {
+        return ExportMessages.REFUSED.equals(result)
+                ? failure(Failure.UNAVAILABLE, ExportMessages.REFUSAL)
+                : result(result);
     }
 
     public static Reply redirect(String node) {

@@ -7,6 +7,7 @@ import io.microraft.impl.statemachine.NoOp;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.replication.rows.RowSnapshot;
 import io.tallyhouse.replication.rows.RowStore;
@@ -115,7 +116,7 @@ final class LinearizableReads {
                 Math.max(confirmedAt.wallTimeMs(), reached.getWallTimeMs()));
         AtomicInteger running = new AtomicInteger(requests.size());
         Consumer<RequestQueue.Request> answer = request -> {
-            Reply reply = queue.isOverdue(request) ? queue.overloaded() : run(request.payload(), position, snapshot);
+            Reply reply = queue.isOverdue(request) ? queue.overloaded() : run(request.payload(), position, moment);
             if (running.decrementAndGet() == 0) {
                 snapshot.close();
             }
@@ -128,9 +129,10 @@ final class LinearizableReads {
         requests.subList(0, keptHere).forEach(answer);
     }
 
-    private Reply run(ByteString query, LogPosition position, RowSnapshot snapshot) {
+    private Reply run(ByteString query, LogPosition position, RowStore.Moment moment) {
+        StateMachine machine = rows.around(context.machine(), moment.applied());
         try {
-            return LeaderReplies.result(snapshot.read(view -> context.machine().query(query, position, view)));
+            return LeaderReplies.result(moment.rows().read(view -> machine.query(query, position, view)));
         } catch (RequestException refusal) {
             return LeaderReplies.failure(refusal.failure(), refusal.getMessage());
         } catch (DamagedException | UncheckedIOException damage) {

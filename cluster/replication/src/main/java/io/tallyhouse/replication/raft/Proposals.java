@@ -171,7 +171,7 @@ final class Proposals {
             var _ = committed.getResult().thenAccept(replies -> {
                 applyingTimes.finish(committedNanos);
                 for (int i = 0; i < requests.size(); i++) {
-                    queue.answer(requests.get(i), LeaderReplies.result(replies.get(i)));
+                    queue.answer(requests.get(i), LeaderReplies.applied(replies.get(i)));
                 }
                 wake.run();
             });

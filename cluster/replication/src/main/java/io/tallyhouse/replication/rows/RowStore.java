@@ -5,6 +5,8 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.export.ExportingMachine;
+import io.tallyhouse.replication.export.HeldCheckpoints;
 import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.replication.platform.Messages;
 import io.tallyhouse.replication.wire.Applied;
@@ -36,6 +38,7 @@ public final class RowStore {
     private final Database database;
     private final AtomicInteger users = new AtomicInteger(1);
     private final CompletableFuture<Void> unused = new CompletableFuture<>();
+    private final HeldCheckpoints checkpoints = new HeldCheckpoints();
     private volatile Applied applied = Applied.getDefaultInstance();
 
     /** What the database has stored; the writes of later entries still wait in it. */
@@ -106,7 +109,8 @@ public final class RowStore {
     }
 
     /** Applies the next entry, and returns the replies to its commands. */
-    public synchronized List<ByteString> apply(Entry entry, StateMachine machine) {
+    public synchronized List<ByteString> apply(Entry entry, StateMachine own) {
+        ExportingMachine machine = around(own, applied);
         if (entry.getIndex() != applied.getIndex() + 1) {
             throw new IllegalStateException(
                     "entry %d cannot follow %d".formatted(entry.getIndex(), applied.getIndex()));
@@ -133,7 +137,7 @@ public final class RowStore {
             choose();
         }
         broken = false;
-        applied = applied.toBuilder()
+        applied = machine.recordIn(applied.toBuilder())
                 .setGeneration(
                         Math.max(applied.getGeneration(), entry.getRebuild().getGeneration()))
                 .setIndex(entry.getIndex())
@@ -142,7 +146,13 @@ public final class RowStore {
                 .setWallTimeMs(position.wallTimeMs())
                 .setMembers(entry.hasChange() ? entry.getChange().getMembers() : applied.getMembers())
                 .build();
+        machine.afterEntry(position, this::snapshot);
         return replies;
+    }
+
+    /** What serves the group's commands and queries once its rows are at this entry. */
+    public ExportingMachine around(StateMachine machine, Applied reached) {
+        return new ExportingMachine(machine, checkpoints, reached.getImported());
     }
 
     private void moveIds(long gapMs, LogPosition position, StateMachine machine) {
@@ -258,6 +268,7 @@ public final class RowStore {
     /** Flushes and closes on {@code disk}, once the snapshots, flushes and copies under way are done. */
     public CompletableFuture<Void> close(Executor disk) {
         closing = true;
+        checkpoints.close();
         database.cancelPurges();
         release();
         return unused.thenRunAsync(this::closeNow, disk);
@@ -266,6 +277,7 @@ public final class RowStore {
     /** For a store that no other thread has seen. */
     public synchronized void closeNow() {
         closed = true;
+        checkpoints.close();
         try {
             store();
         } finally {

@@ -152,9 +152,12 @@ public final class KeyChange {
         return own != null && proposal.hasPayload() && own.matches(proposal.getWrite());
     }
 
+    /** A write that is being restored keeps its id. */
     private static Write withNewId(Write write) {
-        return write.toBuilder()
-                .setId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
-                .build();
+        return write.getId() != 0
+                ? write
+                : write.toBuilder()
+                        .setId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
+                        .build();
     }
 }

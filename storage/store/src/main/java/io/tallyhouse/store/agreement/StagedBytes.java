@@ -2,6 +2,7 @@ package io.tallyhouse.store.agreement;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.format.Payload;
 import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Write;
@@ -12,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Bytes that are ready for holders to vote on: carried in the proposal if small, and otherwise on their disks already.
  *
- * @param write describes the bytes; it has no id yet
+ * @param write describes the bytes; it has no id yet, unless it is being restored
  * @param deliveries by node, the last call of a large upload; a slow node's may still be under way
  * @param proposals by node, what completes once it has answered every proposal of these bytes
  */
@@ -36,6 +37,15 @@ public record StagedBytes(
 
     public StagedBytes withMd5(ByteString md5) {
         return new StagedBytes(write.toBuilder().setMd5(md5).build(), payload, deliveries, proposals);
+    }
+
+    public StagedBytes writtenAs(StoredObject original) {
+        Write same = write.toBuilder()
+                .setId(original.writeId())
+                .setWrittenAtMs(original.writtenAtMs())
+                .setMd5(original.md5())
+                .build();
+        return new StagedBytes(same, payload, deliveries, proposals);
     }
 
     public boolean matches(Write other) {

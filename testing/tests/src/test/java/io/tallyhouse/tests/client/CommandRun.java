@@ -29,12 +29,12 @@ public record CommandRun(int exitCode, String out, String err) {
                 .toList());
     }
 
-    List<String> lines() {
+    public List<String> lines() {
         assertThat(exitCode).as(out + err).isZero();
         return out.lines().toList();
     }
 
-    JsonNode json() {
+    public JsonNode json() {
         return RestJson.read(lines().getLast().getBytes(UTF_8));
     }
 

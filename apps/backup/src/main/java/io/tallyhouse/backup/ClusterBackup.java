@@ -1,0 +1,158 @@
+package io.tallyhouse.backup;
+
+import io.tallyhouse.backup.repository.Backup;
+import io.tallyhouse.backup.repository.FileStorage;
+import io.tallyhouse.backup.repository.Repository;
+import io.tallyhouse.backup.repository.RepositoryLock;
+import io.tallyhouse.backup.wire.BackupManifest;
+import io.tallyhouse.backup.wire.SavedObject;
+import io.tallyhouse.backup.wire.SavedShard;
+import io.tallyhouse.backup.wire.StepReply;
+import io.tallyhouse.backup.wire.StepRequest;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.store.ObjectVersion;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Backs up a serving cluster: a hold on deletion, a checkpoint of each shard, a copy of each object that those name, and
+ * then the manifest.
+ *
+ * <p>The hold only saves work. If it lapses and an object is collected, or a checkpoint is lost, the backup takes new
+ * checkpoints and keeps all that it has copied. So does a new run after this process has died.
+ */
+public final class ClusterBackup {
+    private static final int ATTEMPTS = 10;
+
+    private final ClusterSteps cluster;
+    private final Repository repository;
+    private final int rules;
+    private final Duration lease;
+    private final CopyProgress progress;
+    private final ObjectCopy objects;
+
+    /** If a later checkpoint still needs one of these, the collector did not take it: the cluster has lost it. */
+    private final Set<ObjectVersion> missedBefore = new HashSet<>();
+
+    /**
+     * @param moment everything that was acknowledged before it is in the backup
+     * @param lostObjects the keys of objects that tables need, but of which the cluster has no sound copy
+     */
+    public record Result(
+            String backup,
+            String moment,
+            long objects,
+            long bytes,
+            long copiedObjects,
+            long copiedBytes,
+            List<String> lostObjects) {}
+
+    /** @param lease how long the cluster keeps garbage for a backup that has gone silent */
+    public ClusterBackup(ClusterSteps cluster, FileStorage storage, Duration lease, CopyProgress progress) {
+        StepReply described = cluster.describe();
+        this.cluster = cluster;
+        this.repository = Repository.openFor(described.getClusterId(), storage);
+        this.rules = described.getRules();
+        this.lease = lease;
+        this.progress = progress;
+        this.objects = new ObjectCopy(cluster, repository, progress);
+    }
+
+    public Result run() {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return underHold(ClusterSteps.newId());
+            } catch (RequestException failure) {
+                if (failure.failure() != Failure.EXPIRED || attempt == ATTEMPTS) {
+                    throw failure;
+                }
+                progress.say("Taking new checkpoints, since " + failure.getMessage());
+            }
+        }
+    }
+
+    private Result underHold(long id) {
+        long finishedMs = 0;
+        try (RepositoryLock lock = repository.lock(RepositoryLock.Purpose.BACKUP, lease);
+                Renewal _ = new Renewal(lease, lock::renew);
+                Renewal _ = new Renewal(lease, () -> cluster.once(step(id).setKeepHoldMs(lease.toMillis())))) {
+            List<SavedShard> checkpoints =
+                    cluster.take(step(id).setBeginBackupMs(lease.toMillis())).getShardsList();
+            // The first was taken before any other.
+            Instant moment =
+                    Instant.ofEpochMilli(checkpoints.getFirst().getCheckpoint().getWallTimeMs());
+            Backup backup = repository.newBackup(moment);
+            try {
+                BackupManifest manifest = copy(id, backup, checkpoints)
+                        .setMomentMs(moment.toEpochMilli())
+                        .build();
+                if (!lock.isHeld()) {
+                    throw Failure.EXPIRED.because("this process stalled for so long that a prune may have run");
+                }
+                backup.finish(manifest);
+                finishedMs = manifest.getMomentMs();
+                return describe(backup, manifest);
+            } catch (RequestException failure) {
+                if (failure.failure() == Failure.EXPIRED) {
+                    backup.delete();
+                }
+                throw failure;
+            }
+        } finally {
+            end(id, finishedMs);
+        }
+    }
+
+    private BackupManifest.Builder copy(long id, Backup backup, List<SavedShard> checkpoints) {
+        BackupManifest.Builder manifest =
+                BackupManifest.newBuilder().setRules(rules).setHoldId(id);
+        progress.say("Making backup " + backup.name());
+        progress.begin("Saving", checkpoints.size(), "shards");
+        try (Renewal _ = new Renewal(lease, () -> cluster.once(step(id).setKeepCheckpointsMs(lease.toMillis())))) {
+            CheckpointCopy rows = new CheckpointCopy(cluster, id, backup, progress);
+            manifest.setTenants((int) rows.saveAccess(checkpoints).stream()
+                            .filter(tenant -> !tenant.getDeleted())
+                            .count())
+                    .addAllShards(rows.saveShards(checkpoints));
+        }
+        cluster.take(step(id).setKeepCheckpointsMs(0));
+
+        ObjectCopy.Outcome copied = objects.copy(backup, manifest.getShardsList());
+        if (missedBefore.addAll(copied.missing())) {
+            throw Failure.EXPIRED.because("%d of the objects that the last ones named are gone"
+                    .formatted(copied.missing().size()));
+        }
+        copied.missing().forEach(lost -> manifest.addLost(ObjectParts.named(lost)));
+        return manifest.setObjectBytes(copied.bytes());
+    }
+
+    private void end(long id, long finishedMs) {
+        try {
+            cluster.once(step(id).setEndBackupMs(finishedMs));
+        } catch (RequestException unreachable) {
+            progress.say("The hold could not be released, and will end with its lease: " + unreachable.getMessage());
+        }
+    }
+
+    private Result describe(Backup backup, BackupManifest manifest) {
+        return new Result(
+                backup.name(),
+                BackupSummary.moment(manifest),
+                BackupSummary.objects(manifest),
+                manifest.getObjectBytes(),
+                objects.copiedObjects(),
+                objects.copiedBytes(),
+                manifest.getLostList().stream()
+                        .map(SavedObject::getKey)
+                        .sorted()
+                        .toList());
+    }
+
+    private static StepRequest.Builder step(long id) {
+        return StepRequest.newBuilder().setId(id);
+    }
+}

@@ -1,0 +1,187 @@
+package io.tallyhouse.backup;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.backup.repository.Backup;
+import io.tallyhouse.backup.repository.DamagedBackupException;
+import io.tallyhouse.backup.repository.Repository;
+import io.tallyhouse.backup.wire.BackupManifest;
+import io.tallyhouse.backup.wire.SavedShard;
+import io.tallyhouse.backup.wire.StepReply;
+import io.tallyhouse.backup.wire.StepRequest;
+import io.tallyhouse.catalog.home.proto.TenantAccess;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.wire.ExportedRow;
+import io.tallyhouse.replication.wire.ExportedRows;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Fills a cluster that has no tenant from a backup. The cluster refuses all other work until it has everything, and a run
+ * that is cut short is continued by the next.
+ */
+public final class ClusterRestore {
+    public static final String NOT_EMPTY =
+            "this cluster has tenants; a whole backup can be restored only into a new cluster";
+
+    private static final int SHARDS_AT_ONCE = 8;
+    private static final int ROW_BYTES_PER_STEP = 512 << 10;
+    private static final int TENANTS_PER_STEP = 50;
+    private static final Duration REVIEW_POLL = Duration.ofMillis(200);
+
+    private final ClusterSteps cluster;
+    private final Repository repository;
+    private final Backup backup;
+    private final CopyProgress progress;
+
+    /**
+     * @param moment to which the cluster has gone back
+     * @param accessAsOf the moment of the newest backup, whose credentials, suspensions and deleted tenants count
+     */
+    public record Result(
+            String backup,
+            String moment,
+            String accessAsOf,
+            long tenants,
+            boolean suspended,
+            long objects,
+            long bytes) {}
+
+    public ClusterRestore(ClusterSteps cluster, Repository repository, Backup backup, CopyProgress progress) {
+        this.cluster = cluster;
+        this.repository = repository;
+        this.backup = backup;
+        this.progress = progress;
+    }
+
+    /** @param suspend whether every tenant must wait for the operator, and not only those that were suspended */
+    public Result run(boolean suspend) {
+        return backup.refusingDamage(() -> restore(backup.manifest(), suspend));
+    }
+
+    private Result restore(BackupManifest manifest, boolean suspend) {
+        StepReply target = cluster.describe();
+        if (target.getHasTenants()) {
+            throw Failure.INVALID.because(NOT_EMPTY);
+        }
+        backup.requireReadableBy(target.getRules());
+        new Verification(repository, progress).require(backup, manifest);
+        BackupSummary.losses(manifest).ifPresent(losses -> progress.say("The backup is sound, but " + losses));
+        Backup newest = newestWithAccess();
+        List<TenantAccess> tenants = latestAccess(newest);
+
+        StepReply begun = cluster.take(step(ClusterSteps.newId())
+                .setBeginRestore(StepRequest.BeginRestore.newBuilder()
+                        .setSource(backup.name() + " of cluster " + repository.clusterId())
+                        .setShards(manifest.getShardsCount())));
+        long id = begun.getRestoreId();
+        Map<Integer, SavedShard> saved = Maps.uniqueIndex(manifest.getShardsList(), SavedShard::getNumber);
+        fill(
+                id,
+                manifest,
+                begun.getShardsList().stream()
+                        .map(empty -> saved.getOrDefault(empty.getNumber(), empty))
+                        .toList());
+        restoreAccess(id, tenants, suspend);
+        cluster.take(step(id).setServe(backup.name()));
+
+        cluster.take(step(manifest.getHoldId()).setEndBackupMs(manifest.getMomentMs()));
+        progress.say("Checking the tables' names");
+        while (!cluster.take(step(id).setAskIfReviewed(true)).getReviewed()) {
+            Uninterruptibles.sleepUninterruptibly(REVIEW_POLL);
+        }
+        return new Result(
+                backup.name(),
+                BackupSummary.moment(manifest),
+                newest.moment().toString(),
+                tenants.stream().filter(tenant -> !tenant.getDeleted()).count(),
+                suspend,
+                BackupSummary.objects(manifest),
+                manifest.getObjectBytes());
+    }
+
+    /** Objects go first, so a shard that has its rows needs nothing more from a later run. */
+    private void fill(long id, BackupManifest manifest, List<SavedShard> shards) {
+        progress.begin(
+                "Restoring", shards.stream().mapToLong(SavedShard::getObjects).sum(), "objects");
+        ObjectReturn objects = new ObjectReturn(cluster, progress);
+        SideBySide.forEach(
+                shards.stream()
+                        .flatMap(
+                                shard -> repository
+                                        .packs(shard.getNumber())
+                                        .locate(backup.copiedObjects(manifest, shard))
+                                        .entrySet()
+                                        .stream()),
+                ObjectReturn.PACKS_AT_ONCE,
+                needed -> objects.sendMissing(needed.getKey(), needed.getValue()));
+        progress.begin("Filling", shards.size(), "shards");
+        SideBySide.forEach(shards.stream(), SHARDS_AT_ONCE, shard -> fillRows(id, shard));
+    }
+
+    private void fillRows(long id, SavedShard shard) {
+        for (int file = 0; file < shard.getRowFileStartsCount(); file++) {
+            for (Iterator<ExportedRow> rows =
+                            backup.rows(shard.getNumber(), file).iterator();
+                    rows.hasNext(); ) {
+                ExportedRows.Builder page = ExportedRows.newBuilder();
+                int bytes = 0;
+                while (rows.hasNext() && bytes < ROW_BYTES_PER_STEP) {
+                    ExportedRow row = rows.next();
+                    page.addRows(row);
+                    bytes += row.getSerializedSize();
+                }
+                progress.awaitTurn(bytes);
+                cluster.take(step(id).setShard(shard.getNumber()).setFillShard(page));
+            }
+        }
+        cluster.take(step(id).setShard(shard.getNumber())
+                .setCheckpoint(shard.getCheckpoint())
+                .setCompleteShard(true));
+        progress.finished(1);
+    }
+
+    private void restoreAccess(long id, List<TenantAccess> tenants, boolean suspend) {
+        tenants.stream()
+                .collect(Collectors.groupingBy(tenant -> tenant.getKeyring().getHomeShard()))
+                .forEach((home, all) -> {
+                    for (List<TenantAccess> some : Lists.partition(all, TENANTS_PER_STEP)) {
+                        cluster.take(step(id).setShard(home)
+                                .setRestoreAccess(StepRequest.RestoreAccess.newBuilder()
+                                        .addAllTenants(some)
+                                        .setSuspend(suspend)));
+                    }
+                });
+    }
+
+    private List<TenantAccess> latestAccess(Backup newest) {
+        Map<Integer, TenantAccess> latest = Maps.uniqueIndex(newest.access(), TenantAccess::getTenant);
+        return backup.access().stream()
+                .map(then -> then.getDeleted() ? then : latest.getOrDefault(then.getTenant(), then))
+                .toList();
+    }
+
+    /** Even an unfinished backup knows of revocations, since it saves them first. */
+    private Backup newestWithAccess() {
+        for (Backup later : repository.backups().reversed()) {
+            try {
+                if (later.name().compareTo(backup.name()) > 0 && (later.hasAccess() || later.isFinished())) {
+                    later.access();
+                    return later;
+                }
+            } catch (DamagedBackupException damage) {
+                progress.say("Revocations that only backup %s records are lost, since %s"
+                        .formatted(later.name(), damage.getMessage()));
+            }
+        }
+        return backup;
+    }
+
+    private static StepRequest.Builder step(long id) {
+        return StepRequest.newBuilder().setId(id);
+    }
+}

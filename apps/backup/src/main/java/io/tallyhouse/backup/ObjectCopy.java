@@ -1,0 +1,127 @@
+package io.tallyhouse.backup;
+
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.backup.repository.Backup;
+import io.tallyhouse.backup.repository.Repository;
+import io.tallyhouse.backup.repository.ShardPacks;
+import io.tallyhouse.backup.wire.SavedObject;
+import io.tallyhouse.backup.wire.SavedShard;
+import io.tallyhouse.backup.wire.StepReply;
+import io.tallyhouse.backup.wire.StepRequest;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.store.ObjectVersion;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Copies those of a backup's objects that no pack has yet out of the cluster. */
+final class ObjectCopy {
+    private static final int PACKS_AT_ONCE = 4;
+    private static final int OBJECTS_PER_LOOKUP = 2000;
+
+    private final ClusterSteps cluster;
+    private final Repository repository;
+    private final CopyProgress progress;
+    private final LongAdder copiedObjects = new LongAdder();
+    private final LongAdder copiedBytes = new LongAdder();
+    private final LongAdder namedBytes = new LongAdder();
+    private final Set<ObjectVersion> missing = ConcurrentHashMap.newKeySet();
+
+    /** @param bytes of all the backup's objects, whenever they were copied */
+    record Outcome(long bytes, Set<ObjectVersion> missing) {}
+
+    ObjectCopy(ClusterSteps cluster, Repository repository, CopyProgress progress) {
+        this.cluster = cluster;
+        this.repository = repository;
+        this.progress = progress;
+    }
+
+    Outcome copy(Backup backup, List<SavedShard> shards) {
+        namedBytes.reset();
+        missing.clear();
+        progress.begin(
+                "Copying", shards.stream().mapToLong(SavedShard::getObjects).sum(), "objects");
+        SideBySide.forEach(shards.stream().flatMap(shard -> plan(backup, shard)), PACKS_AT_ONCE, Runnable::run);
+        return new Outcome(namedBytes.sum(), Set.copyOf(missing));
+    }
+
+    /** Over all calls. */
+    long copiedObjects() {
+        return copiedObjects.sum();
+    }
+
+    long copiedBytes() {
+        return copiedBytes.sum();
+    }
+
+    private Stream<Runnable> plan(Backup backup, SavedShard shard) {
+        ShardPacks packs = repository.packs(shard.getNumber());
+        return backup.objects(shard)
+                .filter(version -> !countIfPacked(version, packs))
+                .map(ObjectParts::named)
+                .gather(Gatherers.windowFixed(OBJECTS_PER_LOOKUP))
+                .flatMap(named -> ObjectParts.grouped(present(named)).stream())
+                .map(group -> () -> pack(group, packs));
+    }
+
+    private boolean countIfPacked(ObjectVersion version, ShardPacks packs) {
+        Optional<ShardPacks.Place> packed = packs.find(version);
+        packed.ifPresent(place -> {
+            namedBytes.add(place.object().getSize());
+            progress.finished(1);
+        });
+        return packed.isPresent();
+    }
+
+    private List<SavedObject> present(List<SavedObject> named) {
+        List<SavedObject> found = cluster.find(named);
+        missing.addAll(Sets.difference(versions(named), versions(found)));
+        progress.finished(named.size() - found.size());
+        return found;
+    }
+
+    private void pack(List<SavedObject> objects, ShardPacks packs) {
+        try {
+            packs.write(objects, part -> read(objects, part));
+        } catch (RequestException refusal) {
+            List<SavedObject> left = refusal.failure() == Failure.NOT_FOUND ? present(objects) : objects;
+            if (left.size() == objects.size()) {
+                throw refusal;
+            }
+            ObjectParts.grouped(left).forEach(rest -> pack(rest, packs));
+            return;
+        }
+        copiedObjects.add(objects.size());
+        copiedBytes.add(ObjectParts.totalBytes(objects));
+        namedBytes.add(ObjectParts.totalBytes(objects));
+        progress.finished(objects.size());
+    }
+
+    private ByteString read(List<SavedObject> objects, int part) {
+        long totalBytes = ObjectParts.totalBytes(objects);
+        StepRequest.Builder step = StepRequest.newBuilder();
+        if (totalBytes > ObjectParts.PART_BYTES) {
+            step.getReadPartBuilder().setObject(objects.getFirst()).setPart(part);
+        } else {
+            step.getReadObjectsBuilder().addAllObjects(objects);
+        }
+        int length = ObjectParts.length(totalBytes, part);
+        progress.awaitTurn(length);
+        StepReply reply = cluster.take(step, length);
+        if (ObjectParts.checksum(reply.getContent()) != reply.getContentChecksum()) {
+            throw Failure.UNAVAILABLE.because("bytes were damaged on their way from the cluster; run the backup again");
+        }
+        return reply.getContent();
+    }
+
+    private static Set<ObjectVersion> versions(List<SavedObject> objects) {
+        return objects.stream().map(ObjectParts::version).collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,94 @@
+package io.tallyhouse.backup.node;
+
+import io.tallyhouse.backup.wire.SavedShard;
+import io.tallyhouse.backup.wire.StepReply;
+import io.tallyhouse.backup.wire.StepRequest;
+import io.tallyhouse.catalog.backups.HomeBackups;
+import io.tallyhouse.catalog.home.HomeShards;
+import io.tallyhouse.catalog.home.proto.TenantAccess;
+import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.catalog.tenants.AuditLog;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.replication.Groups;
+import io.tallyhouse.replication.export.GroupExport;
+import io.tallyhouse.replication.wire.ExportedRows;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Holds the collector back, takes the shards' checkpoints, and reads them through the catalog's own queries. */
+record CheckpointSteps(
+        Groups groups, TableShards live, Function<Groups, TableShards> clients, ObjectStore store, AuditLog log) {
+    private static final int SHARDS_AT_ONCE = 256;
+    private static final int TENANTS_PER_PAGE = 50;
+
+    /**
+     * The checkpoints are taken within moments of each other, so that few changes of name straddle them. The registry's
+     * comes first, so every tenant that it lists is in its home shard's.
+     */
+    List<SavedShard> begin(long id, Duration lease) {
+        return log.aroundOperator(new AuditLog.Act("begin-backup", "", ""), () -> {
+            List<Integer> shards = live.catalog().shards().get();
+            hold(id, lease);
+            Function<Integer, SavedShard> take = shard -> SavedShard.newBuilder()
+                    .setNumber(shard)
+                    .setCheckpoint(new GroupExport(groups, shard, id).take(lease))
+                    .build();
+            SavedShard registry = take.apply(HomeShards.REGISTRY);
+            List<SavedShard> all = Stream.concat(
+                            Stream.of(registry),
+                            shards.stream()
+                                    .filter(shard -> shard != HomeShards.REGISTRY)
+                                    .gather(Gatherers.mapConcurrent(SHARDS_AT_ONCE, take)))
+                    .toList();
+            if (!live.catalog().shards().get().equals(shards)) {
+                throw Failure.UNAVAILABLE.because("shards were added while the checkpoints were taken");
+            }
+            return all;
+        });
+    }
+
+    void hold(long id, Duration lease) {
+        onEveryShard(shard -> live.backups().hold(shard, id, lease));
+    }
+
+    void keep(long id, Duration lease) {
+        onEveryShard(shard -> new GroupExport(groups, shard, id).keep(lease));
+    }
+
+    void end(long id, long momentMs) {
+        keep(id, Duration.ZERO);
+        onEveryShard(shard -> live.backups().release(shard, id, momentMs));
+    }
+
+    ExportedRows rows(StepRequest step) {
+        return export(step).rows(step.getCheckpoint(), step.getRowsFrom());
+    }
+
+    List<TenantAccess> access(StepRequest step) {
+        return new HomeBackups(export(step).asOf(step.getCheckpoint()))
+                .accessAfter(step.getShard(), step.getAccessAfterTenant(), TENANTS_PER_PAGE);
+    }
+
+    StepReply objects(StepRequest step) {
+        return new NamedObjects(clients.apply(export(step).asOf(step.getCheckpoint())), store)
+                .page(step.getShard(), step.getObjectsAfter());
+    }
+
+    private GroupExport export(StepRequest step) {
+        return new GroupExport(groups, BackupService.shardOf(step), step.getId());
+    }
+
+    /** One that fails holds up no other. */
+    private void onEveryShard(IntConsumer work) {
+        Futures.await(CompletableFuture.allOf(live.catalog().shards().get().stream()
+                .map(shard -> CompletableFuture.runAsync(() -> work.accept(shard), Thread::startVirtualThread))
+                .toArray(CompletableFuture<?>[]::new)));
+    }
+}

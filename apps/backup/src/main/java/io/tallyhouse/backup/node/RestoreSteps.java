@@ -1,0 +1,96 @@
+package io.tallyhouse.backup.node;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.backup.ClusterRestore;
+import io.tallyhouse.backup.SideBySide;
+import io.tallyhouse.backup.wire.StepReply;
+import io.tallyhouse.backup.wire.StepRequest;
+import io.tallyhouse.catalog.backups.HomeBackups;
+import io.tallyhouse.catalog.home.HomeShards;
+import io.tallyhouse.catalog.tenants.AuditLog;
+import io.tallyhouse.membership.ClusterAdmin;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.replication.Groups;
+import io.tallyhouse.replication.export.GroupImport;
+import io.tallyhouse.replication.wire.ImportState;
+import io.tallyhouse.replication.wire.ImportState.Phase;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+
+/**
+ * Replaces the rows of a cluster that has no tenant. The registry's shard closes first and opens last, so its state alone
+ * says whether a restore is under way, and no tenant can be made in the middle of one.
+ */
+record RestoreSteps(Groups groups, Supplier<List<Integer>> shards, ClusterAdmin admin, AuditLog log) {
+    private static final int SHARDS_AT_ONCE = 32;
+
+    /** Those of an unfinished restore do not count. */
+    boolean hasTenants() {
+        return GroupImport.stateOf(groups, HomeShards.REGISTRY).getPhase() == Phase.SERVING
+                && !Futures.await(groups.query(HomeShards.REGISTRY, HomeBackups.anyTenant()))
+                        .isEmpty();
+    }
+
+    void begin(long newId, StepRequest.BeginRestore begin, StepReply.Builder reply) {
+        if (newId == 0) {
+            throw Failure.INVALID.because("a restore needs an id");
+        }
+        ImportState registry = new GroupImport(groups, HomeShards.REGISTRY, newId)
+                .beginIf(begin.getSource(), HomeBackups.anyTenant(), ByteString.EMPTY);
+        if (registry.getPhase() == Phase.SERVING) {
+            throw Failure.INVALID.because(ClusterRestore.NOT_EMPTY);
+        }
+        if (!registry.getSource().equals(begin.getSource())) {
+            throw Failure.INVALID.because(
+                    "this cluster holds a part of backup %s; finish restoring that, or start a new cluster"
+                            .formatted(registry.getSource()));
+        }
+        if (shards.get().size() < begin.getShards()) {
+            admin.setShardCount(begin.getShards());
+            throw Failure.UNAVAILABLE.because("the shards that the backup needs are being added");
+        }
+        // Shards that the backup lacks are emptied too: a tenant that was deleted here may have had a restored one's
+        // id.
+        // Once the registry has its rows, every shard has begun, and one that was added since must keep what it has.
+        IntFunction<ImportState> joining = shard -> registry.getPhase() == Phase.FILLING
+                ? new GroupImport(groups, shard, registry.getId()).begin(begin.getSource())
+                : GroupImport.stateOf(groups, shard);
+        shards.get().stream()
+                .gather(Gatherers.mapConcurrent(SHARDS_AT_ONCE, shard -> Map.entry(shard, joining.apply(shard))))
+                .filter(begun -> begun.getValue().getPhase() == Phase.FILLING)
+                .forEach(begun -> reply.addShardsBuilder().setNumber(begun.getKey()));
+        reply.setRestoreId(registry.getId());
+    }
+
+    GroupImport shard(StepRequest step) {
+        return new GroupImport(groups, BackupService.shardOf(step), step.getId());
+    }
+
+    void restoreAccess(StepRequest step) {
+        StepRequest.RestoreAccess access = step.getRestoreAccess();
+        shard(step)
+                .adjust(access.getTenantsList().stream()
+                        .map(tenant -> HomeBackups.restoring(tenant, access.getSuspend()))
+                        .toList());
+    }
+
+    void serve(long id, String backup) {
+        SideBySide.forEach(
+                shards.get().stream().filter(shard -> shard != HomeShards.REGISTRY),
+                SHARDS_AT_ONCE,
+                shard -> new GroupImport(groups, shard, id).serve());
+        new GroupImport(groups, HomeShards.REGISTRY, id).serve();
+        log.aroundOperator(new AuditLog.Act("restore-from-backup", backup, ""), () -> {
+            new HomeBackups(groups).askForReview();
+            return true;
+        });
+    }
+
+    boolean isReviewed() {
+        return new HomeBackups(groups).isReviewed();
+    }
+}

@@ -1,0 +1,88 @@
+package io.tallyhouse.backup.repository;
+
+import java.util.Objects;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.backup.ObjectParts;
+import io.tallyhouse.backup.wire.PackIndex;
+import io.tallyhouse.backup.wire.SavedObject;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Many small objects in one file, or one large object in several. Its index is written last, and makes it count. */
+public final class ObjectPack {
+    static final String INDEX = ".index";
+    private static final int PARTS_AT_ONCE = 2;
+
+    private final SealedFiles files;
+    private final String name;
+    private final PackIndex index;
+
+    ObjectPack(SealedFiles files, String name, PackIndex index) {
+        this.files = files;
+        this.name = name;
+        this.index = index;
+    }
+
+    static void write(SealedFiles files, String name, List<SavedObject> objects, IntFunction<ByteString> parts) {
+        List<Integer> checksums = IntStream.range(0, ObjectParts.count(ObjectParts.totalBytes(objects)))
+                .boxed()
+                .gather(Gatherers.mapConcurrent(PARTS_AT_ONCE, part -> {
+                    ByteString content = parts.apply(part);
+                    files.storage().put(name + "." + part, content.toByteArray());
+                    return ObjectParts.checksum(content);
+                }))
+                .toList();
+        files.write(
+                name + INDEX,
+                PackIndex.newBuilder()
+                        .addAllObjects(objects)
+                        .addAllPartChecksums(checksums)
+                        .build());
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public List<SavedObject> objects() {
+        return index.getObjectsList();
+    }
+
+    public int partCount() {
+        return index.getPartChecksumsCount();
+    }
+
+    public ByteString part(int part) {
+        ByteString content = UnsafeByteOperations.unsafeWrap(files.require(partName(part)));
+        if (ObjectParts.checksum(content) != index.getPartChecksums(part)) {
+            throw SealedFiles.mismatch(partName(part));
+        }
+        return content;
+    }
+
+    /** Some of the objects of a pack that has one part, end to end. */
+    public ByteString bytesOf(List<SavedObject> chosen) {
+        Map<SavedObject, ByteString> all = ObjectParts.split(objects(), part(0));
+        return ByteString.copyFrom(Lists.transform(chosen, object -> Objects.requireNonNull(all.get(object))));
+    }
+
+    /** What a listing of the files shows to be wrong with it. */
+    Optional<String> flaw(Map<String, Long> sizes) {
+        long totalBytes = ObjectParts.totalBytes(objects());
+        return IntStream.range(0, partCount())
+                .filter(part -> sizes.getOrDefault(partName(part), -1L) != ObjectParts.length(totalBytes, part))
+                .mapToObj(part ->
+                        partName(part) + (sizes.containsKey(partName(part)) ? " has the wrong size" : " is missing"))
+                .findFirst();
+    }
+
+    private String partName(int part) {
+        return name + "." + part;
+    }
+}

@@ -1,0 +1,117 @@
+package io.tallyhouse.backup.repository;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.backup.ObjectParts;
+import io.tallyhouse.backup.wire.PackIndex;
+import io.tallyhouse.backup.wire.SavedObject;
+import io.tallyhouse.model.store.ObjectVersion;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * The packs that hold the objects of one shard's tables, as they were when this was made. A table never changes its shard,
+ * so only one shard's index need be in memory at a time.
+ */
+public final class ShardPacks {
+    private static final int INDEXES_AT_ONCE = 16;
+
+    private final SealedFiles files;
+    private final String directory;
+    private final NavigableMap<String, Long> sizes;
+    private final Queue<String> flaws = new ConcurrentLinkedQueue<>();
+    private final List<ObjectPack> packs;
+    private final Map<ObjectVersion, Place> places = new HashMap<>();
+
+    public record Place(ObjectPack pack, SavedObject object) {}
+
+    /** A pack that is plainly damaged is left out, so the next backup copies its objects again. */
+    ShardPacks(FileStorage storage, int shard) {
+        files = new SealedFiles(storage);
+        directory = Repository.PACKS + shard + "/";
+        sizes = storage.list(directory);
+        packs = sizes.keySet().stream()
+                .filter(file -> file.endsWith(ObjectPack.INDEX))
+                .gather(Gatherers.mapConcurrent(INDEXES_AT_ONCE, this::open))
+                .flatMap(Optional::stream)
+                .toList();
+        packs.forEach(pack ->
+                pack.objects().forEach(object -> places.put(ObjectParts.version(object), new Place(pack, object))));
+    }
+
+    public List<ObjectPack> all() {
+        return packs;
+    }
+
+    public Optional<Place> find(ObjectVersion version) {
+        return Optional.ofNullable(places.get(version));
+    }
+
+    public Place require(ObjectVersion version) {
+        return find(version)
+                .orElseThrow(() -> new DamagedBackupException("no pack has %s, since %s"
+                        .formatted(
+                                version.key(),
+                                flaws.isEmpty()
+                                        ? "an index is missing from " + directory
+                                        : String.join(", and ", flaws))));
+    }
+
+    /** Each of these objects under a pack that has it. */
+    public Map<ObjectPack, List<SavedObject>> locate(Stream<ObjectVersion> versions) {
+        return versions.map(this::require)
+                .collect(Collectors.groupingBy(
+                        Place::pack, LinkedHashMap::new, Collectors.mapping(Place::object, Collectors.toList())));
+    }
+
+    /** @param objects one of the groups that {@link ObjectParts#grouped} makes */
+    public void write(List<SavedObject> objects, IntFunction<ByteString> parts) {
+        ObjectPack.write(files, directory + UUID.randomUUID(), objects, parts);
+    }
+
+    /**
+     * Deletes every file that is not of these packs or of one written since, and returns their bytes.
+     *
+     * @param beforeEach may throw to stop it
+     */
+    public long deleteAllBut(Collection<ObjectPack> kept, Runnable beforeEach) {
+        Set<String> stems = kept.stream().map(pack -> pack.name() + ".").collect(Collectors.toSet());
+        long bytes = 0;
+        // In this order a pack's index goes before its parts.
+        for (Map.Entry<String, Long> file : sizes.reversed().entrySet()) {
+            if (!stems.contains(file.getKey().substring(0, file.getKey().lastIndexOf('.') + 1))) {
+                beforeEach.run();
+                files.storage().delete(file.getKey());
+                bytes += file.getValue();
+            }
+        }
+        return bytes;
+    }
+
+    private Optional<ObjectPack> open(String indexFile) {
+        try {
+            ObjectPack pack = new ObjectPack(
+                    files,
+                    indexFile.substring(0, indexFile.lastIndexOf('.')),
+                    files.read(indexFile, PackIndex.parser()));
+            Optional<String> flaw = pack.flaw(sizes);
+            flaw.ifPresent(flaws::add);
+            return flaw.isPresent() ? Optional.empty() : Optional.of(pack);
+        } catch (DamagedBackupException damage) {
+            flaws.add(String.valueOf(damage.getMessage()));
+            return Optional.empty();
+        }
+    }
+}

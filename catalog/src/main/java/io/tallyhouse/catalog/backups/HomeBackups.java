@@ -1,0 +1,84 @@
+package io.tallyhouse.catalog.backups;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.CommandRules;
+import io.tallyhouse.catalog.ShardSection;
+import io.tallyhouse.catalog.home.HomeShards;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.home.proto.HomeQuery;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.Keyring;
+import io.tallyhouse.catalog.home.proto.Listing;
+import io.tallyhouse.catalog.home.proto.TenantAccess;
+import io.tallyhouse.catalog.tenants.Actor;
+import io.tallyhouse.replication.Groups;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a backup or a restore asks of the home shards. */
+public final class HomeBackups {
+    private final HomeShards shards;
+
+    public HomeBackups(Groups groups) {
+        // None of these commands has a request key.
+        this.shards = new HomeShards(groups, Duration.ZERO, new SecureRandom());
+    }
+
+    /** The registry's answer to this is empty if the cluster has no tenant. */
+    public static ByteString anyTenant() {
+        return ShardSection.HOME.address(HomeQuery.newBuilder()
+                .setRegistrations(Listing.newBuilder().setLimit(1))
+                .build()
+                .toByteString());
+    }
+
+    /** The command that brings a restored tenant's access into line with the last that is known of it. */
+    public static ByteString restoring(TenantAccess latest, boolean suspend) {
+        HomeCommand.Builder command = HomeCommand.newBuilder()
+                .setTenant(latest.getTenant())
+                .setRules(CommandRules.CURRENT)
+                .setActor(Actor.OPERATOR.name());
+        if (latest.getDeleted()) {
+            // This closes the account, and the review finishes the deletion.
+            command.setErase(true);
+        } else {
+            command.getRestoreKeyringBuilder().setKeyring(latest.getKeyring()).setSuspend(suspend);
+        }
+        return ShardSection.HOME.address(command.build().toByteString());
+    }
+
+    /** The next tenants whose home this is, deleted ones included. It is empty only at the end. */
+    public List<TenantAccess> accessAfter(int shard, int tenant, int limit) {
+        List<TenantAccess> page = new ArrayList<>();
+        for (int after = tenant; page.size() < limit; after = page.getLast().getTenant()) {
+            HomeReply found = shards.query(shard, HomeQuery.newBuilder().setAccountAfter(after));
+            if (!found.hasAccount()) {
+                break;
+            }
+            Keyring keyring = shards.query(
+                            shard,
+                            HomeQuery.newBuilder().setTenant(found.getTenant()).setKeyring(true))
+                    .getKeyring();
+            page.add(TenantAccess.newBuilder()
+                    .setTenant(found.getTenant())
+                    .setName(found.getAccount().getName())
+                    .setDeleted(found.getAccount().getDeleted())
+                    .setKeyring(keyring.toBuilder().setHomeShard(shard))
+                    .build());
+        }
+        return page;
+    }
+
+    /** The shards' checkpoints are of slightly different moments, and a review makes their names agree. */
+    public void askForReview() {
+        shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setAskForReview(true));
+    }
+
+    public boolean isReviewed() {
+        return shards.query(HomeShards.REGISTRY, HomeQuery.newBuilder().setReviewWanted(true))
+                        .getReviewWanted()
+                == 0;
+    }
+}

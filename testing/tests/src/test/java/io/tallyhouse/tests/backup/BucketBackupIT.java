@@ -1,0 +1,106 @@
+package io.tallyhouse.tests.backup;
+
+import static io.tallyhouse.tests.backup.BackupCase.assertSound;
+import static io.tallyhouse.tests.backup.BackupCase.name;
+import static io.tallyhouse.tests.backup.BackupCase.noise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.harness.Clicks;
+import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.tests.client.CommandRun;
+import java.net.URI;
+import java.util.Map;
+import org.gaul.s3proxy.S3Proxy;
+import org.gaul.s3proxy.auth.AuthenticationType;
+import org.gaul.s3proxy.nio2blob.TransientNio2BlobStore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Backups in a real S3 server on loopback. The SDK is given everything, so that it looks nowhere else. */
+class BucketBackupIT {
+    private static final String PLACE = "s3://backups/of/warehouse";
+    private static final String SECRET = "aws.secretAccessKey";
+    private static final Map<String, String> SDK_SETTINGS = Map.of(
+            "aws.accessKeyId",
+            "key",
+            SECRET,
+            "secret",
+            "aws.disableEc2Metadata",
+            "true",
+            "aws.configFile",
+            "target/no-aws-config",
+            "aws.sharedCredentialsFile",
+            "target/no-aws-credentials");
+
+    @RegisterExtension
+    static final TestCluster SOURCE = BackupCase.cluster(1, 2);
+
+    @RegisterExtension
+    static final TestCluster TARGET = BackupCase.cluster(1, 2);
+
+    private S3Proxy server;
+
+    @BeforeEach
+    void startServer() throws Exception {
+        SDK_SETTINGS.forEach(System::setProperty);
+        TransientNio2BlobStore store = new TransientNio2BlobStore();
+        store.createContainer("backups");
+        server = S3Proxy.builder()
+                .blobStore(store)
+                .endpoint(URI.create("http://127.0.0.1:0"))
+                .awsAuthentication(AuthenticationType.AWS_V4, "key", "secret")
+                .build();
+        server.start();
+    }
+
+    @AfterEach
+    void stopServer() throws Exception {
+        server.stop();
+        SDK_SETTINGS.keySet().forEach(System::clearProperty);
+    }
+
+    @Test
+    void backupsInABucketAreMadePrunedVerifiedAndRestored() {
+        TenantCredentials credentials = SOURCE.newTenant();
+        Table table = Clicks.create(SOURCE.client().tenant(credentials), "clicks");
+        table.append(noise(9_000));
+        backUp(PLACE).json();
+        table.append(Clicks.rows(-1));
+        assertThat(backUp(PLACE + "/").json().required("copied-objects").asLong())
+                .isEqualTo(1);
+
+        assertThat(run("backup list --from", PLACE).lines()).hasSize(2);
+        assertThat(run("backup prune --keep 1 --from", PLACE).json().required("removed"))
+                .hasSize(1);
+        assertThat(run("backup verify --from", PLACE).lines())
+                .singleElement()
+                .asString()
+                .contains("verified");
+        run("restore --resume --from " + PLACE + " --dir", TARGET.directory()).json();
+
+        assertThat(Clicks.readIds(TARGET.client().tenant(credentials).table(name("clicks"))))
+                .hasSize(9_001);
+        assertSound(TARGET);
+    }
+
+    @Test
+    void aMissingBucketOrAWrongKeyIsReportedAtTheStart() {
+        backUp("s3://absent/x").failsWith(1, "cannot read s3://absent/x/tallyhouse-backups");
+        backUp("gs://backups").failsWith(1, "is neither a directory nor of the form s3://bucket/prefix");
+        System.setProperty(SECRET, "wrong");
+        backUp(PLACE).failsWith(1, "403");
+    }
+
+    private CommandRun backUp(String place) {
+        return run("backup --to " + place + " --dir", SOURCE.directory());
+    }
+
+    private CommandRun run(String words, Object last) {
+        return CommandRun.of(
+                words, last, "--endpoint", "http://127.0.0.1:" + server.getPort(), "--region", "us-east-1");
+    }
+}
