@@ -7,6 +7,7 @@ import io.tallyhouse.backup.wire.SavedObjects;
 import io.tallyhouse.backup.wire.StepRequest;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -20,39 +21,54 @@ record ObjectReturn(ClusterSteps cluster, CopyProgress progress) {
         if (chosen.isEmpty()) {
             return;
         }
-        if (pack.partCount() > 1) {
-            sendInParts(pack, renaming.apply(chosen.getFirst()));
-        } else {
-            send(
-                    StepRequest.newBuilder()
-                            .setWriteObjects(SavedObjects.newBuilder()
-                                    .addAllObjects(chosen.stream().map(renaming).toList())),
-                    pack.bytesOf(chosen));
-        }
-        progress.finished(chosen.size());
+        send(chosen.stream().map(renaming).toList(), pack.partCount() > 1 ? pack::part : _ -> pack.bytesOf(chosen));
+    }
+
+    /** For an object that no pack has. */
+    void sendNew(String key, ByteString content) {
+        SavedObject object = SavedObject.newBuilder()
+                .setKey(key)
+                .setSize(content.size())
+                .setCrc32C(ObjectParts.checksum(content))
+                .build();
+        send(
+                List.of(object),
+                part -> content.substring((int) ObjectParts.offset(part))
+                        .substring(0, ObjectParts.length(content.size(), part)));
     }
 
     /** Leaves out what an earlier run has stored. */
     void sendMissing(ObjectPack pack, List<SavedObject> needed) {
         Set<SavedObject> stored = Set.copyOf(cluster.find(needed));
-        progress.finished(stored.size());
         send(pack, needed.stream().filter(object -> !stored.contains(object)).toList(), UnaryOperator.identity());
+        progress.finished(needed.size());
     }
 
-    private void sendInParts(ObjectPack pack, SavedObject object) {
+    private void send(List<SavedObject> objects, IntFunction<ByteString> parts) {
+        if (ObjectParts.totalBytes(objects) > ObjectParts.PART_BYTES) {
+            sendInParts(objects.getFirst(), parts);
+        } else {
+            carry(
+                    StepRequest.newBuilder()
+                            .setWriteObjects(SavedObjects.newBuilder().addAllObjects(objects)),
+                    parts.apply(0));
+        }
+    }
+
+    private void sendInParts(SavedObject object, IntFunction<ByteString> parts) {
         SideBySide.forEach(
-                IntStream.range(0, pack.partCount()).boxed(),
+                IntStream.range(0, ObjectParts.count(object.getSize())).boxed(),
                 PARTS_AT_ONCE,
-                part -> send(
+                part -> carry(
                         StepRequest.newBuilder()
                                 .setWritePart(StepRequest.ObjectPart.newBuilder()
                                         .setObject(object)
                                         .setPart(part)),
-                        pack.part(part)));
+                        parts.apply(part)));
         cluster.take(StepRequest.newBuilder().setJoinParts(object), object.getSize());
     }
 
-    private void send(StepRequest.Builder step, ByteString content) {
+    private void carry(StepRequest.Builder step, ByteString content) {
         progress.awaitTurn(content.size());
         cluster.take(step.setContent(content), content.size());
     }

@@ -4,18 +4,23 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.catalog.home.HomeShards;
+import io.tallyhouse.catalog.home.proto.Account;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.catalog.home.proto.Listing;
 import io.tallyhouse.catalog.home.proto.TenantAccess;
+import io.tallyhouse.catalog.names.Page;
 import io.tallyhouse.catalog.tenants.Actor;
+import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.replication.Groups;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** What a backup or a restore asks of the home shards. */
 public final class HomeBackups {
@@ -69,6 +74,37 @@ public final class HomeBackups {
                     .build());
         }
         return page;
+    }
+
+    /** It has the tenant's retention and limits. */
+    public Account account(TenantAccount tenant) {
+        return shards.query(tenant, HomeQuery.newBuilder().setAccount(true)).getAccount();
+    }
+
+    /** All the namespaces under this one, each before those inside it. */
+    public List<List<String>> namespaces(TenantAccount tenant, List<String> parent) {
+        List<List<String>> all = new ArrayList<>();
+        Listing.Builder listing = Listing.newBuilder().addAllNamespace(parent).setLimit(Page.MAX_ITEMS);
+        HomeReply page;
+        do {
+            page = shards.query(tenant, HomeQuery.newBuilder().setNamespaces(listing));
+            for (String child : page.getNamesList()) {
+                List<String> levels =
+                        Stream.concat(parent.stream(), Stream.of(child)).toList();
+                all.add(levels);
+                all.addAll(namespaces(tenant, levels));
+                listing.setAfter(child);
+            }
+        } while (page.getMore());
+        return all;
+    }
+
+    public Map<String, String> properties(TenantAccount tenant, List<String> namespace) {
+        return shards.query(
+                        tenant,
+                        HomeQuery.newBuilder().setNamespace(Listing.newBuilder().addAllNamespace(namespace)))
+                .getNamespace()
+                .getPropertiesMap();
     }
 
     /** The shards' checkpoints are of slightly different moments, and a review makes their names agree. */

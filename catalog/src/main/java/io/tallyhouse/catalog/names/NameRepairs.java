@@ -102,11 +102,7 @@ public record NameRepairs(HomeShards shards, TableLifecycle lifecycle, Settler s
                 throw refusal;
             }
             if (!isListed(tenant, table, naming)) {
-                renameAside(
-                        tenant,
-                        table,
-                        change.setTo(name.toBuilder()
-                                .setName("recovered_" + table.toString().replace("-", ""))));
+                renameAside(tenant, table, change.setTo(aside(name, table)));
             }
         }
         LOG.warn(
@@ -114,6 +110,13 @@ public record NameRepairs(HomeShards shards, TableLifecycle lifecycle, Settler s
                 table,
                 tenant.name(),
                 NameRules.dotted(change.getTo()));
+    }
+
+    /** The name that a table gets when another has its own. */
+    public static TableName aside(TableName taken, TableId table) {
+        return taken.toBuilder()
+                .setName("recovered_" + table.toString().replace("-", ""))
+                .build();
     }
 
     /** Frees the name if its table has another or none. */

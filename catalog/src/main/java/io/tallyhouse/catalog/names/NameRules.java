@@ -46,7 +46,7 @@ public final class NameRules {
         return String.join(".", levels);
     }
 
-    static String dotted(TableName name) {
+    public static String dotted(TableName name) {
         return dotted(name.getNamespaceList()) + "." + name.getName();
     }
 

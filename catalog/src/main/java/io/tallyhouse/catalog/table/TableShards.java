@@ -11,12 +11,14 @@ import io.tallyhouse.catalog.table.proto.Nothing;
 import io.tallyhouse.catalog.table.proto.Survey;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commits;
+import io.tallyhouse.model.catalog.Inventory;
 import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.Settings;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Any node's way to the tables of every shard. */
@@ -39,6 +41,16 @@ public final class TableShards {
         Pins pins = new ShardPins(shards, settings.get(TableSettings.PIN_MAX), settings.get(TableSettings.HOLD));
         Commits commits = new Committer(shards, new StoreChecks(store), tables, pins, new SecureRandom(), othersCommit);
         this.catalog = new Catalog(shards::shards, tables, commits, pins, upkeep, new ShardInventory(shards));
+    }
+
+    /** The parts of a catalog that need no store. */
+    public record Readers(List<Integer> shards, Tables tables, Inventory inventory, TableLifecycle lifecycle) {}
+
+    /** For shards that no longer change, such as those of a backup. */
+    public static Readers readOnly(Groups groups, ShardCount shardCount) {
+        ShardClient client = new ShardClient(groups, shardCount, Settings.DEFAULTS);
+        return new Readers(
+                client.shards(), new ShardTables(client), new ShardInventory(client), new ShardLifecycle(client));
     }
 
     public Catalog catalog() {

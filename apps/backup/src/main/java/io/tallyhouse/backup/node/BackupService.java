@@ -20,6 +20,7 @@ public final class BackupService {
     private final CheckpointSteps checkpoints;
     private final ObjectSteps objects;
     private final RestoreSteps restore;
+    private final NewTableSteps newTables;
 
     /** @param clients makes the tables' clients for the live shards, or for a checkpoint */
     public BackupService(
@@ -31,6 +32,7 @@ public final class BackupService {
         TableShards live = clients.apply(groups);
         this.cluster = cluster;
         this.checkpoints = new CheckpointSteps(groups, live, clients, store, home.auditLog());
+        this.newTables = new NewTableSteps(live.catalog().commits(), home);
         this.objects = new ObjectSteps(store);
         this.restore = new RestoreSteps(groups, live.catalog().shards(), cluster.admin(), home.auditLog());
     }
@@ -73,6 +75,8 @@ public final class BackupService {
             case RESTORE_ACCESS -> restore.restoreAccess(step);
             case SERVE -> restore.serve(id, step.getServe());
             case ASK_IF_REVIEWED -> reply.setReviewed(restore.isReviewed());
+            case NEW_TABLE ->
+                newTables.take(step.getNewTable()).ifPresent(table -> reply.setTableUuid(table.toString()));
             case STEP_NOT_SET ->
                 throw Failure.INVALID.because(
                         "this node does not know that step; use the command line of the cluster's own release");

@@ -90,7 +90,11 @@ record ObjectSteps(ObjectStore store) {
     }
 
     private void put(SavedObject object, InputStream content) {
-        store.putBack(stored(object), content);
+        if (object.getWriteId() != 0) {
+            store.putBack(stored(object), content);
+        } else if (store.put(object.getKey(), content, object::getMd5).crc32c() != object.getCrc32C()) {
+            throw Failure.INVALID.because("these are not the bytes of object " + object.getKey());
+        }
     }
 
     private static String partKey(SavedObject object, int part) {

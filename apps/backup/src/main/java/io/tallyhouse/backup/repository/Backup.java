@@ -1,5 +1,6 @@
 package io.tallyhouse.backup.repository;
 
+import com.google.common.base.Throwables;
 import io.tallyhouse.backup.ObjectParts;
 import io.tallyhouse.backup.wire.BackupManifest;
 import io.tallyhouse.backup.wire.SavedAccess;
@@ -118,7 +119,11 @@ public final class Backup {
     public <T> T refusingDamage(Supplier<T> work) {
         try {
             return work.get();
-        } catch (DamagedBackupException damage) {
+        } catch (RuntimeException problem) {
+            Throwable damage = Throwables.getCausalChain(problem).stream()
+                    .filter(DamagedBackupException.class::isInstance)
+                    .findFirst()
+                    .orElseThrow(() -> problem);
             throw Failure.INVALID.because("backup %s is damaged: %s".formatted(name, damage.getMessage()), damage);
         }
     }

@@ -1,6 +1,5 @@
 package io.tallyhouse.backup.repository;
 
-import java.util.Objects;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -9,6 +8,7 @@ import io.tallyhouse.backup.wire.PackIndex;
 import io.tallyhouse.backup.wire.SavedObject;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
@@ -70,6 +70,11 @@ public final class ObjectPack {
     public ByteString bytesOf(List<SavedObject> chosen) {
         Map<SavedObject, ByteString> all = ObjectParts.split(objects(), part(0));
         return ByteString.copyFrom(Lists.transform(chosen, object -> Objects.requireNonNull(all.get(object))));
+    }
+
+    /** Where one of its objects starts, counted over all its parts. */
+    public long offsetOf(SavedObject object) {
+        return ObjectParts.totalBytes(objects().subList(0, objects().indexOf(object)));
     }
 
     /** What a listing of the files shows to be wrong with it. */

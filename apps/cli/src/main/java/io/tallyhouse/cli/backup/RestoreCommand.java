@@ -3,24 +3,36 @@ package io.tallyhouse.cli.backup;
 import io.tallyhouse.backup.ClusterRestore;
 import io.tallyhouse.backup.ClusterSteps;
 import io.tallyhouse.backup.CopyProgress;
+import io.tallyhouse.backup.PartialRestore;
 import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.repository.FileStorage;
 import io.tallyhouse.backup.repository.Repository;
 import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.ClusterConnection;
+import io.tallyhouse.cli.DottedNames;
 import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.model.catalog.TableName;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 @Command(
         name = "restore",
-        description = "Fill a new cluster from a backup, as the operator. Run it again to go on after a failure.",
+        description =
+                "Fill a new cluster from a backup, or copy one of its tenants or tables into a serving cluster, as the operator.",
         footerHeading = ClientCommand.EXAMPLES,
-        footer = "  tallyhouse restore --from /mnt/backups --dir /tmp/new-warehouse")
+        footer = {
+            "  tallyhouse restore --from /mnt/backups --dir /tmp/new-warehouse",
+            "  tallyhouse restore --from /mnt/backups --tenant acme --as acme-restored",
+            "  tallyhouse restore --from /mnt/backups --tenant acme \\",
+            "    --table app.clicks --as app.clicks_restored"
+        })
 public final class RestoreCommand extends ClientCommand {
     @Mixin
     ClusterConnection connection;
@@ -41,14 +53,48 @@ public final class RestoreCommand extends ClientCommand {
                     "Let the tenants in at once, although secrets that were revoked after the last backup then work again.")
     boolean resume;
 
+    @Option(
+            names = "--tenant",
+            paramLabel = "NAME",
+            description = "Restore only this tenant, or one of its tables, into a serving cluster.")
+    @Nullable
+    String tenant;
+
+    @Option(names = "--table", paramLabel = TABLE, description = "Restore only this table or view of the tenant.")
+    @Nullable
+    String table;
+
+    @Option(
+            names = "--as",
+            paramLabel = "NAME",
+            description = "The name of the new tenant, or with --table, of the new table.")
+    @Nullable
+    String newName;
+
+    @Option(
+            names = "--into-tenant",
+            paramLabel = "NAME",
+            description = "The tenant that gets the table (default: its own).")
+    @Nullable
+    String intoTenant;
+
     @Override
     public Integer call() throws IOException {
+        checkOptions();
         CopyProgress progress = storage.progress(spec);
         try (Tallyhouse house = connection.open();
                 FileStorage files = storage.open(from)) {
             ClusterSteps cluster = new ClusterSteps(house.admin(connection.cluster.adminToken()));
             Repository repository = Repository.open(files);
             Backup backup = repository.choose(Optional.ofNullable(name));
+            if (tenant != null && newName != null) {
+                PartialRestore part = new PartialRestore(cluster, repository, backup, progress);
+                print(
+                        table == null
+                                ? part.tenant(tenant, newName)
+                                : part.table(tenant, parse(table), Optional.ofNullable(intoTenant), parse(newName)));
+                return 0;
+            }
             print(new ClusterRestore(cluster, repository, backup, progress).run(!resume));
             if (!resume) {
                 spec.commandLine()
@@ -58,5 +104,26 @@ public final class RestoreCommand extends ClientCommand {
             }
             return 0;
         }
+    }
+
+    private void checkOptions() {
+        require((tenant == null) == (newName == null), "--tenant and --as go together");
+        require(table == null || tenant != null, "--table needs --tenant and --as");
+        require(intoTenant == null || table != null, "--into-tenant needs --table");
+        require(!resume || tenant == null, "--resume is for a whole cluster");
+    }
+
+    private void require(boolean holds, String rule) {
+        if (!holds) {
+            throw new ParameterException(spec.commandLine(), rule);
+        }
+    }
+
+    private static TableName parse(String dotted) {
+        TableIdentifier name = DottedNames.table(dotted);
+        return TableName.newBuilder()
+                .addAllNamespace(List.of(name.namespace().levels()))
+                .setName(name.name())
+                .build();
     }
 }

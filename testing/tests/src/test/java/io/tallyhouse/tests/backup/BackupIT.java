@@ -92,9 +92,7 @@ class BackupIT {
         IntStream.range(0, 4).forEach(_ -> dropped.append(noise(4_200)));
         sql(tenant, "CREATE VIEW total AS SELECT count(*) AS n FROM dropped");
         SOURCE.admin().changeLimits(tenant.name(), Map.of("tables", 77L));
-        Query openWrite = tenant.queries()
-                .in("app")
-                .submit("INSERT INTO ledger SELECT max(hash(range)) % 2, 'late' FROM range(1000000000000000)");
+        Clicks.create(tenant, "late");
         String oldToken = tenant.token();
 
         AtomicLong acknowledged = new AtomicLong();
@@ -109,11 +107,13 @@ class BackupIT {
                 },
                 Thread::startVirtualThread);
         await().atMost(PATIENCE).until(() -> acknowledged.get() > 20);
+        Query openWrite = tenant.queries()
+                .in("app")
+                .submit("INSERT INTO late SELECT count(*), 'x' FROM range(1) WHERE sleep_ms(20000) IS NULL");
         long beforeTheBackup = acknowledged.get();
         JsonNode made = backUpThroughADropAndADeath();
         stop.set(true);
         writer.join();
-        openWrite.cancel();
 
         startTarget(1, 2);
         JsonNode restored = restore().json();
@@ -143,6 +143,7 @@ class BackupIT {
         assertThatThrownBy(() -> target.client().signIn(oldToken)).hasMessageContaining("token");
         assertThatThrownBy(() -> revived.queries().byId(openWrite.id()).await())
                 .hasMessageContaining("rebuilt or restored");
+        assertThat(Clicks.readIds(revived.table(name("late")))).isEmpty();
         awaitCollectionAfterOverwriting(churnedAgain);
     }
 
