@@ -1990,6 +1990,7 @@ components:
         snapshot-id: {type: integer}
         timestamp-ms: {type: integer}
         tag: {type: string}
+        pause-writers-ms: {type: integer, minimum: 0, maximum: 30000, description: 'With reserve, how long commits other than a replacement or a restore wait'}
         reserve: {type: boolean, description: 'Refuse any replace of the head''s files until the pin ends'}
         with-layout: {type: boolean, description: 'Also give the schema, spec, location and properties'}
     Pin:

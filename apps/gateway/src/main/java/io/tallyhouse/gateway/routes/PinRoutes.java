@@ -25,6 +25,7 @@ import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.catalog.WriterPause;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -46,6 +47,7 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
     private static final String LEASE = "lease-seconds";
 
     private static final String RESERVE = "reserve";
+    private static final String PAUSE_WRITERS = "pause-writers-ms";
     private static final String WITH_LAYOUT = "with-layout";
 
     @Override
@@ -58,7 +60,7 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
 
     private Response take(Request request) {
         Fields body = new Fields(request.json());
-        SnapshotChoice choice = SnapshotChoice.inBody(body, LEASE, RESERVE, WITH_LAYOUT);
+        SnapshotChoice choice = SnapshotChoice.inBody(body, LEASE, RESERVE, PAUSE_WRITERS, WITH_LAYOUT);
         Duration lease = lease(body);
         boolean reserve = body.flag(RESERVE);
         boolean withLayout = body.flag(WITH_LAYOUT);
@@ -68,7 +70,15 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
         if (reserve && !choice.isHead()) {
             throw Failure.INVALID.because("only a pin of the head can reserve its files");
         }
+        Duration pause = Duration.ofMillis(body.optionalCount(PAUSE_WRITERS).orElse(0L));
+        if (pause.compareTo(reserve ? WriterPause.LONGEST : Duration.ZERO) > 0) {
+            throw Failure.INVALID.because(
+                    "%s needs %s, and is at most %d".formatted(PAUSE_WRITERS, RESERVE, WriterPause.LONGEST.toMillis()));
+        }
         return backend.onTable(request, table -> {
+            if (pause.isPositive()) {
+                backend.catalog().commits().pauseWriters(table.id(), pause);
+            }
             Pins own = pins().heldBy(
                             request.client().credential(),
                             backend.admission().allowed(request.tenant().id(), Limit.PINS_PER_SHARD));

@@ -14,8 +14,9 @@ import java.util.function.Function;
  * that this node renews, so it ends soon after the node does.
  */
 public final class WriterPause implements AutoCloseable {
+    public static final Duration LONGEST = Duration.ofSeconds(30);
+
     private static final int ATTEMPTS_BEFORE_PAUSING = 2;
-    private static final Duration LONGEST = Duration.ofSeconds(30);
     private static final Duration FIRST_LEASE = Duration.ofMillis(1_500);
     private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(400);
 

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionSpec;
@@ -212,6 +213,86 @@ class SqlConflictsIT extends SqlTest {
                 .forEach(CompletableFuture::join);
 
         assertRows("FROM t", "5|8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO t VALUES (5, 6)",
+                "DELETE FROM t WHERE n = 2",
+                "UPDATE t SET n = n + 1",
+                "ALTER TABLE t ADD m INTEGER",
+                "ALTER TABLE t ALTER k TYPE BIGINT",
+                "ALTER TABLE t ALTER n TYPE BIGINT",
+                "ALTER TABLE t DROP k",
+                "ALTER TABLE t ALTER k TYPE TEXT",
+                "TRUNCATE t"
+            })
+    void aColumnBecomesTextWithWhatAnotherDidMeanwhile(String overtaking) {
+        String toText = "ALTER TABLE t ALTER COLUMN n TYPE VARCHAR";
+        both("CREATE TABLE t (k INTEGER, n INTEGER)");
+        both("INSERT INTO t VALUES (1, 2), (3, NULL), (4, -17)");
+        plain.run(overtaking);
+        plain.run(toText);
+        AtomicBoolean isOvertaken = new AtomicBoolean();
+
+        startsOver(toText, () -> {
+            if (!isOvertaken.getAndSet(true)) {
+                run(overtaking);
+            }
+        });
+
+        both("INSERT INTO t (n) VALUES ('anon')");
+        assertSameAsPlain("SELECT *, typeof(n) FROM t");
+        assertSameAsPlain("FROM t WHERE n < '3'");
+    }
+
+    @Test
+    void onlyTheTypeChangesWhenAColumnBecomesText() {
+        run(
+                "CREATE TABLE t (k INTEGER, n INTEGER NOT NULL, s TIMESTAMP_S, d DATE) PARTITIONED BY (k) WITH ('team' = 'web')");
+        run("ALTER TABLE t ALTER d TYPE TEXT");
+        run("INSERT INTO t VALUES (1, 2, '2027-01-05', 'soon')");
+        long before = table("t").head().snapshotId();
+
+        assertRefused(INVALID, "partitioned by it", "ALTER TABLE t ALTER k TYPE TEXT");
+        run("ALTER TABLE t ALTER n SET DATA TYPE TEXT");
+        streaming.run(tenant, "ALTER TABLE t ALTER s TYPE TEXT");
+        run("INSERT INTO t VALUES (2, 'a', 'b', 'c')");
+
+        assertRefused(INVALID, "requires a value", "INSERT INTO t (k) VALUES (3)");
+        assertRows("FROM t", "1|2|2027-01-05 00:00:00|soon", "2|a|b|c");
+        assertThat(table("t").spec().isPartitioned()).isTrue();
+        assertThat(table("t").properties()).containsEntry("team", "web");
+        table("t").restore(before);
+        assertRows("SELECT n + 1, typeof(n) FROM t", "3|INTEGER");
+    }
+
+    @Test
+    void aColumnBecomesTextWhileEventsStream() {
+        run("CREATE TABLE t AS SELECT range AS id FROM range(200000)");
+        AtomicLong next = new AtomicLong(200_000);
+        AtomicBoolean isText = new AtomicBoolean();
+        var events = table("t").events();
+        CompletableFuture<Void> stream = CompletableFuture.runAsync(
+                () -> {
+                    while (!isText.get()) {
+                        events.post(
+                                "{\"id\": %d, \"seen_%d\": true}".formatted(next.get(), next.getAndIncrement() / 4));
+                    }
+                },
+                Thread::startVirtualThread);
+        await().atMost(PATIENCE).until(() -> next.get() > 200_002);
+
+        try {
+            run("ALTER TABLE t ALTER id TYPE VARCHAR");
+        } finally {
+            isText.set(true);
+        }
+        stream.join();
+        events.post("{\"id\": \"anon-1\"}");
+
+        assertRows("SELECT count(*), count(DISTINCT id), max(id) FROM t", "%1$d|%1$d|anon-1".formatted(next.get() + 1));
     }
 
     @Test

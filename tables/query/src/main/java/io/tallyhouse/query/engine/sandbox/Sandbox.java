@@ -189,10 +189,14 @@ public final class Sandbox {
         post("BEGIN");
     }
 
+    public void clearOutputs() {
+        ChildUsage.delete(resolve(OUTPUTS));
+    }
+
     void reset() {
         scans = _ -> {};
         posted.clear();
-        ChildUsage.delete(resolve(OUTPUTS));
+        clearOutputs();
         // This setting outlasts a connection, and a statement may have failed while it had changed it.
         Order.Builder restore = Order.newBuilder().setRun(script(List.of(Optimizers.without())));
         ready = channel.ask(Order.newBuilder().setReset(true))

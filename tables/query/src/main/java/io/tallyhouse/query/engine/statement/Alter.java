@@ -24,7 +24,7 @@ import org.apache.iceberg.rest.requests.RenameTableRequest;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
-/** ALTER TABLE and ALTER VIEW. None of it touches a file. */
+/** ALTER TABLE and ALTER VIEW. Only {@link ColumnToText} touches files. */
 final class Alter {
     private Alter() {}
 
@@ -40,7 +40,7 @@ final class Alter {
         }
         StatementPlan.Write alter = isView || tokens.peek("RENAME TO")
                 ? rename(session, name, tokens, isView)
-                : redefine(session, name, tokens);
+                : ColumnToText.plan(session, name, tokens.copy()).orElseGet(() -> redefine(session, name, tokens));
         return mayBeAbsent ? alter.ifExists() : alter;
     }
 

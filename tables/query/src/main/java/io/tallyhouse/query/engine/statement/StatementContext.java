@@ -15,10 +15,12 @@ import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.TypeLimits;
 import io.tallyhouse.query.engine.write.TableWriter;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
@@ -144,6 +146,18 @@ public final class StatementContext {
         return findTarget(name, rewrites)
                 .orElseThrow(() -> Failure.NO_SUCH_TABLE.because(
                         "there is no table " + spellings(name, home()).getLast()));
+    }
+
+    /** Pins the target's present head, however often the statement has before, and makes its writers wait that long. */
+    PinnedTable reserveHead(TableIdentifier name, Duration pause) {
+        Optional<PinnedTable> head = sources.find(
+                        List.of(name),
+                        UUID.randomUUID().toString(),
+                        () -> Map.of("reserve", true, "pause-writers-ms", pause.toMillis()))
+                .map(Sources.Found::table);
+        binding.require(name, head.map(table -> table.uuid().toString()), Failure.NO_SUCH_TABLE);
+        sources.save();
+        return head.orElseThrow(() -> Failure.NO_SUCH_TABLE.because("there is no table " + name));
     }
 
     /** The spelling under which a table or view exists, or else the one for a new one. */

@@ -38,6 +38,7 @@ record Outputs(Sandbox sandbox, Destination destination) {
         if (keys.stream().anyMatch(key -> key.contains("murmur3"))) {
             sandbox.run(Murmur3.MACROS.toArray(String[]::new));
         }
+        sandbox.clearOutputs();
         List<String> paths = new ArrayList<>();
         for (String path : copy(query, keys, Sandbox.OUTPUTS)) {
             // DuckDB cannot both partition rows and limit the files' size.

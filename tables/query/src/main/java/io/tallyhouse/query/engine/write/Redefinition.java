@@ -12,8 +12,10 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
@@ -66,6 +68,17 @@ public final class Redefinition {
         return new Redefinition(tenant, name, draft, false);
     }
 
+    /** All but the columns' types stays as it is. */
+    public static Redefinition retype(Tenant tenant, TableIdentifier name, UnaryOperator<Schema> change) {
+        Draft draft = Draft.load(tenant, name);
+        TableMetadata base = draft.current();
+        draft.commit(
+                base,
+                base.buildReplacement(
+                        change.apply(base.schema()), base.spec(), base.sortOrder(), base.location(), Map.of()));
+        return new Redefinition(tenant, name, draft, false);
+    }
+
     /**
      * A replacement keeps the id of each column whose name stays. One that changes type and is then partitioned by needs
      * a new id, or no restore could bring its old type back, since a table keeps all its specs. So it is renamed first.
@@ -96,7 +109,7 @@ public final class Redefinition {
     }
 
     /** Whether what it would replace has this snapshot's rows and columns. */
-    boolean replaces(PinnedTable read) {
+    public boolean replaces(PinnedTable read) {
         return draft.base().lastSequenceNumber() == read.snapshotId()
                 && draft.base().schema().sameSchema(read.schema());
     }
