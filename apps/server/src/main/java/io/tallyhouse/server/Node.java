@@ -270,7 +270,7 @@ public final class Node implements AutoCloseable {
                         new QueryRoutes(backend, queries, new Paging(signing)),
                         new MembershipRoutes(cluster.admin(), this::newMember),
                         new RebuildRoutes(cluster.admin()),
-                        backupRoutes(cluster, direct, objects, home),
+                        backupRoutes(cluster, groups, objects, home),
                         new AuditRoutes(new Audit(catalog, objects, clock)::page, cluster::stoppedAnywhere)),
                 settings,
                 metrics));
