@@ -24,8 +24,7 @@ public record ShardMachine(StateMachine tables, StateMachine home, StateMachine 
     @Override
     public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
         StateMachine machine = machineFor(command);
-        return DraftRows.wholeOr(
-                rows,
+        return rows.wholeOr(
                 draft -> machine.apply(command.substring(1), position, draft),
                 () -> internalError(ShardSection.of(command)).toByteString());
     }

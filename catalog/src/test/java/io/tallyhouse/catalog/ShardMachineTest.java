@@ -61,7 +61,7 @@ final class ShardMachineTest {
         MemoryRows direct = new MemoryRows();
         for (int seed = 0; seed < 200; seed++) {
             long each = seed;
-            List<String> seen = DraftRows.wholeOr(rows, draft -> exercise(draft, each), List::of);
+            List<String> seen = rows.wholeOr(draft -> exercise(draft, each), List::of);
             assertThat(seen).isEqualTo(exercise(direct, seed)).isNotEmpty();
         }
     }

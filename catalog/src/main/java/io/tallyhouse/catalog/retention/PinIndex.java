@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
-import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.ListedPin;
 import io.tallyhouse.catalog.table.proto.PinRow;
@@ -36,8 +35,7 @@ public final class PinIndex {
                 long serial = Key.longAt(cursor.key(), SERIAL_OFFSET);
                 long number = Key.longAt(cursor.key(), SERIAL_OFFSET + Long.BYTES);
                 Target table = from.toBuilder().setSerial(serial).build();
-                PinRow pin = requireNonNull(StoredMessages.read(
-                        rows,
+                PinRow pin = requireNonNull(rows.get(
                         TableView.key(tenant, serial, RowKind.PIN)
                                 .addLong(number)
                                 .bytes(),

@@ -13,8 +13,7 @@ public final class Censuses {
     private Censuses() {}
 
     public static Census read(Rows rows) {
-        return Objects.requireNonNullElse(
-                StoredMessages.read(rows, key(), Census.parser()), Census.getDefaultInstance());
+        return Objects.requireNonNullElse(rows.get(key(), Census.parser()), Census.getDefaultInstance());
     }
 
     static void adjust(WritableRows rows, Census stored, TableRow before, TableRow after) {
@@ -25,7 +24,7 @@ public final class Censuses {
     }
 
     static void write(WritableRows rows, Census.Builder census) {
-        rows.put(key(), census.build().toByteArray());
+        rows.put(key(), census.build());
     }
 
     private static void add(Census.Builder census, TableRow table, int sign) {

@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tallyhouse.replication.Rows;
-import org.jspecify.annotations.Nullable;
 
 /** Parses what we wrote ourselves, where a failure means damage and never bad input. */
 public final class StoredMessages {
@@ -21,10 +19,5 @@ public final class StoredMessages {
 
     public static <T> T parse(Parser<T> parser, byte[] bytes) {
         return parse(parser, UnsafeByteOperations.unsafeWrap(bytes));
-    }
-
-    public static <T> @Nullable T read(Rows rows, byte[] key, Parser<T> parser) {
-        byte[] value = rows.get(key);
-        return value == null ? null : parse(parser, value);
     }
 }

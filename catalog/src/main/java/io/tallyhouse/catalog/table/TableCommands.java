@@ -1,6 +1,5 @@
 package io.tallyhouse.catalog.table;
 
-import io.tallyhouse.catalog.DraftRows;
 import io.tallyhouse.catalog.backups.BackupRows;
 import io.tallyhouse.catalog.commit.CommitApplier;
 import io.tallyhouse.catalog.commit.RequestKeys;
@@ -189,8 +188,8 @@ final class TableCommands {
         for (int next = 0; next < tidy.getTablesCount() && !budget.isSpent(); next++) {
             Target target = tidy.getTables(next);
             reply.addTables(target);
-            boolean tidied = DraftRows.wholeOr(
-                    rows, draft -> new TableCommands(command, now, draft).tidy(target, budget, reply), () -> false);
+            boolean tidied = rows.wholeOr(
+                    draft -> new TableCommands(command, now, draft).tidy(target, budget, reply), () -> false);
             if (!tidied) {
                 // A bug that one table meets must not keep the shard's others from their turns.
                 ifDue(target, Queue.TIDY, table -> table.row.setTidyDueMs(now.logTimeMs() + REST_AFTER_BUG_MS));

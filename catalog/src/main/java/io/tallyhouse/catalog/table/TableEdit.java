@@ -34,7 +34,7 @@ public final class TableEdit extends TableView {
     }
 
     public void put(Key key, MessageLite value) {
-        rows.put(key.bytes(), value.toByteArray());
+        rows.put(key.bytes(), value);
     }
 
     public void put(Key key, byte[] value) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.table.proto.Census;
@@ -51,8 +52,8 @@ public class TableView {
     }
 
     public static @Nullable TableRow stored(Target target, Rows rows) {
-        return StoredMessages.read(
-                rows, key(target.getTenant(), target.getSerial(), RowKind.TABLE).bytes(), TableRow.parser());
+        return rows.get(
+                key(target.getTenant(), target.getSerial(), RowKind.TABLE).bytes(), TableRow.parser());
     }
 
     /** A table whose rows are being erased is already gone for every request. */
@@ -118,12 +119,12 @@ public class TableView {
         return rows.get(key.bytes());
     }
 
-    public <T> @Nullable T find(Key key, Parser<T> parser) {
-        return StoredMessages.read(rows, key.bytes(), parser);
+    public <T extends MessageLite> @Nullable T find(Key key, Parser<T> parser) {
+        return rows.get(key.bytes(), parser);
     }
 
     /** For a row that another row promises. */
-    public <T> T require(Key key, Parser<T> parser) {
+    public <T extends MessageLite> T require(Key key, Parser<T> parser) {
         return Objects.requireNonNull(find(key, parser), () -> "table " + id + " lacks a row");
     }
 

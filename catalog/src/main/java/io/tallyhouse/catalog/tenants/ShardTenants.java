@@ -1,7 +1,6 @@
 package io.tallyhouse.catalog.tenants;
 
 import io.tallyhouse.catalog.table.Key;
-import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.TableCommand;
@@ -25,8 +24,7 @@ public final class ShardTenants {
     private ShardTenants() {}
 
     public static TenantRow read(Rows rows, int tenant) {
-        return Objects.requireNonNullElse(
-                StoredMessages.read(rows, key(tenant), TenantRow.parser()), TenantRow.getDefaultInstance());
+        return Objects.requireNonNullElse(rows.get(key(tenant), TenantRow.parser()), TenantRow.getDefaultInstance());
     }
 
     /** Records the change, then has a few more of the tenant's tables tidied. It is resent until all have been told. */

@@ -1,6 +1,8 @@
 package io.tallyhouse.catalog.table;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.HomeMachine;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +163,24 @@ final class MeteredShard implements Groups, AutoCloseable {
             current.writes++;
             current.bytesWritten += key.length + value.length;
             ((WritableRows) rows).put(key, value);
+        }
+
+        @Override
+        public <T extends MessageLite> @Nullable T get(byte[] key, Parser<T> parser) {
+            current.gets++;
+            return rows.get(key, parser);
+        }
+
+        @Override
+        public void put(byte[] key, MessageLite value) {
+            current.writes++;
+            current.bytesWritten += key.length + value.getSerializedSize();
+            ((WritableRows) rows).put(key, value);
+        }
+
+        @Override
+        public <T> T wholeOr(Function<WritableRows, T> work, Supplier<T> instead) {
+            return ((WritableRows) rows).wholeOr(draft -> work.apply(new CountingRows(draft)), instead);
         }
 
         @Override

@@ -1,11 +1,18 @@
 package io.tallyhouse.replication;
 
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import org.jspecify.annotations.Nullable;
 
 /** A consistent view of one group's rows, ordered by unsigned key bytes. Keys starting with 0xFF are reserved. */
 public interface Rows {
     /** The caller must not change the array. */
     byte @Nullable [] get(byte[] key);
+
+    /** A busy row may have been kept parsed. */
+    default <T extends MessageLite> @Nullable T get(byte[] key, Parser<T> parser) {
+        return RowValue.parse(get(key), parser);
+    }
 
     /** The rows in {@code [from, to)}. The cursor starts on the first. */
     Cursor scan(byte[] from, byte[] to);
@@ -16,6 +23,7 @@ public interface Rows {
 
         byte[] key();
 
+        /** The caller must not change the array. */
         byte[] value();
 
         void next();

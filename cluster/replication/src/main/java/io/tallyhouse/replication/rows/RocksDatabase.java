@@ -2,6 +2,7 @@ package io.tallyhouse.replication.rows;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.RowBuffer;
 import io.tallyhouse.replication.WritableRows;
 import io.tallyhouse.runtime.FlushWatch;
 import java.nio.file.Path;
@@ -17,12 +18,26 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 /** One group's RocksDB, with its own log off. */
 final class RocksDatabase implements Database {
+    /** Writes wait for several entries, since RocksDB inserts keys far faster in order. */
+    private static final int FULL_ROWS = 96;
+
+    private static final long FULL_BYTES = 256 << 10;
+
+    /** For each group's busy rows. A node has a few dozen groups at most. */
+    private static final long CACHED_BYTES =
+            Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 256);
+
     private final RocksDB database;
     private final ReadOptions readOptions;
-    private final BatchRows rows;
+    private final RocksView storedRows;
+    private final RowBuffer rows;
+    private final WriteBatch batch = new WriteBatch();
+    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final FlushWatch flushes = new FlushWatch();
     /** The flag must have been set once for a running compaction to watch it. */
     private final CompactRangeOptions purging = new CompactRangeOptions()
@@ -39,25 +54,30 @@ final class RocksDatabase implements Database {
             throw RocksErrors.unchecked(problem);
         }
         readOptions = new ReadOptions();
-        rows = new BatchRows(database, readOptions);
+        storedRows = new RocksView(database, readOptions);
+        rows = new RowBuffer(storedRows, CACHED_BYTES);
     }
 
     @Override
     public ByteString run(Function<WritableRows, ByteString> command) {
-        return rows.run(() -> command.apply(rows));
+        return storedRows.run(() -> command.apply(rows));
     }
 
     @Override
     public boolean isFull() {
-        return rows.isFull();
+        return rows.waitingRows() >= FULL_ROWS || rows.waitingBytes() >= FULL_BYTES;
     }
 
     @Override
     public void store(byte[] reservedKey, byte[] value) {
         try {
-            rows.store(reservedKey, value);
+            rows.drainTo(this::addToBatch);
+            addToBatch(reservedKey, value);
+            database.write(writeOptions, batch);
         } catch (RocksDBException problem) {
             throw RocksErrors.unchecked(problem);
+        } finally {
+            batch.clear();
         }
     }
 
@@ -168,9 +188,22 @@ final class RocksDatabase implements Database {
             closed = true;
         }
         database.close();
-        rows.close();
+        batch.close();
+        writeOptions.close();
         readOptions.close();
         purging.close();
+    }
+
+    private void addToBatch(byte[] key, byte @Nullable [] value) {
+        try {
+            if (value == null) {
+                batch.delete(key);
+            } else {
+                batch.put(key, value);
+            }
+        } catch (RocksDBException problem) {
+            throw RocksErrors.unchecked(problem);
+        }
     }
 
     private List<String> liveFiles() {

@@ -3,11 +3,8 @@ package io.tallyhouse.replication.rows;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.replication.Rows;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
 
 /** One of RocksDB's snapshots. */
@@ -26,17 +23,7 @@ final class RocksSnapshot implements RowSnapshot {
 
     @Override
     public ByteString read(Function<Rows, ByteString> query) {
-        RocksView view = new RocksView(options) {
-            @Override
-            byte @Nullable [] read(ReadOptions readOptions, byte[] key) throws RocksDBException {
-                return database.get(readOptions, key);
-            }
-
-            @Override
-            RocksIterator iterate(ReadOptions readOptions) {
-                return database.newIterator(readOptions);
-            }
-        };
+        RocksView view = new RocksView(database, options);
         return view.run(() -> query.apply(view));
     }
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
@@ -15,47 +16,49 @@ import org.rocksdb.RocksIterator;
  * Rows as one thread sees them. It closes the cursors that their user forgot, and remembers a storage error even if
  * its user caught it: a refusal caused by one replica's disk must not pass for a command's result.
  */
-abstract class RocksView implements Rows {
+final class RocksView implements Rows {
     private final Set<RocksCursor> cursors = new HashSet<>();
+    private final RocksDB database;
     private final ReadOptions options;
     private @Nullable RuntimeException failure;
 
-    RocksView(ReadOptions options) {
+    RocksView(RocksDB database, ReadOptions options) {
+        this.database = database;
         this.options = options;
     }
 
-    abstract byte @Nullable [] read(ReadOptions options, byte[] key) throws RocksDBException;
-
-    abstract RocksIterator iterate(ReadOptions options);
+    RocksIterator iterate(ReadOptions bounded) {
+        return database.newIterator(bounded);
+    }
 
     @Override
-    public final byte @Nullable [] get(byte[] key) {
+    public byte @Nullable [] get(byte[] key) {
         try {
-            return read(options, key);
+            return database.get(options, key);
         } catch (RocksDBException problem) {
             throw failed(problem);
         }
     }
 
     @Override
-    public final Cursor scan(byte[] from, byte[] to) {
+    public Cursor scan(byte[] from, byte[] to) {
         RocksCursor cursor = new RocksCursor(to, options, this);
         cursors.add(cursor);
         cursor.start(from);
         return cursor;
     }
 
-    final RuntimeException failed(RocksDBException problem) {
+    RuntimeException failed(RocksDBException problem) {
         failure = RocksErrors.unchecked(problem);
         return failure;
     }
 
-    final void closed(RocksCursor cursor) {
+    void closed(RocksCursor cursor) {
         cursors.remove(cursor);
     }
 
     /** Runs a command or query on these rows. */
-    final ByteString run(Supplier<ByteString> work) {
+    ByteString run(Supplier<ByteString> work) {
         ByteString result;
         try {
             result = work.get();

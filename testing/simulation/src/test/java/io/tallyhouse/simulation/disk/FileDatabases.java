@@ -43,6 +43,7 @@ public record FileDatabases(Chance chance) implements Databases {
     private final class FileDatabase implements Database {
         private final Path directory;
         private final VersionedRows rows;
+        private final RowBuffer buffer;
         private long storedVersion;
         private long flushedVersion;
         private UncheckedIOException failure;
@@ -51,11 +52,16 @@ public record FileDatabases(Chance chance) implements Databases {
         FileDatabase(Path directory, VersionedRows rows) {
             this.directory = directory;
             this.rows = rows;
+            // Replicas must agree however much each of them has cached.
+            this.buffer = new RowBuffer(
+                    rows.at(Long.MAX_VALUE),
+                    2_000L << Math.floorMod(directory.toString().hashCode() + rows.size(), 6));
         }
 
         @Override
         public ByteString run(Function<WritableRows, ByteString> command) {
-            return command.apply(at(storedVersion + 1));
+            requireOpen();
+            return command.apply(buffer);
         }
 
         @Override
@@ -68,7 +74,8 @@ public record FileDatabases(Chance chance) implements Databases {
             if (failure != null) {
                 throw failure;
             }
-            at(++storedVersion).put(reservedKey, value);
+            buffer.drainTo(at(++storedVersion));
+            at(storedVersion).put(reservedKey, value);
             if (chance.oneIn(200)) {
                 tryFlush();
             }
@@ -142,10 +149,14 @@ public record FileDatabases(Chance chance) implements Databases {
         }
 
         private WritableRows at(long version) {
+            requireOpen();
+            return rows.at(version);
+        }
+
+        private void requireOpen() {
             if (closed) {
                 throw new AssertionError("RocksDB would crash the process, since " + directory + " is closed");
             }
-            return rows.at(version);
         }
     }
 }

@@ -14,6 +14,10 @@ final class VersionedRows {
 
     private final NavigableMap<byte[], Value> rows = new TreeMap<>(Arrays::compareUnsigned);
 
+    int size() {
+        return rows.size();
+    }
+
     /** Reads the writes up to {@code version}, and writes under that version. */
     WritableRows at(long version) {
         return new WritableRows() {
