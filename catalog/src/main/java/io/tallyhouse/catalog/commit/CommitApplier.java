@@ -2,23 +2,23 @@ package io.tallyhouse.catalog.commit;
 
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.files.ColumnSums;
-import io.tallyhouse.catalog.files.Entries;
 import io.tallyhouse.catalog.files.EntryKeys;
+import io.tallyhouse.catalog.files.EntryWriter;
+import io.tallyhouse.catalog.files.LiveFile;
 import io.tallyhouse.catalog.files.Narrowing;
-import io.tallyhouse.catalog.files.Runs;
+import io.tallyhouse.catalog.files.NewFile;
 import io.tallyhouse.catalog.files.StoredEntry;
-import io.tallyhouse.catalog.files.Tail;
 import io.tallyhouse.catalog.retention.Chores;
 import io.tallyhouse.catalog.retention.Expiry;
 import io.tallyhouse.catalog.retention.RenderingRows;
 import io.tallyhouse.catalog.table.DefinitionVersions;
+import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.Schemas;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.proto.CommitHeader;
 import io.tallyhouse.catalog.table.proto.CommitSums;
 import io.tallyhouse.catalog.table.proto.FileChanges;
-import io.tallyhouse.catalog.table.proto.PathRow;
 import io.tallyhouse.catalog.table.proto.SnapshotRow;
 import io.tallyhouse.catalog.table.proto.TableRow;
 import io.tallyhouse.data.deletes.DeleteScope;
@@ -31,6 +31,7 @@ import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.FileTotals;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.PartitionId;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.Totals;
@@ -47,12 +48,13 @@ import org.jspecify.annotations.Nullable;
  * written. New rows carry snapshot ids above the head, so no reader sees them until {@link #publish} moves it.
  */
 public final class CommitApplier {
-    private enum TailUse {
-        /** The commit's files go into the tail. */
+    /** What the commit does with the table's {@link EntryWriter young} files. */
+    private enum YoungFiles {
+        /** Its own files join them. */
         JOIN,
-        /** The commit may take files out of it. */
-        KEEP,
-        /** It is emptied before the first write, so that a commit of many steps or new columns need not know of it. */
+        /** It may remove some, which the statistics then never count. */
+        MAY_REMOVE,
+        /** They are settled before the first write, so that a commit of many steps or new columns need not know of them. */
         SETTLE
     }
 
@@ -63,15 +65,12 @@ public final class CommitApplier {
     private final List<Totals.Builder> added = new ArrayList<>();
     private final List<Totals.Builder> removed = new ArrayList<>();
     private final ColumnSums columns;
-    private final Tail tail;
-    private final TailUse tailUse;
+    private final EntryWriter writer;
+    private final YoungFiles young;
     /** What the checks have read. A staged part is written by a later command, which reads it again. */
-    private final Map<String, Entries.Live> checkedRemovals = new HashMap<>();
+    private final Map<String, LiveFile> checkedRemovals = new HashMap<>();
 
-    /** The removals that will make a run. */
-    private final Map<String, StoredEntry> run = new HashMap<>();
-
-    private CommitApplier(TableEdit table, CommitHeader header, CommitSums sums, TailUse tailUse) {
+    private CommitApplier(TableEdit table, CommitHeader header, CommitSums sums, EntryWriter writer, YoungFiles young) {
         this.table = table;
         this.header = header;
         this.commit = header.getCommit();
@@ -79,17 +78,18 @@ public final class CommitApplier {
         sums.getAddedList().forEach(totals -> added.add(totals.toBuilder()));
         sums.getRemovedList().forEach(totals -> removed.add(totals.toBuilder()));
         this.columns = new ColumnSums(sums.getColumnsList());
-        this.tail = new Tail(table);
-        this.tailUse = tailUse;
+        this.writer = writer;
+        this.young = young;
     }
 
     /** Lands a commit of one part. */
     public static CommitResult whole(TableEdit table, CommitHeader header, FileChanges changes) {
-        TailUse tailUse = Tail.admits(table, header, changes) ? TailUse.JOIN : TailUse.KEEP;
-        if (header.getCommit().hasDefinitionChange()) {
-            tailUse = TailUse.SETTLE;
+        EntryWriter writer = EntryWriter.of(table, header);
+        YoungFiles young = writer.admits(header, changes) ? YoungFiles.JOIN : YoungFiles.MAY_REMOVE;
+        if (header.getCommit().hasDefinitionChange() || writer.mustSettle()) {
+            young = YoungFiles.SETTLE;
         }
-        CommitApplier landing = new CommitApplier(table, header, begin(table, header, tailUse), tailUse);
+        CommitApplier landing = new CommitApplier(table, header, begin(table, header, young), writer, young);
         landing.check(changes);
         landing.checkSums();
         landing.write(changes);
@@ -98,20 +98,20 @@ public final class CommitApplier {
 
     /** Checks the terms of a commit of several parts, and returns the sums to {@link #resume} it with. */
     static CommitSums begin(TableEdit table, CommitHeader header) {
-        return begin(table, header, TailUse.SETTLE);
+        return begin(table, header, YoungFiles.SETTLE);
     }
 
     static CommitApplier resume(TableEdit table, CommitHeader header, CommitSums sums) {
-        return new CommitApplier(table, header, sums, TailUse.SETTLE);
+        return new CommitApplier(table, header, sums, EntryWriter.of(table, header), YoungFiles.SETTLE);
     }
 
-    private static CommitSums begin(TableEdit table, CommitHeader header, TailUse tailUse) {
+    private static CommitSums begin(TableEdit table, CommitHeader header, YoungFiles young) {
         CommitTerms.check(table, header);
         List<Totals> zeroes = Collections.nCopies(header.getCommit().getSnapshotsCount(), Totals.getDefaultInstance());
-        List<ColumnStatistics> columns = switch (tailUse) {
+        List<ColumnStatistics> columns = switch (young) {
             case JOIN -> List.of();
-            case KEEP -> ColumnSums.stored(table);
-            case SETTLE -> ColumnSums.withTail(table).toList();
+            case MAY_REMOVE -> ColumnSums.stored(table);
+            case SETTLE -> ColumnSums.withYoungFiles(table).toList();
         };
         return CommitSums.newBuilder()
                 .addAllAdded(zeroes)
@@ -135,35 +135,30 @@ public final class CommitApplier {
             FileTotals.add(added.get(addition.getStep()), addition.getFile());
             if (addition.hasRemovedInStep()) {
                 FileTotals.add(removed.get(addition.getRemovedInStep()), addition.getFile());
-            } else if (tailUse != TailUse.JOIN) {
+            } else if (young != YoungFiles.JOIN) {
                 columns.add(StoredEntry.of(addition.getFile(), addition.getColumns())
                         .parse());
             }
         }
-        Map<String, Tail.File> young =
-                tailUse == TailUse.KEEP && Runs.suits(commit, part) ? tail.filesForRun(firstSnapshot) : Map.of();
         for (FileChanges.Removal removal : part.getRemovalsList()) {
-            Tail.File found = young.get(removal.getPath());
-            FileEntry file = found == null ? findRemoved(removal.getPath()) : found.sketch();
-            FileTotals.add(removed.get(removal.getStep()), conflicts.checkRemoval(removal.getPath(), file));
-            if (found != null) {
-                run.put(removal.getPath(), found.entry());
-            }
+            FileTotals.add(
+                    removed.get(removal.getStep()),
+                    conflicts.checkRemoval(removal.getPath(), findRemoved(removal.getPath())));
         }
         part.getReferencesList().forEach(conflicts::checkReference);
         conflicts.checkLaterCommits();
     }
 
     private @Nullable FileEntry findRemoved(String path) {
-        Entries.Live live = Entries.findLive(table, path);
+        LiveFile live = LiveFile.find(table, path);
         if (live == null) {
             return null;
         }
         checkedRemovals.put(path, live);
-        if (tailUse == TailUse.SETTLE || !tail.holds(live.file())) {
-            columns.subtract(live.file());
+        if (young == YoungFiles.SETTLE || !writer.isYoung(live.entry())) {
+            columns.subtract(live.entry().parse());
         }
-        return live.file();
+        return live.sketch();
     }
 
     /** The last check, once every part has been counted. */
@@ -179,58 +174,43 @@ public final class CommitApplier {
     }
 
     void write(FileChanges part) {
-        if (tailUse == TailUse.SETTLE) {
-            tail.settleAll();
+        if (young == YoungFiles.SETTLE) {
+            writer.settle();
         }
-        writeRemovals(part.getRemovalsList());
-        for (FileChanges.Addition addition : part.getAdditionsList()) {
-            FileEntry file = entryFor(addition);
-            StoredEntry entry = StoredEntry.of(file, addition.getColumns());
-            PathRow.Builder object = addition.getRevived()
-                    ? Objects.requireNonNull(table.path(file.getPath())).toBuilder()
-                    : PathRow.newBuilder().setWriteId(file.getWriteId()).setWrittenWallMs(addition.getWrittenWallMs());
-            Entries.add(table, entry, file.getPath(), object);
-            if (tailUse == TailUse.JOIN) {
-                tail.add(entry, addition.getWrittenWallMs());
-            } else {
-                Entries.index(table, entry.key());
-            }
-            if (addition.hasRemovedInStep()) {
-                Entries.remove(table, entry.parse(), firstSnapshot + addition.getRemovedInStep());
-            }
-            if (file.getKind() == FileKind.POSITION_DELETES) {
-                noteRowsLeaving(entry.key(), addition.getStep());
-            }
-            if (addition.getRevived()) {
-                table.row.setLastUndelete(file.getAddedSnapshot());
-            }
+        List<StoredEntry> removals = new ArrayList<>(part.getRemovalsCount());
+        part.getRemovalsList().forEach(removal -> removals.add(removing(removal)));
+        List<NewFile> additions = new ArrayList<>(part.getAdditionsCount());
+        part.getAdditionsList().forEach(addition -> additions.add(adding(addition)));
+        if (young == YoungFiles.JOIN) {
+            writer.addYoung(additions);
+        } else if (commit.getSnapshotsCount() > 0) {
+            writer.write(removals, additions, columns);
         }
     }
 
-    private void writeRemovals(List<FileChanges.Removal> removals) {
-        List<byte[]> fromTail = new ArrayList<>();
-        for (FileChanges.Removal removal : removals) {
-            StoredEntry young = run.get(removal.getPath());
-            if (young != null) {
-                fromTail.add(young.key());
-                noteRowsLeaving(young.key(), removal.getStep());
-                continue;
-            }
-            Entries.Live live = Objects.requireNonNullElseGet(
-                    checkedRemovals.get(removal.getPath()), () -> Entries.findLive(table, removal.getPath()));
-            if (tail.holds(live.file())) {
-                fromTail.add(EntryKeys.of(live.file()));
-                Entries.index(table, fromTail.getLast());
-            }
-            Entries.remove(table, live, firstSnapshot + removal.getStep());
-            if (live.file().getKind() == FileKind.DATA) {
-                noteRowsLeaving(EntryKeys.of(live.file()), removal.getStep());
-            }
+    private NewFile adding(FileChanges.Addition addition) {
+        FileEntry file = entryFor(addition);
+        StoredEntry entry = StoredEntry.of(file, addition.getColumns());
+        if (addition.hasRemovedInStep()) {
+            entry = entry.removedBy(firstSnapshot + addition.getRemovedInStep());
         }
-        if (!run.isEmpty()) {
-            Runs.make(table, run.values(), firstSnapshot);
+        if (file.getKind() == FileKind.POSITION_DELETES) {
+            noteRowsLeaving(entry.key(), addition.getStep());
         }
-        tail.drop(fromTail);
+        if (!addition.getRevived()) {
+            return NewFile.uploaded(entry, file, addition.getWrittenWallMs(), table.now.index());
+        }
+        table.row.setLastUndelete(file.getAddedSnapshot());
+        return NewFile.another(entry, file.getPath(), Objects.requireNonNull(table.path(file.getPath())).toBuilder());
+    }
+
+    private StoredEntry removing(FileChanges.Removal removal) {
+        LiveFile live = Objects.requireNonNullElseGet(
+                checkedRemovals.get(removal.getPath()), () -> LiveFile.find(table, removal.getPath()));
+        if (live.sketch().getKind() == FileKind.DATA) {
+            noteRowsLeaving(live.entry().key(), removal.getStep());
+        }
+        return live.entry().removedBy(firstSnapshot + removal.getStep());
     }
 
     /** An equality delete for the entry's partition would miss the rows that go on in another spec or partition. */
@@ -264,7 +244,7 @@ public final class CommitApplier {
         commit.getRenderingsList().forEach(draft -> RenderingRows.write(table, draft));
         Expiry.raiseFloor(table, Math.min(commit.getRaiseFloorTo(), table.head().getSnapshotId()));
         Expiry.afterCommit(table);
-        tail.afterCommit();
+        writer.finish();
         Chores.planCompaction(table);
         return CommitResult.newBuilder()
                 .setSnapshotId(table.head().getSnapshotId())
@@ -309,7 +289,7 @@ public final class CommitApplier {
             row.setPreviousEdit(table.row.getLastEdit());
             table.row.setLastEdit(snapshot.getId());
         }
-        table.put(table.key(RowKind.SNAPSHOT).addLong(snapshot.getId()), row.build());
+        writer.writeSnapshot(row.build());
         head.setSnapshotId(snapshot.getId())
                 .setAlias(snapshot.getAlias())
                 .setTotals(snapshot.getTotals())
@@ -330,7 +310,7 @@ public final class CommitApplier {
             return false;
         }
         List<FileEntry> deletes = checkedRemovals.values().stream()
-                .map(Entries.Live::file)
+                .map(LiveFile::sketch)
                 .filter(file -> file.getKind() != FileKind.DATA)
                 .toList();
         return deletes.size() == removes.getDeleteFiles()
@@ -339,7 +319,13 @@ public final class CommitApplier {
                         .filter(file -> !checkedRemovals.containsKey(file.getReferencedPath()))
                         .map(DeleteScope::partitionOf)
                         .distinct()
-                        .noneMatch(partition -> Entries.hasLiveData(table, partition));
+                        .noneMatch(this::hasLiveData);
+    }
+
+    /** All unpartitioned specs count as one partition. The commit has sealed the open chunk by now. */
+    private boolean hasLiveData(PartitionId partition) {
+        Key files = EntryKeys.partition(EntryKeys.DATA, partition.getSpecId(), partition.getPartition());
+        return !table.take(table.key(RowKind.LIVE).add(files.bytes()), 1).isEmpty();
     }
 
     private int schemaAfterwards() {

@@ -1,16 +1,17 @@
 package io.tallyhouse.catalog.commit;
 
+import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.CommandRules;
-import io.tallyhouse.catalog.files.Entries;
+import io.tallyhouse.catalog.files.ChangeCursor;
 import io.tallyhouse.catalog.files.EntryKeys;
 import io.tallyhouse.catalog.files.EntrySketch;
 import io.tallyhouse.catalog.files.FileChoice;
-import io.tallyhouse.catalog.table.RowKind;
-import io.tallyhouse.catalog.table.ScannedRow;
+import io.tallyhouse.catalog.files.StoredEntry;
 import io.tallyhouse.catalog.table.SnapshotHistory;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.Upgrades;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.EditCheck;
 import io.tallyhouse.model.catalog.Operation;
@@ -75,26 +76,25 @@ public final class Edits {
                 edit > afterSnapshot;
                 edit = SnapshotHistory.row(table, edit).getPreviousEdit()) {
             // The entries that an edit removed last only as long as the snapshot before it.
-            if (edit <= table.head().getFloor()) {
+            if (edit <= table.head().getFloor() || ++steps >= maxSteps) {
                 return true;
             }
-            steps++;
-            for (RowKind index : List.of(RowKind.ADDITION, RowKind.REMOVAL)) {
-                byte[] from = table.key(index).addLong(edit).bytes();
-                List<ScannedRow> rows =
-                        table.take(from, table.key(index).addLong(edit).end(), Math.max(1, maxSteps - steps));
-                steps += rows.size();
-                if (steps >= maxSteps || rows.stream().anyMatch(row -> wants(table, read, row.value()))) {
-                    return true;
+            for (ChangeScan.Direction direction : List.of(ChangeScan.Direction.ADDED, ChangeScan.Direction.REMOVED)) {
+                try (ChangeCursor changes = new ChangeCursor(table, direction, Longs.toByteArray(edit), edit)) {
+                    for (ChangeCursor.Change change = changes.next(); change != null; change = changes.next()) {
+                        if (++steps >= maxSteps || wants(read, change.entry())) {
+                            return true;
+                        }
+                    }
                 }
             }
         }
         return false;
     }
 
-    private static boolean wants(TableView table, FileChoice read, byte[] entryKey) {
-        return read.skip(EntryKeys.partitionPrefix(entryKey)) == null
-                && read.wants(EntrySketch.of(Entries.byKey(table, entryKey), read.fieldIds()));
+    private static boolean wants(FileChoice read, StoredEntry entry) {
+        return read.skip(EntryKeys.partitionPrefix(entry.key())) == null
+                && read.wants(EntrySketch.of(entry.encoded(), read.fieldIds()));
     }
 
     private static void requireSnapshot(TableView table, long snapshotId) {

@@ -4,15 +4,15 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.files.ChangeCursor;
-import io.tallyhouse.catalog.files.Entries;
+import io.tallyhouse.catalog.files.Chunk;
 import io.tallyhouse.catalog.files.EntryKeys;
 import io.tallyhouse.catalog.files.KnownObjects;
+import io.tallyhouse.catalog.files.LiveFile;
+import io.tallyhouse.catalog.files.StoredEntry;
 import io.tallyhouse.catalog.retention.Leases;
 import io.tallyhouse.catalog.table.DefinitionVersions;
 import io.tallyhouse.catalog.table.RowKind;
-import io.tallyhouse.catalog.table.ScannedRow;
 import io.tallyhouse.catalog.table.SnapshotHistory;
-import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.Upgrades;
 import io.tallyhouse.catalog.table.proto.CommitHeader;
@@ -26,6 +26,8 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.PartitionId;
+import io.tallyhouse.replication.Rows;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,7 +71,7 @@ final class FileConflicts {
         FileEntry file = addition.getFile();
         PathRow known = table.path(file.getPath());
         if (addition.getRevived()) {
-            if (known == null || Entries.isLive(table, known) || KnownObjects.isDoomed(table, known)) {
+            if (known == null || LiveFile.find(table, file.getPath()) != null || KnownObjects.isDoomed(table, known)) {
                 throw Failure.CONFLICT.because("file '%s' can no longer be restored".formatted(file.getPath()));
             }
             return;
@@ -121,8 +123,8 @@ final class FileConflicts {
     }
 
     void checkReference(FileChanges.Reference reference) {
-        Entries.Live live = Entries.findLive(table, reference.getPath());
-        FileEntry file = requireLive(reference.getPath(), live == null ? null : live.file(), "delete rows from");
+        LiveFile live = LiveFile.find(table, reference.getPath());
+        FileEntry file = requireLive(reference.getPath(), live == null ? null : live.sketch(), "delete rows from");
         if (file.getKind() != FileKind.DATA || !partitionOf(file).equals(reference.getPartition())) {
             throw Failure.INVALID.because("position deletes name '%s', which is not a data file in their partition"
                     .formatted(file.getPath()));
@@ -183,9 +185,9 @@ final class FileConflicts {
                 table.head().getSnapshotId())) {
             for (ChangeCursor.Change removal = removals.next(); removal != null; removal = removals.next()) {
                 countLater(1);
-                if (EntryKeys.addedSnapshot(removal.entryKey()) <= readSnapshot
-                        && blindlyDeleted.contains(
-                                ByteString.copyFrom(EntryKeys.partitionPrefix(removal.entryKey())))) {
+                if (removal.entry().addedSnapshot() <= readSnapshot
+                        && blindlyDeleted.contains(ByteString.copyFrom(
+                                EntryKeys.partitionPrefix(removal.entry().key())))) {
                     throw conflict("a file that its position deletes may name was removed");
                 }
             }
@@ -198,8 +200,8 @@ final class FileConflicts {
                 .bytes();
         byte[] from =
                 table.key(RowKind.LIVE).add(prefix).addLong(readSnapshot + 1).bytes();
-        for (ScannedRow row : later(from, table.key(RowKind.LIVE).add(prefix).end())) {
-            FileEntry deletes = StoredMessages.parse(FileEntry.parser(), row.value());
+        for (StoredEntry entry : later(from, table.key(RowKind.LIVE).add(prefix).end())) {
+            FileEntry deletes = entry.sketch();
             boolean lost;
             if (deletes.getKind() == FileKind.EQUALITY_DELETES) {
                 lost = !stillApplies(deletes);
@@ -221,10 +223,18 @@ final class FileConflicts {
                         || header.getAddedDataSpecsList().equals(List.of(equalityDeletes.getSpecId())));
     }
 
-    private List<ScannedRow> later(byte[] from, byte[] to) {
-        List<ScannedRow> rows = table.take(from, to, MAX_LATER_CHANGES + 1 - laterChanges);
-        countLater(rows.size());
-        return rows;
+    private List<StoredEntry> later(byte[] from, byte[] to) {
+        List<StoredEntry> files = new ArrayList<>();
+        try (Rows.Cursor rows = table.scan(from, to)) {
+            for (; rows.valid(); rows.next()) {
+                List<StoredEntry> more = Chunk.liveAt(rows).live().stream()
+                        .filter(entry -> entry.addedSnapshot() > readSnapshot)
+                        .toList();
+                countLater(more.size());
+                files.addAll(more);
+            }
+        }
+        return files;
     }
 
     private void countLater(int changes) {

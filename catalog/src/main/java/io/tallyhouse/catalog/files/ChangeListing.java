@@ -27,7 +27,7 @@ public final class ChangeListing {
         try (ChangeCursor changes = new ChangeCursor(table, scan.getDirection(), from, through)) {
             ChangeCursor.Change change = changes.next();
             for (; change != null && budget.hasRoom(); change = changes.next()) {
-                ByteString file = change.entry().get();
+                ByteString file = change.entry().listed();
                 page.addFiles(scan.getWithoutStatistics() ? EntrySketch.withoutStatistics(file) : file);
                 budget.take(file.size());
             }

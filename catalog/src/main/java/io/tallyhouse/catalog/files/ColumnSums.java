@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.files;
 
+import io.tallyhouse.catalog.legacy.Tail;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
@@ -34,10 +35,11 @@ public final class ColumnSums {
         return statistics == null ? List.of() : statistics.getColumnsList();
     }
 
-    /** The stored row leaves the tail's files out. */
-    public static ColumnSums withTail(TableView table) {
+    /** The stored row leaves {@link EntryWriter young} files out. */
+    public static ColumnSums withYoungFiles(TableView table) {
         ColumnSums sums = new ColumnSums(stored(table));
         Tail.read(table, 0, Long.MAX_VALUE).forEach(entry -> sums.add(entry.parse()));
+        table.openChunk.entries(0, Long.MAX_VALUE).forEach(entry -> sums.add(entry.parse()));
         return sums;
     }
 

@@ -1,159 +1,125 @@
 package io.tallyhouse.catalog.files;
 
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.catalog.legacy.Runs;
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
+import io.tallyhouse.catalog.table.ScannedRow;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.replication.Rows;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Walks a table's live entries in key order, with the removed ones merged in if the snapshot may hold any. */
+/** Walks in key order the entries that a snapshot may hold. Some of them may have been added later, or removed earlier. */
 final class EntryCursor implements AutoCloseable {
-    private abstract static class Source {
-        /** Null at the end. */
-        byte @Nullable [] entryKey;
+    /** Up to this many chunks that have lost files since the snapshot are read by their keys, and no other removed ones. */
+    private static final int MAX_NAMED_CHUNKS = 128;
 
-        abstract ByteString entry();
+    private final TableView table;
+    private final List<Rows.Cursor> scans = new ArrayList<>();
+    private final List<EntrySource> sources = new ArrayList<>();
+    private EntrySource first;
 
-        abstract void next();
-
-        /** Moves to a key beyond its own. */
-        abstract void seek(byte[] target);
-
-        void close() {}
-
-        final boolean isBefore(byte @Nullable [] other) {
-            return entryKey != null && (other == null || Arrays.compareUnsigned(entryKey, other) < 0);
-        }
-    }
-
-    private static final class Range extends Source {
-        private final byte[] prefix;
-        private final Rows.Cursor rows;
-
-        Range(TableView table, RowKind kind, byte[] from) {
-            prefix = table.key(kind).bytes();
-            rows = table.scan(table.key(kind).add(from).bytes(), table.key(kind).end());
-            load();
-        }
-
-        @Override
-        ByteString entry() {
-            return UnsafeByteOperations.unsafeWrap(rows.value());
-        }
-
-        @Override
-        void next() {
-            rows.next();
-            load();
-        }
-
-        @Override
-        void seek(byte[] target) {
-            rows.seek(Bytes.concat(prefix, target));
-            load();
-        }
-
-        @Override
-        void close() {
-            rows.close();
-        }
-
-        private void load() {
-            entryKey = rows.valid() ? Key.tail(rows.key(), prefix.length) : null;
-        }
-    }
-
-    private static final class InRuns extends Source {
-        private final Queue<StoredEntry> entries;
-
-        InRuns(List<StoredEntry> sorted, byte[] from) {
-            entries = new ArrayDeque<>(sorted);
-            load();
-            seek(from);
-        }
-
-        @Override
-        ByteString entry() {
-            return entries.element().encoded();
-        }
-
-        @Override
-        void next() {
-            entries.remove();
-            load();
-        }
-
-        @Override
-        void seek(byte[] target) {
-            while (isBefore(target)) {
-                next();
-            }
-        }
-
-        private void load() {
-            entryKey = entries.isEmpty() ? null : entries.element().key();
-        }
-    }
-
-    private final List<Source> sources = new ArrayList<>();
-    private Source current;
-
-    EntryCursor(TableView table, long snapshotId, byte[] from) {
-        sources.add(new Range(table, RowKind.LIVE, from));
+    /** @param dataAddedAfter it may leave out the data files up to this snapshot */
+    EntryCursor(TableView table, long snapshotId, long dataAddedAfter, byte[] from) {
+        this.table = table;
+        first = scanning(RowKind.LIVE, from);
+        sources.add(first);
+        sources.add(EntrySource.of(table.openChunk.entries(dataAddedAfter, snapshotId), from));
         if (table.row.getLastRemoval() > snapshotId) {
-            sources.add(new Range(table, RowKind.REMOVED, from));
-            sources.add(new InRuns(Runs.filesOf(table, snapshotId), from));
+            sources.add(removedAfter(snapshotId, from));
+            sources.add(EntrySource.of(Runs.filesOf(table, snapshotId), from));
         }
-        current = first(sources);
+        findFirst();
     }
 
     /** Null at the end. */
-    byte @Nullable [] entryKey() {
-        return current.entryKey;
-    }
-
-    ByteString encodedEntry() {
-        return current.entry();
-    }
-
-    boolean isLive() {
-        return current.equals(sources.getFirst());
+    @Nullable
+    StoredEntry entry() {
+        return first.current();
     }
 
     void next() {
-        current.next();
-        current = first(sources);
+        first.next();
+        findFirst();
     }
 
     void seek(byte[] entryKey) {
-        for (Source source : sources) {
+        for (EntrySource source : sources) {
             if (source.isBefore(entryKey)) {
                 source.seek(entryKey);
             }
         }
-        current = first(sources);
+        findFirst();
+    }
+
+    /** Passes over the rest of the entry's chunk if its bounds fail the test, and says how many entries that was. */
+    int skipChunkUnless(Predicate<ByteString> mayMatch) {
+        int skipped = first.skipChunkUnless(mayMatch);
+        findFirst();
+        return skipped;
     }
 
     @Override
     public void close() {
-        sources.forEach(Source::close);
+        scans.forEach(Rows.Cursor::close);
     }
 
-    private static Source first(List<Source> sources) {
-        Source first = sources.getFirst();
-        for (Source source : sources.subList(1, sources.size())) {
-            if (source.isBefore(first.entryKey)) {
+    private EntrySource scanning(RowKind kind, byte[] from) {
+        Rows.Cursor rows =
+                table.scan(table.key(kind).add(from).bytes(), table.key(kind).end());
+        scans.add(rows);
+        return EntrySource.ofChunks(
+                key -> {
+                    byte[] wanted = table.key(kind).add(key).bytes();
+                    // It is mostly the next row, and a step is far cheaper than a seek.
+                    if (rows.valid() && Arrays.compareUnsigned(rows.key(), wanted) < 0) {
+                        rows.next();
+                        rows.seek(wanted);
+                    }
+                    return rows.valid()
+                            ? Chunk.decode(kind, Key.tail(rows.key(), Key.TABLE_PREFIX_BYTES), rows.value())
+                            : null;
+                },
+                from);
+    }
+
+    private EntrySource removedAfter(long snapshotId, byte[] from) {
+        List<ScannedRow> removals = table.take(
+                table.key(RowKind.REMOVAL).addLong(snapshotId + 1).bytes(),
+                table.key(RowKind.REMOVAL).end(),
+                MAX_NAMED_CHUNKS + 1);
+        if (removals.size() > MAX_NAMED_CHUNKS) {
+            return scanning(RowKind.REMOVED, from);
+        }
+        NavigableSet<byte[]> chunkKeys = new TreeSet<>(Arrays::compareUnsigned);
+        removals.forEach(removal -> chunkKeys.add(removal.value()));
+        return EntrySource.ofChunks(key -> firstRemoved(chunkKeys.tailSet(key)), from);
+    }
+
+    /** The others still have live files, so the scan of those finds them. */
+    private @Nullable Chunk firstRemoved(Set<byte[]> chunkKeys) {
+        for (byte[] chunkKey : chunkKeys) {
+            Chunk chunk = table.chunks.get(RowKind.REMOVED, chunkKey);
+            if (chunk != null) {
+                return chunk;
+            }
+        }
+        return null;
+    }
+
+    private void findFirst() {
+        for (EntrySource source : sources) {
+            StoredEntry least = first.current();
+            if (least == null || source.isBefore(least.key())) {
                 first = source;
             }
         }
-        return first;
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -54,12 +55,25 @@ public final class EntryKeys {
         return Key.tail(entryKey, entryKey.length - ORIGIN_BYTES);
     }
 
-    static int compareOrigins(byte[] left, byte[] right) {
+    static int ordinal(byte[] entryKey) {
+        return Key.intAt(entryKey, entryKey.length - Integer.BYTES);
+    }
+
+    /** The key of another file in the same partition. */
+    static byte[] withOrigin(byte[] entryKey, long addedSnapshot, int ordinal) {
+        byte[] other = entryKey.clone();
+        ByteBuffer.wrap(other, other.length - ORIGIN_BYTES, ORIGIN_BYTES)
+                .putLong(addedSnapshot)
+                .putInt(ordinal);
+        return other;
+    }
+
+    public static int compareOrigins(byte[] left, byte[] right) {
         return Arrays.compareUnsigned(
                 left, left.length - ORIGIN_BYTES, left.length, right, right.length - ORIGIN_BYTES, right.length);
     }
 
-    static byte[] partitionPrefix(FileEntry file) {
+    public static byte[] partitionPrefix(FileEntry file) {
         return partition(file).bytes();
     }
 

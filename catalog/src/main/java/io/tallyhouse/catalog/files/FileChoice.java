@@ -24,6 +24,11 @@ public interface FileChoice {
         return Set.of();
     }
 
+    /** @param bounds an {@link EntrySketch} of {@link ChunkBounds} */
+    default boolean mayWantAny(FileEntry bounds) {
+        return true;
+    }
+
     /** @param file an {@link EntrySketch} */
     boolean wants(FileEntry file);
 }

@@ -2,12 +2,12 @@ package io.tallyhouse.catalog.files;
 
 import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.commit.TryAgain;
-import io.tallyhouse.catalog.retention.DoomedRuns;
+import io.tallyhouse.catalog.legacy.Runs;
+import io.tallyhouse.catalog.retention.DoomedBatches;
 import io.tallyhouse.catalog.retention.DueQueues;
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.ScannedRow;
-import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.ObjectWrite;
@@ -18,10 +18,15 @@ import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.RenderedObjects;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** The table's record of each object, from the checks that admit it until it is doomed, deleted and forgotten. */
 public final class KnownObjects {
+    private static final long MAX_CHUNK_BYTES_A_PAGE = 16 << 20;
+
     private KnownObjects() {}
 
     /** Refuses an object that was seen in the store but that the collector may have taken since. */
@@ -42,25 +47,34 @@ public final class KnownObjects {
         if (object.getKnownAtIndex() == 0) {
             object.setKnownAtIndex(table.now.index());
         }
-        table.put(table.key(RowKind.PATH).add(path), object.build());
+        table.paths.put(table, path, object.build());
     }
 
-    /** A run is doomed without a word to its files' rows, which then name an entry that is nowhere. */
+    /** A batch is doomed without a word to its files' rows, which then name an entry that is nowhere. */
     public static boolean isDoomed(TableView table, PathRow object) {
-        return object.getDoomed()
-                || (table.row.getDoomedRuns() > 0
-                        && !object.getLiveEntry().isEmpty()
-                        && !Entries.isLive(table, object)
-                        && !Runs.holds(table, object.getLiveEntry().toByteArray()));
+        if (table.row.getDoomedBatches() == 0 || object.getLiveEntry().isEmpty()) {
+            return object.getDoomed();
+        }
+        byte[] entryKey = object.getLiveEntry().toByteArray();
+        return !table.openChunk.covers(EntryKeys.addedSnapshot(entryKey))
+                && !table.chunks.holds(entryKey)
+                && !Runs.holds(table, entryKey);
     }
 
-    /** One of the entries that name the object is gone. */
-    static void dropEntry(TableEdit table, String path, PathRow object) {
+    /** One of the entries that name an object is gone. */
+    public static void dropEntry(TableEdit table, StoredEntry entry) {
+        String path = entry.sketch().getPath();
+        PathRow object = Objects.requireNonNull(table.path(path));
         if (object.getEntries() == 1) {
             doom(table, path, object);
-        } else {
-            put(table, path, object.toBuilder().setEntries(object.getEntries() - 1));
+            return;
         }
+        PathRow.Builder rest = object.toBuilder().setEntries(object.getEntries() - 1);
+        // Naming an entry that is nowhere would make it look doomed.
+        put(
+                table,
+                path,
+                Arrays.equals(object.getLiveEntry().toByteArray(), entry.key()) ? rest.clearLiveEntry() : rest);
     }
 
     public static void doom(TableEdit table, String path, PathRow object) {
@@ -78,7 +92,7 @@ public final class KnownObjects {
 
     /** The next objects to delete. */
     public static List<ObjectWrite> doomed(TableView table, int limit) {
-        List<ObjectWrite> objects = DoomedRuns.first(table, PageBudget.cap(limit));
+        List<ObjectWrite> objects = DoomedBatches.first(table, PageBudget.cap(limit));
         long others = Math.min(PageBudget.cap(limit), table.row.getDoomedObjects()) - objects.size();
         if (others > 0) {
             objects.addAll(doomedAlone(table, (int) others));
@@ -96,14 +110,15 @@ public final class KnownObjects {
             rows.addAll(table.take(all.bytes(), resume, count - rows.size()));
         }
         return rows.stream()
-                .map(row -> describe(row, Longs.fromByteArray(row.value()), true))
+                .map(row ->
+                        describe(Key.textAt(row.key(), Key.TABLE_PREFIX_BYTES), Longs.fromByteArray(row.value()), true))
                 .toList();
     }
 
     /** @param last the collector's turn ends here; until then the table stays lent to it */
     public static void forget(TableEdit table, List<ObjectWrite> deleted, boolean last) {
         TableRow.Builder row = table.row;
-        for (ObjectWrite each : DoomedRuns.forget(table, deleted)) {
+        for (ObjectWrite each : DoomedBatches.forget(table, deleted)) {
             PathRow object = table.path(each.getPath());
             // A late message must not take the row of a newer upload to the same path.
             if (object != null && object.getDoomed() && object.getWriteId() == each.getWriteId()) {
@@ -127,7 +142,7 @@ public final class KnownObjects {
     /** The times may be later than the object's own, which can only cost some commit a second check. */
     public static void forgetPath(TableEdit table, String path, long writtenWallMs, long knownAtIndex) {
         TableRow.Builder row = table.row;
-        table.delete(table.key(RowKind.PATH).add(path));
+        table.paths.delete(table, path);
         row.setDoomedObjects(row.getDoomedObjects() - 1)
                 .setForgotKnownAtIndex(Math.max(row.getForgotKnownAtIndex(), knownAtIndex));
         if (isOurs(path)) {
@@ -137,12 +152,14 @@ public final class KnownObjects {
         }
     }
 
+    /** Only an empty page is the last. */
     public static List<ObjectWrite> page(TableView table, String afterPath, int limit) {
-        byte[] from = table.key(RowKind.PATH).add(afterPath).addByte(0).bytes();
         List<ObjectWrite> objects = new ArrayList<>();
-        for (ScannedRow row : table.take(from, table.key(RowKind.PATH).end(), PageBudget.cap(limit))) {
-            PathRow object = StoredMessages.parse(PathRow.parser(), row.value());
-            objects.add(describe(row, object.getWriteId(), isDoomed(table, object)));
+        for (Map.Entry<String, PathRow> known : table.paths.page(afterPath, PageBudget.cap(limit))) {
+            objects.add(describe(known.getKey(), known.getValue().getWriteId(), isDoomed(table, known.getValue())));
+            if (table.chunks.bytesRead() > MAX_CHUNK_BYTES_A_PAGE) {
+                break;
+            }
         }
         return objects;
     }
@@ -158,13 +175,13 @@ public final class KnownObjects {
      * Our own objects can be written and forgotten within seconds, and would make every slower writer's files look
      * doubtful. Judging them apart is safe whoever wrote them, since a path is always on the same side.
      */
-    static boolean isOurs(String path) {
+    public static boolean isOurs(String path) {
         return path.startsWith(TablePaths.COMPACTED) || path.startsWith(RenderedObjects.DIRECTORY);
     }
 
-    private static ObjectWrite describe(ScannedRow row, long writeId, boolean doomed) {
+    private static ObjectWrite describe(String path, long writeId, boolean doomed) {
         return ObjectWrite.newBuilder()
-                .setPath(Key.textAt(row.key(), Key.TABLE_PREFIX_BYTES))
+                .setPath(path)
                 .setWriteId(writeId)
                 .setDoomed(doomed)
                 .build();

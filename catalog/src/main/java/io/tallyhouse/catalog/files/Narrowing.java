@@ -4,16 +4,14 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.retention.StepBudget;
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
-import io.tallyhouse.catalog.table.ScannedRow;
-import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.model.catalog.ColumnStatistics;
-import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableStatistics;
+import io.tallyhouse.replication.Rows;
 import java.util.List;
 import java.util.Objects;
 
@@ -56,7 +54,7 @@ public final class Narrowing {
 
     /** Bounds that hold every live file's, also during a walk. */
     public static List<ColumnStatistics> shown(TableView table) {
-        ColumnSums sums = ColumnSums.withTail(table);
+        ColumnSums sums = ColumnSums.withYoungFiles(table);
         if (!table.row.getNarrowingKey().isEmpty()) {
             sums.widen(table.require(table.key(RowKind.WIDE_STATISTICS), TableStatistics.parser())
                     .getColumnsList());
@@ -78,23 +76,26 @@ public final class Narrowing {
     }
 
     private static void walk(TableEdit table, StepBudget budget) {
-        int limit = budget.filesLeft();
-        List<ScannedRow> rows = table.take(
-                table.row.getNarrowingKey().toByteArray(),
-                table.key(RowKind.LIVE).end(),
-                limit + 1);
         ColumnSums sums = new ColumnSums(ColumnSums.stored(table));
-        rows.stream()
-                .map(row -> StoredMessages.parse(FileEntry.parser(), row.value()))
-                .filter(file -> file.getKind() == FileKind.DATA)
-                .forEach(sums::widen);
-        sums.store(table);
-        budget.spend(rows.size() * StepBudget.FILE);
-        if (rows.size() > limit) {
-            table.row.setNarrowingKey(ByteString.copyFrom(rows.getLast().key()));
-        } else {
-            table.row.clearNarrowingKey();
-            table.delete(table.key(RowKind.WIDE_STATISTICS));
+        try (Rows.Cursor rows = table.scan(
+                table.row.getNarrowingKey().toByteArray(),
+                table.key(RowKind.LIVE).end())) {
+            for (; rows.valid() && !budget.isSpent(); rows.next()) {
+                List<StoredEntry> files = Chunk.liveAt(rows).live();
+                files.stream()
+                        .map(StoredEntry::parse)
+                        .filter(file -> file.getKind() == FileKind.DATA)
+                        .forEach(sums::widen);
+                budget.spend(StepBudget.FILE + files.size() - 1);
+            }
+            if (rows.valid()) {
+                budget.spend(StepBudget.FILE);
+                table.row.setNarrowingKey(ByteString.copyFrom(rows.key()));
+            } else {
+                table.row.clearNarrowingKey();
+                table.delete(table.key(RowKind.WIDE_STATISTICS));
+            }
         }
+        sums.store(table);
     }
 }

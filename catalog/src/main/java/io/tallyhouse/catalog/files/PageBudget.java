@@ -42,7 +42,7 @@ public final class PageBudget {
         bytes -= itemBytes;
     }
 
-    void skip() {
-        skips--;
+    void skip(int files) {
+        skips -= files;
     }
 }

@@ -73,6 +73,11 @@ final class RowFilter implements FileChoice {
         return filter.fieldIds();
     }
 
+    @Override
+    public boolean mayWantAny(FileEntry bounds) {
+        return byStatistics.test(bounds);
+    }
+
     /** A delete file's bounds do not describe the rows that it deletes, so only its partition can rule it out. */
     @Override
     public boolean wants(FileEntry file) {

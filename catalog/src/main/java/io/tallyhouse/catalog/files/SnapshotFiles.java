@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.SchemaParser;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +46,8 @@ public final class SnapshotFiles {
             choices.add(new OnePartition(scan.getPartition()));
         }
         rowFilter(table, scan).ifPresent(choices::add);
-        try (EntryCursor cursor =
-                new EntryCursor(table, snapshotId, token.length == 0 ? token : Key.tail(token, Long.BYTES))) {
+        try (EntryCursor cursor = new EntryCursor(
+                table, snapshotId, scan.getDataAddedAfter(), token.length == 0 ? token : Key.tail(token, Long.BYTES))) {
             return fill(cursor, snapshotId, scan, choices);
         }
     }
@@ -67,11 +68,11 @@ public final class SnapshotFiles {
                 choices.stream().flatMap(choice -> choice.fieldIds().stream()).collect(Collectors.toSet());
         byte[] wantedPartition = null;
         List<FileChoice> undecided = choices;
-        byte[] entryKey = cursor.entryKey();
-        for (; entryKey != null && budget.hasRoom(); entryKey = cursor.entryKey()) {
-            byte[] partition = EntryKeys.partitionPrefix(entryKey);
+        StoredEntry entry = cursor.entry();
+        for (; entry != null && budget.hasRoom(); entry = cursor.entry()) {
+            byte[] partition = EntryKeys.partitionPrefix(entry.key());
             byte[] skipTo = Arrays.equals(partition, wantedPartition) ? null : skip(choices, partition);
-            long added = EntryKeys.addedSnapshot(entryKey);
+            long added = entry.addedSnapshot();
             if (skipTo == null && added > snapshotId) {
                 skipTo = Key.after(partition);
             } else if (skipTo == null
@@ -83,7 +84,7 @@ public final class SnapshotFiles {
                         .end();
             }
             if (skipTo != null) {
-                budget.skip();
+                budget.skip(1);
                 cursor.seek(skipTo);
                 continue;
             }
@@ -93,26 +94,41 @@ public final class SnapshotFiles {
                         .filter(choice -> !choice.wantsAll(partition))
                         .toList();
             }
-            ByteString file = cursor.encodedEntry();
-            if ((cursor.isLive() && undecided.isEmpty())
-                    || isWanted(EntrySketch.of(file, fieldIds), snapshotId, undecided)) {
+            int pruned = undecided.isEmpty() ? 0 : cursor.skipChunkUnless(mayWantAny(undecided, fieldIds));
+            if (pruned > 0) {
+                budget.skip(pruned);
+                continue;
+            }
+            if (isWanted(entry, snapshotId, undecided, fieldIds)) {
+                ByteString file = entry.listed();
                 page.addFiles(scan.getWithoutStatistics() ? EntrySketch.withoutStatistics(file) : file);
                 budget.take(file.size());
             } else {
-                budget.skip();
+                budget.skip(1);
             }
             cursor.next();
         }
-        if (entryKey != null) {
+        if (entry != null) {
             page.setNextPageToken(ByteString.copyFrom(
-                    new Key().addLong(snapshotId).add(entryKey).bytes()));
+                    new Key().addLong(snapshotId).add(entry.key()).bytes()));
         }
         return page.build();
     }
 
-    private static boolean isWanted(FileEntry file, long snapshotId, List<FileChoice> choices) {
-        return (file.getRemovedSnapshot() == 0 || file.getRemovedSnapshot() > snapshotId)
-                && choices.stream().allMatch(choice -> choice.wants(file));
+    private static Predicate<ByteString> mayWantAny(List<FileChoice> choices, Set<Integer> fieldIds) {
+        return bounds -> choices.stream().allMatch(choice -> choice.mayWantAny(EntrySketch.of(bounds, fieldIds)));
+    }
+
+    private static boolean isWanted(
+            StoredEntry entry, long snapshotId, List<FileChoice> choices, Set<Integer> fieldIds) {
+        if (!entry.isLive() && entry.removedSnapshot() <= snapshotId) {
+            return false;
+        }
+        if (choices.isEmpty()) {
+            return true;
+        }
+        FileEntry file = EntrySketch.of(entry.encoded(), fieldIds);
+        return choices.stream().allMatch(choice -> choice.wants(file));
     }
 
     private static byte @Nullable [] skip(List<FileChoice> choices, byte[] partition) {

@@ -1,15 +1,17 @@
 package io.tallyhouse.catalog.retention;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.files.Entries;
+import io.tallyhouse.catalog.files.Chunk;
+import io.tallyhouse.catalog.files.ChunkRows;
+import io.tallyhouse.catalog.files.ChunkWriter;
+import io.tallyhouse.catalog.files.StoredEntry;
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.ScannedRow;
-import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.Tombstone;
-import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.replication.Rows;
 import java.util.Collection;
 import java.util.List;
 
@@ -49,29 +51,38 @@ final class DroppedTables {
         if (rows.size() < limit) {
             table.erase();
         } else if (!rows.isEmpty()) {
-            resumeAt(table, rows.getLast());
+            resumeAt(table, rows.getLast().key());
         }
     }
 
     private static void retireFiles(TableEdit table, StepBudget budget) {
-        int limit = budget.filesLeft();
-        long end = table.head().getSnapshotId() + 1;
+        new ChunkWriter(table).settle();
         Key live = table.key(RowKind.LIVE);
-        List<ScannedRow> rows = table.take(resumeKey(table, live.bytes()), live.end(), limit);
-        for (ScannedRow row : rows) {
-            FileEntry file = StoredMessages.parse(FileEntry.parser(), row.value());
-            if (HeldSnapshots.newestIn(table, file.getAddedSnapshot(), end).isPresent()) {
-                Entries.remove(table, file, end);
-            } else {
-                Entries.discardLive(table, file);
+        try (Rows.Cursor rows = table.scan(resumeKey(table, live.bytes()), live.end())) {
+            for (; rows.valid() && !budget.isSpent(); rows.next()) {
+                budget.spend(retire(table, Chunk.liveAt(rows)));
+                resumeAt(table, rows.key());
             }
         }
-        budget.spend(rows.size() * StepBudget.FILE);
-        if (rows.size() < limit) {
+        if (!budget.isSpent()) {
             enter(table, Tombstone.Phase.AWAITING_SWEEP);
-        } else {
-            resumeAt(table, rows.getLast());
         }
+    }
+
+    /** Returns what it cost. */
+    private static int retire(TableEdit table, Chunk chunk) {
+        long end = table.head().getSnapshotId() + 1;
+        List<StoredEntry> files = chunk.live();
+        long held = HeldSnapshots.newestIn(table, files.getFirst().addedSnapshot(), end)
+                .orElse(0);
+        int cost = ChunkRows.discard(table, chunk, 0, held);
+        ChunkRows.remove(
+                table,
+                files.stream()
+                        .filter(file -> file.addedSnapshot() <= held)
+                        .map(file -> file.removedBy(end))
+                        .toList());
+        return held == 0 ? cost : cost + StepBudget.together(files.size());
     }
 
     private static Tombstone.Phase phase(TableView table) {
@@ -87,7 +98,7 @@ final class DroppedTables {
         return resume.isEmpty() ? start : resume.toByteArray();
     }
 
-    private static void resumeAt(TableEdit table, ScannedRow row) {
-        table.row.getTombstoneBuilder().setResumeKey(ByteString.copyFrom(row.key()));
+    private static void resumeAt(TableEdit table, byte[] key) {
+        table.row.getTombstoneBuilder().setResumeKey(ByteString.copyFrom(key));
     }
 }

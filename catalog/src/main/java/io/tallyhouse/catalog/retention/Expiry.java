@@ -2,9 +2,8 @@ package io.tallyhouse.catalog.retention;
 
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.commit.RequestKeys;
-import io.tallyhouse.catalog.table.RowKind;
+import io.tallyhouse.catalog.table.SnapshotBlocks;
 import io.tallyhouse.catalog.table.SnapshotHistory;
-import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.SnapshotRow;
@@ -80,24 +79,40 @@ public final class Expiry {
         if (Math.max(1, table.row.getPurgedBelow()) >= floor) {
             return;
         }
-        byte[] from =
-                table.key(RowKind.SNAPSHOT).addLong(table.row.getPurgedBelow()).bytes();
-        try (Rows.Cursor cursor =
-                table.scan(from, table.key(RowKind.SNAPSHOT).addLong(floor).bytes())) {
-            for (; cursor.valid() && !budget.isSpent(); cursor.next()) {
-                SnapshotRow snapshot = StoredMessages.parse(SnapshotRow.parser(), cursor.value());
-                if ((snapshot.getRequestKeysCount() > 0 || snapshot.hasOrderedKey())
-                        && snapshot.getTimeMs() + RequestKeys.keptMs(table) > table.now.logTimeMs()) {
-                    tidyInBatch(table, snapshot.getTimeMs(), RequestKeys.keptMs(table));
-                    return;
-                }
-                long snapshotId = snapshot.getSnapshot().getId();
-                RequestKeys.forgetWith(table, snapshot);
-                table.delete(table.key(RowKind.SNAPSHOT).addLong(snapshotId));
-                table.row.setPurgedBelow(snapshotId + 1);
-                budget.spend(Math.max(1, snapshot.getRequestKeysCount()));
+        try (Rows.Cursor rows =
+                SnapshotBlocks.scan(table, table.row.getPurgedBelow(), SnapshotBlocks.blockEnd(floor - 1))) {
+            while (rows.valid() && purge(table, SnapshotBlocks.at(rows), budget)) {
+                rows.next();
             }
         }
+    }
+
+    /** Returns whether all of the row's snapshots have gone. */
+    private static boolean purge(TableEdit table, SnapshotBlocks.Stretch row, StepBudget budget) {
+        long next = row.firstId();
+        for (; next <= row.lastId() && next < table.head().getFloor() && !budget.isSpent(); next++) {
+            SnapshotRow snapshot = row.parse(next);
+            if ((snapshot.getRequestKeysCount() > 0 || snapshot.hasOrderedKey())
+                    && snapshot.getTimeMs() + RequestKeys.keptMs(table) > table.now.logTimeMs()) {
+                tidyInBatch(table, snapshot.getTimeMs(), RequestKeys.keptMs(table));
+                break;
+            }
+            RequestKeys.forgetWith(table, snapshot);
+            table.row.setPurgedBelow(next + 1);
+            int rowCost = next == row.lastId()
+                    ? Math.max(1, StepBudget.together(row.snapshots().size()))
+                    : 0;
+            budget.spend(Math.max(rowCost, snapshot.getRequestKeysCount()));
+        }
+        // A row of the open chunk still holds live files, and goes when they are sealed.
+        if (next > row.firstId() && !table.openChunk.covers(row.lastId())) {
+            if (next > row.lastId()) {
+                table.delete(SnapshotBlocks.key(table, row.lastId()));
+            } else {
+                SnapshotBlocks.put(table, row.within(next, row.lastId()));
+            }
+        }
+        return next > row.lastId();
     }
 
     private static void tidyInBatch(TableEdit table, long sinceMs, long periodMs) {

@@ -3,10 +3,10 @@ package io.tallyhouse.catalog.retention;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
-import io.tallyhouse.catalog.files.Entries;
-import io.tallyhouse.catalog.files.EntryKeys;
+import io.tallyhouse.catalog.files.Chunk;
+import io.tallyhouse.catalog.files.ChunkRows;
 import io.tallyhouse.catalog.files.KnownObjects;
-import io.tallyhouse.catalog.files.Runs;
+import io.tallyhouse.catalog.legacy.Runs;
 import io.tallyhouse.catalog.table.DefinitionVersions;
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
@@ -28,8 +28,8 @@ import java.util.OptionalLong;
  * newest such snapshot, to be judged again when that is released. Otherwise its object is <em>doomed</em>, for good.
  */
 public final class Garbage {
-    /** The subject is an entry key. */
-    private static final byte FILE = 'f';
+    /** The subject is a chunk's key, and the thing is those of its files that the snapshot {@code until} removed. */
+    private static final byte CHUNK = 'f';
     /** It has no subject, since a snapshot makes one run at most. */
     private static final byte RUN = 'u';
     /** The subject is a path. */
@@ -42,8 +42,8 @@ public final class Garbage {
 
     private Garbage() {}
 
-    public static void retireFile(TableEdit table, byte[] entryKey, long removedSnapshot) {
-        retire(table, thing(removedSnapshot, FILE, entryKey));
+    public static void retireChunk(TableEdit table, byte[] chunkKey, long removedSnapshot) {
+        retire(table, thing(removedSnapshot, CHUNK, chunkKey));
     }
 
     public static void retireRun(TableEdit table, long removedSnapshot) {
@@ -151,10 +151,11 @@ public final class Garbage {
         long until = Key.longAt(thing, 0);
         byte[] subject = Key.tail(thing, Long.BYTES + 1);
         switch (thing[Long.BYTES]) {
-            case FILE -> {
-                if (!waits(table, thing, EntryKeys.addedSnapshot(subject), until)) {
-                    Entries.discard(table, subject);
-                }
+            case CHUNK -> {
+                Chunk chunk = table.chunks.require(subject, RowKind.REMOVED);
+                OptionalLong holder =
+                        waitsFor(table, thing, chunk.removedBy(until).getFirst().addedSnapshot(), until);
+                return ChunkRows.discard(table, chunk, until, holder.orElse(0));
             }
             case RUN -> {
                 Runs.Run run = Runs.find(table, until);

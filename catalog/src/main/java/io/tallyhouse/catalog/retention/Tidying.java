@@ -2,7 +2,7 @@ package io.tallyhouse.catalog.retention;
 
 import io.tallyhouse.catalog.commit.StagedCommitRows;
 import io.tallyhouse.catalog.files.Narrowing;
-import io.tallyhouse.catalog.files.Tail;
+import io.tallyhouse.catalog.legacy.Tail;
 import io.tallyhouse.catalog.names.TableNaming;
 import io.tallyhouse.catalog.table.TableEdit;
 
@@ -46,6 +46,7 @@ public final class Tidying {
         Expiry.purge(table, budget);
         if (!table.isDropped()) {
             Narrowing.step(table, budget);
+            table.paths.tidy(table, budget);
         }
         Sweeps.planLastSweep(table);
     }

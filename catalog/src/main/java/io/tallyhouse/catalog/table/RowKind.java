@@ -13,17 +13,17 @@ public enum RowKind {
     DEFINITION(3),
     /** Kind, id. */
     PART(4),
-    /** Snapshot id. */
+    /** Snapshot id: see {@link SnapshotBlocks}. */
     SNAPSHOT(5),
     /** The key's text. */
     REQUEST_KEY(6),
-    /** An entry key, for the files of the head. */
+    /** A {@code Chunk}'s key, if the head has any of its files. */
     LIVE(7),
-    /** An entry key, for files that only older snapshots hold. */
+    /** A chunk's key, if only older snapshots hold its files. */
     REMOVED(8),
-    /** Adding snapshot, ordinal. The value is the entry key. Files in the {@code Tail} or in runs have none. */
+    /** The adding snapshot and ordinal in a chunk's key. The value is that key. */
     ADDITION(9),
-    /** Removing snapshot, adding snapshot, ordinal. The value is the entry key. */
+    /** A snapshot that removed some of a chunk's files, and then as for {@link #ADDITION}. */
     REMOVAL(10),
     /** The path's text. */
     PATH(11),
@@ -57,9 +57,13 @@ public enum RowKind {
     /** Removing snapshot. */
     RUN_ENTRIES(26),
     /** Removing snapshot, then the adding snapshot and ordinal of the first file. */
-    DOOMED_RUN(27),
+    DOOMED_BATCH(27),
     /** The request's fingerprint, then its key's text. */
-    REFUSED_REQUEST(28);
+    REFUSED_REQUEST(28),
+    /** See {@code PathIndex}. */
+    PATH_DIRECTORY(29),
+    /** Block number. */
+    PATH_BLOCK(30);
 
     private final byte marker;
 

@@ -60,7 +60,7 @@ public final class SnapshotHistory {
     }
 
     public static SnapshotRow row(TableView table, long snapshotId) {
-        return table.require(table.key(RowKind.SNAPSHOT).addLong(snapshotId), SnapshotRow.parser());
+        return SnapshotBlocks.require(table, snapshotId);
     }
 
     /** The newest snapshot in {@code [low, high]} that passes, or the one before those. Those that pass must come first. */
@@ -99,13 +99,13 @@ public final class SnapshotHistory {
         }
         List<Snapshot> snapshots = new ArrayList<>();
         PageBudget budget = new PageBudget(limit);
-        byte[] from = table.key(RowKind.SNAPSHOT)
-                .addLong(Math.max(afterId + 1, head.getFloor()))
-                .bytes();
-        try (Rows.Cursor cursor = table.scan(from, table.key(RowKind.SNAPSHOT).end())) {
-            for (; cursor.valid() && budget.hasRoom(); cursor.next()) {
-                snapshots.add(budget.take(StoredMessages.parse(SnapshotRow.parser(), cursor.value())
-                        .getSnapshot()));
+        long from = Math.max(afterId + 1, head.getFloor());
+        try (Rows.Cursor rows = SnapshotBlocks.scan(table, from, head.getSnapshotId())) {
+            for (; rows.valid() && budget.hasRoom(); rows.next()) {
+                SnapshotBlocks.Stretch block = SnapshotBlocks.at(rows);
+                for (long id = Math.max(from, block.firstId()); id <= block.lastId() && budget.hasRoom(); id++) {
+                    snapshots.add(budget.take(block.parse(id).getSnapshot()));
+                }
             }
         }
         return snapshots;

@@ -1,9 +1,12 @@
 package io.tallyhouse.catalog.table;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
 
 /** Parses what we wrote ourselves, where a failure means damage and never bad input. */
 public final class StoredMessages {
@@ -13,11 +16,35 @@ public final class StoredMessages {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException damage) {
-            throw new IllegalStateException("a catalog message is damaged", damage);
+            throw damaged(damage);
         }
     }
 
     public static <T> T parse(Parser<T> parser, byte[] bytes) {
         return parse(parser, UnsafeByteOperations.unsafeWrap(bytes));
+    }
+
+    /** The message's fields of bytes are not copied, so whoever keeps one keeps all of {@code bytes}. */
+    public static <T> T parseInPlace(Parser<T> parser, ByteString bytes) {
+        CodedInputStream input = bytes.newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return parser.parseFrom(input);
+        } catch (InvalidProtocolBufferException damage) {
+            throw damaged(damage);
+        }
+    }
+
+    /** The number of the field that a message starts with. */
+    public static int firstField(ByteString bytes) {
+        try {
+            return WireFormat.getTagFieldNumber(bytes.newCodedInput().readTag());
+        } catch (IOException damage) {
+            throw damaged(damage);
+        }
+    }
+
+    private static IllegalStateException damaged(IOException damage) {
+        return new IllegalStateException("a catalog message is damaged", damage);
     }
 }

@@ -76,6 +76,7 @@ public final class TableEdit extends TableView {
 
     /** Writes the table's row, and brings the shard's due queues and census in line with it. */
     public void save() {
+        paths.save(this);
         TableRow after = erased ? TableRow.getDefaultInstance() : row.build();
         if (erased) {
             delete(key(RowKind.TABLE));

@@ -3,6 +3,9 @@ package io.tallyhouse.catalog.table;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.tallyhouse.catalog.CommandRules;
+import io.tallyhouse.catalog.files.ChunkFinder;
+import io.tallyhouse.catalog.files.OpenChunk;
+import io.tallyhouse.catalog.files.PathIndex;
 import io.tallyhouse.catalog.table.proto.Census;
 import io.tallyhouse.catalog.table.proto.PathRow;
 import io.tallyhouse.catalog.table.proto.Policy;
@@ -37,8 +40,13 @@ public class TableView {
     final Census census;
     public final IdFloor lastRebuild;
 
+    public final OpenChunk openChunk;
+    public final ChunkFinder chunks;
+    public final PathIndex paths;
     private final Rows rows;
 
+    // The three readers only keep the reference.
+    @SuppressWarnings("this-escape")
     public TableView(Target target, TableRow stored, Policy policy, LogPosition now, Rows rows) {
         this.id = new TableId(target.getTenant(), target.getShard(), target.getSerial());
         this.now = now;
@@ -49,6 +57,9 @@ public class TableView {
         this.census = Censuses.read(rows);
         this.lastRebuild = Rebuilds.floor(census);
         Rebuilds.movePast(lastRebuild.value(), row);
+        this.openChunk = new OpenChunk(this);
+        this.chunks = new ChunkFinder(this);
+        this.paths = new PathIndex(this);
     }
 
     public static @Nullable TableRow stored(Target target, Rows rows) {
@@ -153,7 +164,7 @@ public class TableView {
     }
 
     public @Nullable PathRow path(String path) {
-        return find(key(RowKind.PATH).add(path), PathRow.parser());
+        return paths.find(path);
     }
 
     public Definition definition() {

@@ -31,6 +31,9 @@ final class CommitCostTest {
     /** Past 16,384, so that counters take three bytes in both tables that are compared. */
     private static final int FEW = 17_000;
 
+    /** A commit's cost goes round with the open chunk, which is sealed after this many. */
+    private static final int CYCLE = 256;
+
     @Test
     void otherTablesDoNotChangeWhatACommitCosts() {
         EventsTable twin = new EventsTable(KEEP_ALL);
@@ -58,9 +61,42 @@ final class CommitCostTest {
         appendMany(table, FEW);
         MemoryRows.Cost young = costOfCommit(table, "a");
 
-        appendMany(table, MANY - FEW);
+        appendMany(table, (MANY - FEW) / CYCLE * CYCLE - 1);
 
         assertThat(costOfCommit(table, "b")).isEqualTo(young);
+    }
+
+    @Test
+    void anAppendWritesOneRowBesidesTheTablesOwnAndTheCensus() {
+        EventsTable table = new EventsTable(KEEP_ALL);
+        appendMany(table, 10);
+        Commit.Builder commit = Commit.newBuilder()
+                .addKeys(key(EventsTable.timedKey(table.memory.groups().clock().millis(), 1)))
+                .addSnapshots(draft(Operation.APPEND, List.of(table.data("a", 1, 0, 9), table.data("b", 2, 0, 9))));
+        assertThat(costOf(table, () -> table.commit(commit)).keysWritten()).isEqualTo(3);
+    }
+
+    @Test
+    void aLargeCommitWritesRowsByTheChunk() {
+        EventsTable table = new EventsTable(KEEP_ALL);
+        FileEntry[] files = IntStream.range(0, 300)
+                .mapToObj(each -> table.data("f" + each, each % 5, 0, 9))
+                .toArray(FileEntry[]::new);
+        assertThat(costOf(table, () -> table.append(files)).keysWritten()).isLessThan(30);
+    }
+
+    @Test
+    void listingAPinnedSnapshotSkipsWhatWasRemovedBeforeIt() {
+        EventsTable table = new EventsTable(KEEP_ALL);
+        long pinned = 0;
+        for (int each = 0; each < 2_000; each++) {
+            pinned = table.append(table.data("gone-" + each));
+            table.commitAfterReading(pinned, draft(Operation.DELETE, List.of(), "gone-" + each));
+        }
+        long snapshotId = pinned;
+        MemoryRows.Cost cost =
+                costOf(table, () -> assertThat(table.paths(snapshotId)).containsExactly("gone-1999"));
+        assertThat(cost.keysRead() + cost.seeks()).isLessThan(20);
     }
 
     @Test
@@ -70,6 +106,7 @@ final class CommitCostTest {
         EventsTable large = new EventsTable(memory, KEEP_ALL);
         appendMany(small, 2);
         appendMany(large, 5_000);
+        memory.tidy();
 
         MemoryRows.Cost ofSmall = costOf(small, () -> memory.drop(small.id));
         MemoryRows.Cost ofLarge = costOf(large, () -> memory.drop(large.id));

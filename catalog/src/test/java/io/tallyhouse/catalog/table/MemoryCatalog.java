@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.home.HomeMachine;
 import io.tallyhouse.catalog.names.TableLifecycle;
@@ -47,7 +48,7 @@ public final class MemoryCatalog {
     private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
     private final AtomicLong serials = new AtomicLong();
     private final TableShards shards;
-    private volatile boolean earlierRules;
+    private volatile int rules = CommandRules.CURRENT;
 
     public MemoryCatalog(Settings settings) {
         this(settings, UnaryOperator.identity());
@@ -79,12 +80,17 @@ public final class MemoryCatalog {
 
     /** Meanwhile, commands are as an earlier release logged them. */
     public <T> T byEarlierRules(Supplier<T> work) {
-        earlierRules = true;
+        followRules(CommandRules.RELEASE_0_2);
         try {
             return work.get();
         } finally {
-            earlierRules = false;
+            followRules(CommandRules.CURRENT);
         }
+    }
+
+    /** From now on, commands are as the release with these {@link CommandRules} logged them. */
+    void followRules(int release) {
+        rules = release;
     }
 
     public Catalog catalog() {
@@ -187,11 +193,11 @@ public final class MemoryCatalog {
         @Override
         public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
             // Two messages end to end are read as one, and the later one's fields win.
-            ByteString rules = TableCommand.newBuilder()
-                    .setPolicy(Policy.newBuilder().setRules(1))
+            ByteString policy = TableCommand.newBuilder()
+                    .setPolicy(Policy.newBuilder().setRules(rules))
                     .build()
                     .toByteString();
-            return real.apply(earlierRules ? command.concat(rules) : command, position, rows);
+            return real.apply(rules == CommandRules.CURRENT ? command : command.concat(policy), position, rows);
         }
 
         @Override

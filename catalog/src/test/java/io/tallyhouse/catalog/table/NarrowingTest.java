@@ -23,7 +23,7 @@ class NarrowingTest {
     @Test
     void aRemovedValueLeavesTheBoundsWhichHoldEveryLiveFileMeanwhile() {
         table.append(IntStream.concat(IntStream.range(0, 200), IntStream.of(777))
-                .mapToObj(value -> table.data("f" + value, 2, value, value))
+                .mapToObj(value -> table.data("f" + value, 2 + value / 10, value, value))
                 .toArray(FileEntry[]::new));
         remove("f777");
 
@@ -42,7 +42,7 @@ class NarrowingTest {
     }
 
     @Test
-    void aValueThatWasOnlyEverInTheTailLeavesTheBoundsWithItsFile() {
+    void aValueThatWasOnlyEverInTheOpenChunkLeavesTheBoundsWithItsFile() {
         table.append(table.data("kept", 2, 1, 5));
         table.append(table.data("secret", 2, 777, 777));
         assertThat(bounds()).containsExactly(1L, 777L);

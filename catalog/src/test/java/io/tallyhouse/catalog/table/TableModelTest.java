@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.ChangeScan;
@@ -64,7 +65,10 @@ final class TableModelTest {
     @MethodSource("seeds")
     void nothingNeededIsDeletedAndEverythingElseIs(int seed) {
         random = new Random(seed);
+        // A third of the histories begin under the last release, whose rows the upgrade leaves as they are.
+        int upgradeAt = seed % 3 == 0 ? seed : 0;
         for (int step = 0; step < STEPS; step++) {
+            table.memory.followRules(step < upgradeAt ? CommandRules.RELEASE_0_3 : CommandRules.CURRENT);
             step();
             checkReads();
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.primitives.Bytes;
 import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.TestWorker;
 import io.tallyhouse.maintenance.Warehouse;
@@ -23,7 +24,6 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.replication.MemoryRows;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -152,12 +152,16 @@ class AuditTest {
             entry = table.files(2).getLast();
         }
         MemoryRows rows = warehouse.memory.groups().rows(Warehouse.SHARD);
-        byte[] value = entry.toByteArray();
+        FileEntry.Builder start = FileEntry.newBuilder().setPath(entry.getPath());
+        byte[] right = start.setRecordCount(7).build().toByteArray();
+        byte[] wrong = start.setRecordCount(8).build().toByteArray();
         byte[] row = rows.keys().stream()
-                .filter(key -> Arrays.equals(rows.get(key), value))
+                .filter(key -> Bytes.indexOf(rows.get(key), right) >= 0)
                 .findAny()
                 .orElseThrow();
-        rows.put(row, entry.toBuilder().setRecordCount(8).build().toByteArray());
+        byte[] value = rows.get(row);
+        System.arraycopy(wrong, 0, value, Bytes.indexOf(value, right), wrong.length);
+        rows.put(row, value);
 
         assertThat(warehouse.worker.problems())
                 .isNotEmpty()

@@ -286,8 +286,9 @@ class CompactionTest {
     void readsNoMoreAsAPartitionGathersFullFiles() {
         long fewFullFiles = keysReadByATurnAfterFullFiles(300);
 
-        assertThat(keysReadByATurnAfterFullFiles(3000)).isLessThan(fewFullFiles + 20);
-        assertThat(table.dataFiles()).hasSize(3300 + 2);
+        // Both counts leave as many appends in the open chunk, which is sealed after 256.
+        assertThat(keysReadByATurnAfterFullFiles(300 + 11 * 256)).isLessThan(fewFullFiles + 20);
+        assertThat(table.dataFiles()).hasSize(600 + 11 * 256 + 2);
     }
 
     private long keysReadByATurnAfterFullFiles(int count) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.simulation.disk;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.replication.RowBuffer;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
 import io.tallyhouse.replication.platform.Disk;

@@ -38,7 +38,7 @@ final class VersionedRows {
 
             @Override
             public void delete(byte[] key) {
-                put(key.clone(), null);
+                put(key.clone(), (byte[]) null);
             }
         };
     }

@@ -3,7 +3,6 @@ package io.tallyhouse.catalog.retention;
 import io.tallyhouse.catalog.files.EntryKeys;
 import io.tallyhouse.catalog.files.KnownObjects;
 import io.tallyhouse.catalog.files.PageBudget;
-import io.tallyhouse.catalog.files.Runs;
 import io.tallyhouse.catalog.files.StoredEntry;
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
@@ -20,46 +19,46 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The objects of {@link Runs runs} that wait for the collector, in one row for all that were doomed together. */
-public final class DoomedRuns {
+/** Objects that wait for the collector, in one row for all that were doomed together. */
+public final class DoomedBatches {
     private record Write(String path, long id) {
         Write(ObjectWrite object) {
             this(object.getPath(), object.getWriteId());
         }
     }
 
-    private DoomedRuns() {}
+    private DoomedBatches() {}
 
     public static void add(TableEdit table, long removedSnapshot, List<StoredEntry> files, Newest newest) {
-        DoomedRun.Builder run = DoomedRun.newBuilder().setNewest(newest);
+        DoomedRun.Builder batch = DoomedRun.newBuilder().setNewest(newest);
         for (StoredEntry entry : files) {
             FileEntry file = entry.sketch();
-            run.addPaths(file.getPath()).addWriteIds(file.getWriteId());
+            batch.addPaths(file.getPath()).addWriteIds(file.getWriteId());
         }
         table.put(
-                table.key(RowKind.DOOMED_RUN)
+                table.key(RowKind.DOOMED_BATCH)
                         .addLong(removedSnapshot)
                         .add(EntryKeys.origin(files.getFirst().key())),
-                run.build());
-        if (table.row.getDoomedRuns() == 0 || removedSnapshot < table.row.getFirstDoomedRun()) {
-            table.row.setFirstDoomedRun(removedSnapshot);
+                batch.build());
+        if (table.row.getDoomedBatches() == 0 || removedSnapshot < table.row.getFirstDoomedBatch()) {
+            table.row.setFirstDoomedBatch(removedSnapshot);
         }
-        table.row.setDoomedRuns(table.row.getDoomedRuns() + 1);
+        table.row.setDoomedBatches(table.row.getDoomedBatches() + 1);
         KnownObjects.countDoomed(table, files.size());
     }
 
     public static List<ObjectWrite> first(TableView table, int limit) {
         List<ObjectWrite> objects = new ArrayList<>();
-        if (table.row.getDoomedRuns() == 0) {
+        if (table.row.getDoomedBatches() == 0) {
             return objects;
         }
-        try (Rows.Cursor runs = scan(table)) {
-            for (; runs.valid() && objects.size() < limit; runs.next()) {
-                DoomedRun run = StoredMessages.parse(DoomedRun.parser(), runs.value());
-                for (int index = 0; index < run.getPathsCount() && objects.size() < limit; index++) {
+        try (Rows.Cursor batches = scan(table)) {
+            for (; batches.valid() && objects.size() < limit; batches.next()) {
+                DoomedRun batch = StoredMessages.parse(DoomedRun.parser(), batches.value());
+                for (int index = 0; index < batch.getPathsCount() && objects.size() < limit; index++) {
                     objects.add(ObjectWrite.newBuilder()
-                            .setPath(run.getPaths(index))
-                            .setWriteId(run.getWriteIds(index))
+                            .setPath(batch.getPaths(index))
+                            .setWriteId(batch.getWriteIds(index))
                             .setDoomed(true)
                             .build());
                 }
@@ -73,23 +72,23 @@ public final class DoomedRuns {
      * behind will be listed, and deleted, again.
      */
     public static List<ObjectWrite> forget(TableEdit table, List<ObjectWrite> deleted) {
-        if (table.row.getDoomedRuns() == 0 || deleted.isEmpty()) {
+        if (table.row.getDoomedBatches() == 0 || deleted.isEmpty()) {
             return deleted;
         }
         Set<Write> left = new HashSet<>();
         deleted.forEach(object -> left.add(new Write(object)));
-        try (Rows.Cursor runs = scan(table)) {
-            if (runs.valid()) {
-                table.row.setFirstDoomedRun(Runs.removedSnapshot(runs));
+        try (Rows.Cursor batches = scan(table)) {
+            if (batches.valid()) {
+                table.row.setFirstDoomedBatch(Key.longAt(batches.key(), Key.TABLE_PREFIX_BYTES));
             }
-            for (int seen = 0; runs.valid() && !left.isEmpty() && seen < PageBudget.MAX_ITEMS; runs.next()) {
-                DoomedRun run = StoredMessages.parse(DoomedRun.parser(), runs.value());
+            for (int seen = 0; batches.valid() && !left.isEmpty() && seen < PageBudget.MAX_ITEMS; batches.next()) {
+                DoomedRun batch = StoredMessages.parse(DoomedRun.parser(), batches.value());
                 forget(
                         table,
-                        table.key(RowKind.DOOMED_RUN).add(Key.tail(runs.key(), Key.TABLE_PREFIX_BYTES)),
-                        run,
+                        table.key(RowKind.DOOMED_BATCH).add(Key.tail(batches.key(), Key.TABLE_PREFIX_BYTES)),
+                        batch,
                         left);
-                seen += run.getPathsCount();
+                seen += batch.getPathsCount();
             }
         }
         return left.isEmpty()
@@ -101,27 +100,27 @@ public final class DoomedRuns {
 
     private static Rows.Cursor scan(TableView table) {
         return table.scan(
-                table.key(RowKind.DOOMED_RUN)
-                        .addLong(table.row.getFirstDoomedRun())
+                table.key(RowKind.DOOMED_BATCH)
+                        .addLong(table.row.getFirstDoomedBatch())
                         .bytes(),
-                table.key(RowKind.DOOMED_RUN).end());
+                table.key(RowKind.DOOMED_BATCH).end());
     }
 
-    private static void forget(TableEdit table, Key key, DoomedRun run, Set<Write> deleted) {
-        Newest newest = run.getNewest();
+    private static void forget(TableEdit table, Key key, DoomedRun batch, Set<Write> deleted) {
+        Newest newest = batch.getNewest();
         DoomedRun.Builder rest = DoomedRun.newBuilder().setNewest(newest);
-        for (int index = 0; index < run.getPathsCount(); index++) {
-            String path = run.getPaths(index);
-            if (deleted.remove(new Write(path, run.getWriteIds(index)))) {
+        for (int index = 0; index < batch.getPathsCount(); index++) {
+            String path = batch.getPaths(index);
+            if (deleted.remove(new Write(path, batch.getWriteIds(index)))) {
                 KnownObjects.forgetPath(table, path, newest.getWrittenWallMs(), newest.getKnownAtIndex());
             } else {
-                rest.addPaths(path).addWriteIds(run.getWriteIds(index));
+                rest.addPaths(path).addWriteIds(batch.getWriteIds(index));
             }
         }
         if (rest.getPathsCount() == 0) {
             table.delete(key);
-            table.row.setDoomedRuns(table.row.getDoomedRuns() - 1);
-        } else if (rest.getPathsCount() < run.getPathsCount()) {
+            table.row.setDoomedBatches(table.row.getDoomedBatches() - 1);
+        } else if (rest.getPathsCount() < batch.getPathsCount()) {
             table.put(key, rest.build());
         }
     }

@@ -1,9 +1,14 @@
-package io.tallyhouse.catalog.files;
+package io.tallyhouse.catalog.legacy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.commit.Edits;
+import io.tallyhouse.catalog.files.ChunkRows;
+import io.tallyhouse.catalog.files.ColumnSums;
+import io.tallyhouse.catalog.files.EntryKeys;
+import io.tallyhouse.catalog.files.KnownObjects;
+import io.tallyhouse.catalog.files.StoredEntry;
 import io.tallyhouse.catalog.retention.StepBudget;
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
@@ -20,23 +25,20 @@ import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.replication.Rows;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a table's latest small appends, most of which compaction will soon replace. They are live like any other,
- * but are neither indexed nor counted in the stored statistics: the table's row says where they lie, and whoever needs
- * more reads them, which the limits keep cheap. A file leaves by being removed, mostly in a {@link Runs run}, or by being
- * <em>settled</em> as an ordinary one.
+ * Where releases 0.2.0 and 0.3.0 kept the files of a table's latest small appends. Each is a lone {@code LIVE} row that is
+ * neither indexed nor counted in the stored statistics, and the table's row says where they lie. An idle table keeps its tail.
+ * The first new commit <em>settles</em> it, which makes the files ordinary ones.
  */
 public final class Tail {
     /** No snapshot joins the tail, or makes a run of its files, more than this many ids after the oldest of them. */
-    static final int SPAN = 1024;
+    public static final int SPAN = 1024;
 
     private static final int MAX_FILES = 512;
     private static final int MAX_BYTES = 1 << 20;
@@ -44,8 +46,6 @@ public final class Tail {
     private static final int MAX_PARTITION_BYTES = 64;
     private static final int MAX_FILES_A_COMMIT = 32;
     private static final long SETTLE_WITHIN_MS = 100;
-
-    public record File(StoredEntry entry, FileEntry sketch) {}
 
     private final TableEdit table;
     private @Nullable List<StoredEntry> entries;
@@ -56,7 +56,7 @@ public final class Tail {
     }
 
     /** Whether the commit is a small blind append for which there is room. */
-    public static boolean admits(TableView table, CommitHeader header, FileChanges changes) {
+    static boolean admits(TableView table, CommitHeader header, FileChanges changes) {
         Commit commit = header.getCommit();
         TailFilesOrBuilder tail = table.row.getTailOrBuilder();
         if (!table.follows(CommandRules.RELEASE_0_2)
@@ -83,7 +83,7 @@ public final class Tail {
     }
 
     /** The tail's files that the snapshots {@code [from, through]} added, in that order. */
-    static List<StoredEntry> read(TableView table, long from, long through) {
+    public static List<StoredEntry> read(TableView table, long from, long through) {
         TailFilesOrBuilder tail = table.row.getTailOrBuilder();
         BitSet snapshots = snapshots(tail);
         long base = tail.getFromSnapshot();
@@ -101,7 +101,8 @@ public final class Tail {
                     if (snapshots.get(bit)) {
                         entries.add(new StoredEntry(
                                 Key.tail(rows.key(), Key.TABLE_PREFIX_BYTES),
-                                UnsafeByteOperations.unsafeWrap(rows.value())));
+                                UnsafeByteOperations.unsafeWrap(rows.value()),
+                                0));
                         rows.next();
                     } else {
                         // A commit in between may have added any number of files.
@@ -115,25 +116,13 @@ public final class Tail {
     }
 
     /** For a live file. */
-    public boolean holds(FileEntry file) {
+    boolean holds(StoredEntry file) {
         TailFilesOrBuilder tail = table.row.getTailOrBuilder();
-        long bit = file.getAddedSnapshot() - tail.getFromSnapshot();
+        long bit = file.addedSnapshot() - tail.getFromSnapshot();
         return bit >= 0 && bit < SPAN && snapshots(tail).get((int) bit);
     }
 
-    /** By path, the files that may go into a run of this snapshot. */
-    public Map<String, File> filesForRun(long snapshotId) {
-        Map<String, File> files = new HashMap<>();
-        for (StoredEntry entry : entries()) {
-            if (snapshotId - entry.addedSnapshot() <= SPAN) {
-                FileEntry sketch = entry.sketch();
-                files.put(sketch.getPath(), new File(entry, sketch));
-            }
-        }
-        return files;
-    }
-
-    public void add(StoredEntry entry, long writtenWallMs) {
+    void add(StoredEntry entry, long writtenWallMs) {
         TailFiles.Builder tail = table.row.getTailBuilder();
         note(tail, List.of(entry));
         tail.setNewest(Newest.newBuilder()
@@ -141,18 +130,22 @@ public final class Tail {
                 .setKnownAtIndex(table.now.index()));
     }
 
-    /** For files that are no longer live. */
-    public void drop(List<byte[]> entryKeys) {
+    /** For files that are being removed, of which some may make a run. */
+    void drop(List<byte[]> entryKeys, List<StoredEntry> run) {
         if (!entryKeys.isEmpty()) {
             Set<byte[]> gone = new TreeSet<>(EntryKeys::compareOrigins);
             gone.addAll(entryKeys);
-            keepOnly(entries().stream()
+            List<StoredEntry> left = entries().stream()
                     .filter(entry -> !gone.contains(entry.key()))
-                    .toList());
+                    .toList();
+            if (!run.isEmpty()) {
+                Runs.make(table, run, run.getFirst().removedSnapshot());
+            }
+            keepOnly(left);
         }
     }
 
-    public void afterCommit() {
+    void afterCommit() {
         if (isStretched()) {
             table.tidyBy(table.now.logTimeMs() + SETTLE_WITHIN_MS);
         }
@@ -190,7 +183,7 @@ public final class Tail {
                 break;
             }
             previous = entry.addedSnapshot();
-            Entries.index(table, entry.key());
+            ChunkRows.index(table, entry.key());
             sums.add(entry.parse());
             budget.spend(1);
         }

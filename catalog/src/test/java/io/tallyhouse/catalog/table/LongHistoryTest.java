@@ -4,6 +4,8 @@ import static io.tallyhouse.catalog.table.EventsTable.assertRefused;
 import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.table.TableModel.Entry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.ChangeScan;
@@ -11,6 +13,7 @@ import io.tallyhouse.model.catalog.ColumnStatistics;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Inventory;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Pin;
 import io.tallyhouse.model.catalog.Snapshot;
@@ -25,7 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -33,8 +38,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Histories long enough to reach each limit of a table's tail, with compaction keeping up, behind, or passing files over. */
-final class LongTailTest {
+/** Histories long enough to reach each limit of a table's chunks and blocks, with compaction keeping up, behind, or passing files over. */
+final class LongHistoryTest {
     private static final int KEPT = 1_500;
 
     private final EventsTable table = new EventsTable(EventsTable.keepingLast(KEPT));
@@ -48,10 +53,12 @@ final class LongTailTest {
     private Random random = new Random(0);
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
     void everyAnswerIsWhatTheHistorySays(int seed) {
         random = new Random(seed);
+        int upgradeAt = seed < 8 ? 0 : (seed - 7) * 7;
         for (int round = 0; round < 25; round++) {
+            table.memory.followRules(round < upgradeAt ? CommandRules.RELEASE_0_3 : CommandRules.CURRENT);
             int days = random.nextInt(5) == 0 ? 40 : 1 + random.nextInt(2);
             int filesEach = random.nextInt(8) == 0 ? 1 + random.nextInt(40) : 1;
             boolean tidied = random.nextInt(3) > 0;
@@ -72,13 +79,19 @@ final class LongTailTest {
             }
             checkListings();
             checkResends();
+            checkObjects(tidied);
             if (tidied) {
                 table.collect();
                 checkGarbage();
             }
         }
-        pins.forEach(pin -> table.catalog.pins().release(table.id, pin.getNumber()));
+        table.memory.followRules(CommandRules.CURRENT);
         table.memory.drop(table.id);
+        table.collect();
+        pins.forEach(pin -> assertThat(Set.copyOf(table.paths(pin.getSnapshot().getId())))
+                .isEqualTo(paths(entry -> isIn(entry, pin.getSnapshot().getId()))));
+        assertThat(Set.copyOf(table.storedPaths())).isEqualTo(paths(this::isPinned));
+        pins.forEach(pin -> table.catalog.pins().release(table.id, pin.getNumber()));
         table.collect();
         assertThat(table.storedPaths()).isEmpty();
     }
@@ -97,12 +110,14 @@ final class LongTailTest {
             table.collect();
         }
         assertThat(table.storedPaths().size()).isLessThan(KEPT + 200);
-        assertThat(rows.cost().keysWritten() / 2_000.0).isLessThan(11);
+        assertThat(rows.cost().keysWritten() / 2_000.0).isLessThan(5);
     }
 
     @Test
-    void eachFileCountsOnceAtEveryStepOfSettling() {
+    void eachFileCountsOnceAtEveryStepOfSettlingAnEarlierReleasesTail() {
+        table.memory.followRules(CommandRules.RELEASE_0_3);
         IntStream.range(0, 800).forEach(each -> append(each < 40 ? 7 : 0, 2));
+        table.memory.followRules(CommandRules.CURRENT);
         table.memory.advance(Duration.ofSeconds(1));
 
         assertThat(table.memory.tidyOnce()).isTrue();
@@ -113,7 +128,36 @@ final class LongTailTest {
     }
 
     @Test
-    void positionDeletesThatNameNoFileConflictWithALaterRun() {
+    void filesOutliveTheSnapshotsWhoseRowsHoldThem() {
+        EventsTable brief = new EventsTable(EventsTable.keepingLast(1));
+        List<String> paths = new ArrayList<>();
+        for (int each = 0; each < 600; each++) {
+            paths.add("f" + each);
+            long head = brief.append(brief.data(paths.getLast()));
+            if (each % 7 == 0) {
+                brief.memory.advance(Duration.ofHours(2));
+                brief.memory.tidy();
+                assertThat(brief.memory.census(1).getExpiredSnapshots()).isZero();
+                assertThat(brief.paths(head)).isEqualTo(paths);
+            }
+        }
+        brief.commitAfterReading(600, draft(Operation.DELETE, List.of(), "f0"));
+        assertThat(brief.memory.rowsOf(brief.id)).isLessThan(40);
+    }
+
+    @Test
+    void pathsWithOneHashAreToldApart() {
+        // "Aa" and "BB" have the same hash code.
+        List<FileEntry> twins = IntStream.range(512, 1024)
+                .mapToObj(bits -> table.data(
+                        Integer.toBinaryString(bits).replace("0", "Aa").replace("1", "BB")))
+                .toList();
+        twins.forEach(table::append);
+        twins.forEach(file -> assertRefused(Failure.INVALID, "already added", () -> table.append(file)));
+    }
+
+    @Test
+    void positionDeletesThatNameNoFileConflictWithALaterMerge() {
         IntStream.range(0, 10).forEach(_ -> append(1, 1));
         long read = head();
         replace(live().toList());
@@ -247,16 +291,46 @@ final class LongTailTest {
     }
 
     private void checkGarbage() {
-        assertThat(table.storedPaths())
-                .isEqualTo(where(entry -> entry.removed() == 0
-                                || entry.removed() > floor()
-                                || pins.stream()
-                                        .anyMatch(pin ->
-                                                isIn(entry, pin.getSnapshot().getId())))
-                        .stream()
-                        .map(Entry::path)
-                        .sorted()
-                        .toList());
+        assertThat(Set.copyOf(table.storedPaths())).isEqualTo(paths(this::isNeeded));
+    }
+
+    /** The table knows every object that the store still has, whichever row holds its path. */
+    private void checkObjects(boolean afterTidying) {
+        if (afterTidying) {
+            table.memory.tidy();
+        }
+        List<String> stored = table.storedPaths();
+        List<String> keys = Lists.transform(stored, path -> TablePaths.key(table.id, path));
+        assertThat(table.catalog.upkeep().unknownKeys(table.id, keys)).isEmpty();
+        List<Inventory.KnownObject> known = new ArrayList<>();
+        String after = table.id.keyPrefix();
+        while (known.addAll(table.catalog.inventory().objects(table.id, after, 700))) {
+            after = known.getLast().version().key();
+        }
+        assertThat(Lists.transform(known, object -> object.version().key())).isEqualTo(keys);
+        for (Inventory.KnownObject object : known) {
+            boolean isNeeded =
+                    isNeeded(entries.get(TablePaths.pathOfKey(object.version().key())));
+            if (isNeeded || afterTidying) {
+                assertThat(object.doomed()).isEqualTo(!isNeeded);
+            }
+        }
+        for (int each = 0; each < stored.size(); each += 37) {
+            FileEntry file = files.get(stored.get(each));
+            assertRefused(Failure.INVALID, "already added", () -> table.append(file));
+        }
+    }
+
+    private boolean isNeeded(Entry entry) {
+        return entry.removed() == 0 || entry.removed() > floor() || isPinned(entry);
+    }
+
+    private boolean isPinned(Entry entry) {
+        return pins.stream().anyMatch(pin -> isIn(entry, pin.getSnapshot().getId()));
+    }
+
+    private Set<String> paths(Predicate<Entry> test) {
+        return where(test).stream().map(Entry::path).collect(Collectors.toSet());
     }
 
     private List<Entry> changes(ChangeScan.Direction direction, long after, long through) {

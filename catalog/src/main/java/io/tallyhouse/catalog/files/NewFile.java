@@ -1,0 +1,37 @@
+package io.tallyhouse.catalog.files;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.catalog.table.proto.PathRow;
+import io.tallyhouse.model.catalog.FileEntry;
+
+/**
+ * A file on its way into a chunk.
+ *
+ * @param object what the {@link PathIndex} is to say of its path
+ */
+public record NewFile(StoredEntry entry, String path, PathRow object) {
+    public static NewFile uploaded(StoredEntry entry, FileEntry file, long writtenWallMs, long knownAtIndex) {
+        return another(
+                entry,
+                file.getPath(),
+                PathRow.newBuilder()
+                        .setWriteId(file.getWriteId())
+                        .setWrittenWallMs(writtenWallMs)
+                        .setKnownAtIndex(knownAtIndex));
+    }
+
+    /** One more entry of this object. */
+    public static NewFile another(StoredEntry entry, String path, PathRow.Builder object) {
+        object.setEntries(object.getEntries() + 1).setLiveEntry(UnsafeByteOperations.unsafeWrap(entry.key()));
+        return new NewFile(entry, path, object.build());
+    }
+
+    /** Whether a restore has brought it back. */
+    boolean isRevived() {
+        return object.getEntries() > 1;
+    }
+
+    NewFile removedBy(long snapshotId) {
+        return new NewFile(entry.removedBy(snapshotId), path, object);
+    }
+}

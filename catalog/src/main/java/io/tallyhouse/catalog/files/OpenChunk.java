@@ -1,0 +1,185 @@
+package io.tallyhouse.catalog.files;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.table.SnapshotBlocks;
+import io.tallyhouse.catalog.table.TableEdit;
+import io.tallyhouse.catalog.table.TableView;
+import io.tallyhouse.catalog.table.proto.CommitHeader;
+import io.tallyhouse.catalog.table.proto.FileChanges;
+import io.tallyhouse.catalog.table.proto.OpenChunkHead;
+import io.tallyhouse.catalog.table.proto.PathRow;
+import io.tallyhouse.catalog.table.proto.SnapshotBlock;
+import io.tallyhouse.catalog.table.proto.SnapshotRow;
+import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.replication.Rows;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of a table's latest small appends, most of which compaction will soon replace. They lie in their snapshots' own
+ * rows and nowhere else, so each append writes one row. They are neither indexed nor counted in the stored statistics: whoever
+ * needs them reads them, which the limits keep cheap. Any other commit seals them into {@link Chunk chunks} first.
+ *
+ * <p>It remembers what it has read, so it serves one request.
+ */
+public final class OpenChunk {
+    private static final int MAX_SNAPSHOTS = 256;
+    private static final int MAX_FILES = 256;
+    private static final int MAX_BYTES = 1 << 20;
+    private static final int MAX_FILES_A_COMMIT = 32;
+    private static final int MAX_BYTES_A_COMMIT = MAX_BYTES / 8;
+
+    private record Member(NewFile file, FileEntry sketch) {}
+
+    /** @param files by path, in the order of their adding */
+    private record Contents(List<ByteString> snapshots, Map<String, Member> files) {}
+
+    private final TableView table;
+    private @Nullable Contents contents;
+
+    public OpenChunk(TableView table) {
+        this.table = table;
+    }
+
+    /** Our own files are left out, since {@link KnownObjects#isOurs} judges their times apart. */
+    static boolean admits(CommitHeader header, FileChanges changes) {
+        Commit commit = header.getCommit();
+        if (header.getRestore()
+                || commit.getSnapshotsCount() != 1
+                || commit.getSnapshots(0).getOperation() != Operation.APPEND
+                || changes.getAdditionsCount() > MAX_FILES_A_COMMIT) {
+            return false;
+        }
+        long bytes = 0;
+        for (FileChanges.Addition addition : changes.getAdditionsList()) {
+            if (KnownObjects.isOurs(addition.getFile().getPath())) {
+                return false;
+            }
+            bytes += addition.getSerializedSize();
+        }
+        return bytes <= MAX_BYTES_A_COMMIT;
+    }
+
+    /** Whether it must be sealed before another append. Its snapshots' ids have no gap. */
+    boolean isFull() {
+        OpenChunkHead head = table.row.getOpenChunk();
+        long next = table.nextSnapshotId();
+        return table.row.hasOpenChunk()
+                && (next != table.head().getSnapshotId() + 1
+                        || next - head.getFromSnapshot() >= MAX_SNAPSHOTS
+                        || PathHashes.listSize(head.getPathHashes()) >= MAX_FILES
+                        || head.getRowBytes() >= MAX_BYTES);
+    }
+
+    /** Whether the files of this snapshot, and so of all later ones, are here. */
+    public boolean covers(long snapshotId) {
+        return table.row.hasOpenChunk()
+                && snapshotId >= table.row.getOpenChunk().getFromSnapshot();
+    }
+
+    /** The files that the snapshots {@code [from, through]} added, in that order. */
+    List<StoredEntry> entries(long from, long through) {
+        List<StoredEntry> entries = new ArrayList<>();
+        for (SnapshotBlock append : appends(from, through)) {
+            for (int index = 0; index < append.getFilesCount(); index++) {
+                entries.add(entry(append, index));
+            }
+        }
+        return entries;
+    }
+
+    @Nullable
+    LiveFile findLive(String path) {
+        Member member = find(path);
+        return member == null ? null : new LiveFile(member.file().entry(), member.sketch());
+    }
+
+    @Nullable
+    PathRow findObject(String path) {
+        Member member = find(path);
+        return member == null ? null : member.file().object();
+    }
+
+    List<NewFile> files() {
+        return contents().files().values().stream().map(Member::file).toList();
+    }
+
+    void append(TableEdit edit, SnapshotRow snapshot, List<NewFile> files) {
+        long snapshotId = snapshot.getSnapshot().getId();
+        SnapshotBlock.Builder append =
+                SnapshotBlock.newBuilder().addSnapshots(snapshot.toByteString()).setKnownAtIndex(edit.now.index());
+        for (NewFile file : files) {
+            append.addFiles(file.entry().encoded())
+                    .addEntryKeys(file.object().getLiveEntry())
+                    .addWrittenWallMs(file.object().getWrittenWallMs());
+        }
+        byte[] row = append.build().toByteArray();
+        edit.put(SnapshotBlocks.key(edit, snapshotId), row);
+        OpenChunkHead before = edit.row.getOpenChunk();
+        edit.row.setOpenChunk(OpenChunkHead.newBuilder()
+                .setFromSnapshot(edit.row.hasOpenChunk() ? before.getFromSnapshot() : snapshotId)
+                .setRowBytes(before.getRowBytes() + row.length)
+                .setPathHashes(PathHashes.listWith(before.getPathHashes(), Lists.transform(files, NewFile::path))));
+        contents = null;
+    }
+
+    /** Empties it, and returns the files for the caller to seal. */
+    List<NewFile> drain(TableEdit edit) {
+        if (!edit.row.hasOpenChunk()) {
+            return List.of();
+        }
+        List<NewFile> files = files();
+        SnapshotBlocks.pack(
+                edit, edit.row.getOpenChunk().getFromSnapshot(), contents().snapshots());
+        edit.row.clearOpenChunk();
+        contents = null;
+        return files;
+    }
+
+    private @Nullable Member find(String path) {
+        return PathHashes.listMayHold(table.row.getOpenChunk().getPathHashes(), path)
+                ? contents().files().get(path)
+                : null;
+    }
+
+    private Contents contents() {
+        if (contents == null) {
+            contents = new Contents(new ArrayList<>(), new LinkedHashMap<>());
+            for (SnapshotBlock append : appends(0, Long.MAX_VALUE)) {
+                contents.snapshots().add(append.getSnapshots(0));
+                for (int index = 0; index < append.getFilesCount(); index++) {
+                    StoredEntry entry = entry(append, index);
+                    FileEntry sketch = entry.sketch();
+                    NewFile file =
+                            NewFile.uploaded(entry, sketch, append.getWrittenWallMs(index), append.getKnownAtIndex());
+                    contents.files().put(file.path(), new Member(file, sketch));
+                }
+            }
+        }
+        return contents;
+    }
+
+    private List<SnapshotBlock> appends(long from, long through) {
+        List<SnapshotBlock> appends = new ArrayList<>();
+        long first = Math.max(from, table.row.getOpenChunk().getFromSnapshot());
+        long last = Math.min(through, table.head().getSnapshotId());
+        if (table.row.hasOpenChunk() && first <= last) {
+            try (Rows.Cursor rows = SnapshotBlocks.scan(table, first, last)) {
+                for (; rows.valid(); rows.next()) {
+                    appends.add(SnapshotBlocks.decode(rows.value()));
+                }
+            }
+        }
+        return appends;
+    }
+
+    private static StoredEntry entry(SnapshotBlock append, int index) {
+        return new StoredEntry(append.getEntryKeys(index).toByteArray(), append.getFiles(index), 0);
+    }
+}

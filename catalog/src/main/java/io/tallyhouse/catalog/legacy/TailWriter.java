@@ -1,0 +1,87 @@
+package io.tallyhouse.catalog.legacy;
+
+import io.tallyhouse.catalog.files.ChunkRows;
+import io.tallyhouse.catalog.files.ColumnSums;
+import io.tallyhouse.catalog.files.EntryWriter;
+import io.tallyhouse.catalog.files.NewFile;
+import io.tallyhouse.catalog.files.StoredEntry;
+import io.tallyhouse.catalog.table.RowKind;
+import io.tallyhouse.catalog.table.SnapshotBlocks;
+import io.tallyhouse.catalog.table.TableEdit;
+import io.tallyhouse.catalog.table.proto.CommitHeader;
+import io.tallyhouse.catalog.table.proto.FileChanges;
+import io.tallyhouse.catalog.table.proto.SnapshotRow;
+import io.tallyhouse.model.catalog.Commit;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stores a commit that release 0.3.0 or an earlier one logged, in a {@link Tail} and {@link Runs} as it did. Those decide when
+ * the logged tidyings doom each object, and so whether a later logged commit is sent back for another check.
+ */
+public final class TailWriter implements EntryWriter {
+    private final TableEdit table;
+    private final Commit commit;
+    private final Tail tail;
+
+    public TailWriter(TableEdit table, Commit commit) {
+        this.table = table;
+        this.commit = commit;
+        this.tail = new Tail(table);
+    }
+
+    @Override
+    public boolean admits(CommitHeader header, FileChanges changes) {
+        return Tail.admits(table, header, changes);
+    }
+
+    @Override
+    public boolean mustSettle() {
+        return false;
+    }
+
+    @Override
+    public boolean isYoung(StoredEntry live) {
+        return tail.holds(live);
+    }
+
+    @Override
+    public void addYoung(List<NewFile> files) {
+        for (NewFile file : files) {
+            table.put(
+                    table.key(RowKind.LIVE).add(file.entry().key()),
+                    file.entry().encoded().toByteArray());
+            table.paths.addAll(table, List.of(file));
+            tail.add(file.entry(), file.object().getWrittenWallMs());
+        }
+    }
+
+    @Override
+    public void settle() {
+        tail.settleAll();
+    }
+
+    @Override
+    public void write(List<StoredEntry> removed, List<NewFile> added, ColumnSums columns) {
+        List<StoredEntry> run = new ArrayList<>();
+        List<StoredEntry> others = new ArrayList<>();
+        for (StoredEntry entry : removed) {
+            boolean inRun = isYoung(entry) && Runs.suits(commit, removed.size(), entry);
+            (inRun ? run : others).add(entry);
+        }
+        others.stream().filter(this::isYoung).forEach(entry -> ChunkRows.index(table, entry.key()));
+        tail.drop(removed.stream().filter(this::isYoung).map(StoredEntry::key).toList(), run);
+        ChunkRows.remove(table, others);
+        added.forEach(file -> ChunkRows.seal(table, List.of(file)));
+    }
+
+    @Override
+    public void writeSnapshot(SnapshotRow snapshot) {
+        table.put(SnapshotBlocks.key(table, snapshot.getSnapshot().getId()), snapshot);
+    }
+
+    @Override
+    public void finish() {
+        tail.afterCommit();
+    }
+}
