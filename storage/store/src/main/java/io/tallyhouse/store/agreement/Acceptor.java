@@ -8,7 +8,6 @@ import io.tallyhouse.store.disk.Blocks;
 import io.tallyhouse.store.disk.DiskThreads;
 import io.tallyhouse.store.disk.Index;
 import io.tallyhouse.store.disk.IndexBatch;
-import io.tallyhouse.store.disk.RecentRows;
 import io.tallyhouse.store.disk.StoreDisk;
 import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.DiskState;
@@ -174,7 +173,7 @@ public final class Acceptor {
     }
 
     private long promised(String key) {
-        return Math.max(floor, promises[RecentRows.slotOf(key, PROMISE_BITS)]);
+        return Math.max(floor, promises[slotOf(key)]);
     }
 
     private void promise(List<String> keys, long ballot) {
@@ -183,13 +182,15 @@ public final class Acceptor {
     }
 
     private synchronized long deletedBy(List<String> keys) {
-        return keys.stream()
-                .mapToLong(key -> deletions[RecentRows.slotOf(key, PROMISE_BITS)])
-                .reduce(floor, Math::max);
+        return keys.stream().mapToLong(key -> deletions[slotOf(key)]).reduce(floor, Math::max);
     }
 
     private static void raise(long[] ballots, String key, long ballot) {
-        int slot = RecentRows.slotOf(key, PROMISE_BITS);
+        int slot = slotOf(key);
         ballots[slot] = Math.max(ballots[slot], ballot);
+    }
+
+    private static int slotOf(String key) {
+        return (key.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - PROMISE_BITS);
     }
 }

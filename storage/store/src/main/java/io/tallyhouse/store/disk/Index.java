@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
 import io.tallyhouse.store.agreement.Placement;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Extent;
@@ -14,7 +13,6 @@ import io.tallyhouse.store.format.Tenures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +26,6 @@ public final class Index {
     private final IndexDatabase database;
     private final Overlay overlay;
     private final RedoLog log;
-    private final RecentRows recent = new RecentRows();
     private volatile DiskState state;
     private volatile Tenures tenures;
 
@@ -63,18 +60,13 @@ public final class Index {
 
     /** Null if only the disk can tell. */
     public @Nullable Row rowInMemory(String key) {
-        Row row = recent.get(key);
-        if (row != null) {
-            return row;
-        }
         IndexDatabase.Edit edit = overlay.peek(Section.ROWS.key(key));
         return edit == null ? null : parse(Optional.ofNullable(edit.value()));
     }
 
     /** The default row if there is none. */
     public Row row(String key) {
-        Row row = recent.get(key);
-        return row != null ? row : parse(overlay.get(Section.ROWS.key(key)));
+        return parse(overlay.get(Section.ROWS.key(key)));
     }
 
     public List<Map.Entry<String, Row>> rows(String prefix, String after, int limit) {
@@ -166,23 +158,13 @@ public final class Index {
             DiskState next,
             Tenures nextTenures)
             throws IOException {
-        Map<String, ByteString> encoded = new HashMap<>();
-        rows.forEach((key, row) -> {
-            ByteString bytes = row.toByteString();
-            edits.add(new IndexDatabase.Edit(Section.ROWS.key(key), row.hasVote() ? bytes.toByteArray() : null));
-            // Collection's tombstones would push out the uploads that commits are about to check.
-            if (row.getVote().hasWrite()) {
-                encoded.put(key, bytes);
-            }
-            // Or a look-up could see the old row after a scan has seen the new.
-            recent.forget(key);
-        });
+        rows.forEach((key, row) ->
+                edits.add(new IndexDatabase.Edit(Section.ROWS.key(key), row.hasVote() ? row.toByteArray() : null)));
         edits.add(new IndexDatabase.Edit(Section.STATE.key(), next.toByteArray()));
         if (!nextTenures.equals(tenures)) {
             edits.add(new IndexDatabase.Edit(Section.GROUPS.key(), nextTenures.toByteArray()));
         }
         log.commit(edits, extents);
-        encoded.forEach(recent::put);
         // In this order, so that a group never shows as held before the recovery that it needs does.
         state = next;
         tenures = nextTenures;

@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Overlay {
     private record Laps(RedoEdits open, RedoEdits ended) {
         @Nullable
-        Edit latest(byte[] bytes) {
-            RedoEdits.Key key = new RedoEdits.Key(bytes);
-            Edit edit = open.get(key);
-            return edit != null ? edit : ended.get(key);
+        Edit latest(byte[] key) {
+            int hash = RedoEdits.hash(key);
+            Edit edit = open.get(key, hash);
+            return edit != null ? edit : ended.get(key, hash);
         }
     }
 

@@ -1,97 +1,144 @@
 package io.tallyhouse.store.disk;
 
+import com.google.common.collect.Iterators;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import io.tallyhouse.store.disk.IndexDatabase.Edit;
-import java.util.Arrays;
+import java.security.SecureRandom;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last edit of each key in one lap of the {@link RedoLog}. One thread adds, and any may read. A walk down a large
- * tree misses the processor's cache at every step, so only a scan, and the first put of a key, make one.
+ * The last edit of each key in one lap of the {@link RedoLog}. One thread adds, and any may read. A lap has hundreds of
+ * thousands, which live just long enough to cost the garbage collector most, so none of them is an object.
  */
 final class RedoEdits {
-    /** Comparable, so that keys which were chosen to collide cost little. */
-    static final class Key implements Comparable<Key> {
-        private final byte[] bytes;
-        private final int hash;
+    /** Keyed, so that a tenant cannot choose keys that collide. */
+    private static final HashFunction HASH =
+            Hashing.sipHash24(new SecureRandom().nextLong(), new SecureRandom().nextLong());
 
-        Key(byte[] bytes) {
-            this.bytes = bytes;
-            CRC32C crc = new CRC32C();
-            crc.update(bytes);
-            hash = (int) crc.getValue();
-        }
+    /** A slot is zero, or holds a key's hash, then one bit that cancels its edit, then the edit's address. */
+    private static final int ADDRESS_BITS = 37;
 
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Key key && Arrays.equals(bytes, key.bytes);
-        }
+    private static final long CANCELLED = 1L << ADDRESS_BITS;
+    private static final int HASH_SHIFT = ADDRESS_BITS + 1;
 
-        @Override
-        public int hashCode() {
-            return hash;
-        }
+    private final EditArena arena = new EditArena();
 
-        @Override
-        public int compareTo(Key other) {
-            return Arrays.compareUnsigned(bytes, other.bytes);
-        }
-    }
+    /** By section, since a scan stays within one. */
+    private final List<SortedEdits> firstPuts =
+            Stream.generate(() -> new SortedEdits(arena)).limit(Section.TAGS).toList();
 
-    private final Map<Key, Edit> latest;
-    /** A set for each section, since a queue's keys then go at the end, along a path that is in the cache. */
-    private final List<NavigableSet<byte[]>> keysPut = Stream.<NavigableSet<byte[]>>generate(
-                    () -> new ConcurrentSkipListSet<>(Arrays::compareUnsigned))
-            .limit(Section.TAGS)
-            .toList();
+    /** A hash table with linear probing, at most half full. */
+    private volatile AtomicLongArray slots;
+
+    private int usedSlots;
+    private int size;
 
     RedoEdits(int expected) {
-        latest = new ConcurrentHashMap<>(expected);
+        slots = new AtomicLongArray(4 * Integer.highestOneBit(Math.max(1, expected)));
+    }
+
+    static int hash(byte[] key) {
+        return (int) (HASH.hashBytes(key).asLong() >>> HASH_SHIFT);
     }
 
     @Nullable
-    Edit get(Key key) {
-        return latest.get(key);
+    Edit get(byte[] key, int hash) {
+        AtomicLongArray table = slots;
+        int index = find(table, key, hash);
+        long slot = index < 0 ? 0 : table.get(index);
+        return isLive(slot) ? arena.read(addressIn(slot)) : null;
     }
 
     void add(Edit edit) {
-        Key key = new Key(edit.key());
-        Edit before = latest.put(key, edit);
-        boolean wasPut = before != null && before.value() != null;
+        if (2 * usedSlots >= slots.length()) {
+            grow();
+        }
+        int hash = hash(edit.key());
+        int found = find(slots, edit.key(), hash);
+        int index = found < 0 ? ~found : found;
+        long before = slots.get(index);
+        boolean wasPut = isLive(before) && arena.isPut(addressIn(before));
+        if (edit.value() == null && wasPut && Section.isPutOnce(edit.key())) {
+            slots.set(index, before | CANCELLED);
+            size--;
+            return;
+        }
+        long address = arena.add(edit);
+        slots.set(index, ((long) hash << HASH_SHIFT) | address);
+        usedSlots += before == 0 ? 1 : 0;
+        size += isLive(before) ? 0 : 1;
         if (edit.value() != null && !wasPut) {
-            keysPut.get(Section.indexOf(edit.key())).add(edit.key());
-        } else if (edit.value() == null && wasPut && Section.isPutOnce(edit.key())) {
-            latest.remove(key);
+            firstPuts.get(Section.indexOf(edit.key())).add(address);
         }
     }
 
+    /** The adding thread only. */
     int size() {
-        return latest.size();
+        return size;
     }
 
-    /** Within one section. Some may have been deleted since. */
+    /** Within one section. Some may have been deleted since, and one that was then put again comes twice. */
     Iterator<byte[]> keysPut(byte[] from, byte[] to) {
-        return keysPut.get(Section.indexOf(from)).subSet(from, to).iterator();
+        return Iterators.transform(
+                firstPuts.get(Section.indexOf(from)).range(from, to),
+                address -> arena.read(address).key());
     }
 
-    /** The puts and then the deletes, each in order, which is how RocksDB inserts fastest. */
+    /** In order, which is how RocksDB inserts fastest. */
     Iterator<Edit> all() {
-        Stream<Edit> puts = keysPut.stream()
-                .flatMap(NavigableSet::stream)
-                .map(key -> latest.get(new Key(key)))
-                .filter(Objects::nonNull)
-                .filter(edit -> edit.value() != null);
-        Stream<Edit> deletes = latest.values().stream()
-                .filter(edit -> edit.value() == null)
-                .sorted((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
-        return Stream.concat(puts, deletes).toList().iterator();
+        AtomicLongArray table = slots;
+        return IntStream.range(0, table.length())
+                .mapToLong(table::get)
+                .filter(RedoEdits::isLive)
+                .map(RedoEdits::addressIn)
+                // Neighbours in memory are compared first, and the queues' keys are then in order already.
+                .sorted()
+                .boxed()
+                .sorted(arena::compareKeys)
+                .map(arena::read)
+                .iterator();
+    }
+
+    /** The index of the key's slot, or else the complement of the one that it would take. */
+    private int find(AtomicLongArray table, byte[] key, int hash) {
+        for (int probe = hash; ; probe++) {
+            int index = probe & (table.length() - 1);
+            long slot = table.get(index);
+            if (slot == 0) {
+                return ~index;
+            }
+            if (slot >>> HASH_SHIFT == hash && arena.compareKey(addressIn(slot), key) == 0) {
+                return index;
+            }
+        }
+    }
+
+    private void grow() {
+        long[] larger = new long[2 * slots.length()];
+        for (int index = 0; index < slots.length(); index++) {
+            long slot = slots.get(index);
+            if (slot != 0) {
+                int probe = (int) (slot >>> HASH_SHIFT);
+                while (larger[probe & (larger.length - 1)] != 0) {
+                    probe++;
+                }
+                larger[probe & (larger.length - 1)] = slot;
+            }
+        }
+        slots = new AtomicLongArray(larger);
+    }
+
+    private static boolean isLive(long slot) {
+        return slot != 0 && (slot & CANCELLED) == 0;
+    }
+
+    private static long addressIn(long slot) {
+        return slot & (CANCELLED - 1);
     }
 }
