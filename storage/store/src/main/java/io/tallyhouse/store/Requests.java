@@ -8,7 +8,6 @@ import io.tallyhouse.store.agreement.Acceptor;
 import io.tallyhouse.store.agreement.Coordinator;
 import io.tallyhouse.store.agreement.Holders;
 import io.tallyhouse.store.agreement.Placement;
-import io.tallyhouse.store.agreement.WriteRelay;
 import io.tallyhouse.store.disk.Blocks;
 import io.tallyhouse.store.disk.DiskThreads;
 import io.tallyhouse.store.disk.LocalCopies;
@@ -170,7 +169,7 @@ record Requests(
         Holders holders = coordinator.placement().holders(offer.getProposals(0).getKey());
         CompletableFuture<Outcome> outcome =
                 holders.epoch() == request.getEpoch() && acceptor.canPromiseAtOnce(offer.getBallot())
-                        ? new WriteRelay(coordinator.peers(), coordinator.relayedCalls(), holders, request).run()
+                        ? coordinator.relay().relay(holders, offer)
                         : CompletableFuture.completedFuture(Outcome.DECLINED);
         return outcome.thenApply(known -> Response.newBuilder()
                 .setOutcome(known)

@@ -20,7 +20,7 @@ public final class StoreSettings {
     public static final Setting<Long> LOG_BYTES =
             Setting.bytes("store.log-bytes", 128L << 20, "The size of the redo log, which a restart replays up to");
     public static final Setting<Duration> SYNC_SPACING = Setting.millis(
-            "store.sync-spacing-ms", 2, "The least time between a busy store's syncs, so that more uploads share each");
+            "store.sync-spacing-ms", 1, "The least time between a busy store's syncs, so that more uploads share each");
     public static final Setting<Duration> MAINTENANCE_INTERVAL = Setting.millis(
             "store.maintenance-interval-ms", 500, "The pause between rounds of repair, purging and compaction");
     public static final Setting<Long> REPAIR_RATE = Setting.bytes(

@@ -124,7 +124,7 @@ public final class Acceptor {
                 response.addGranted(admit(proposals.get(position), ballotOf(accept, position), accept.getRelayed()));
             }
             unsyncedKeys.addAll(keys);
-            synced = disk.writer().submit(accept.getSerializedSize(), batch -> {
+            synced = disk.writer().submit(accept.getSerializedSize(), accept.getUnhurried(), batch -> {
                 for (int position = 0; position < proposals.size(); position++) {
                     Proposal proposal = proposals.get(position);
                     boolean granted = response.getGranted(position)

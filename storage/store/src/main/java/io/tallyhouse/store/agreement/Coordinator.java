@@ -4,10 +4,12 @@ import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.store.CopyReader;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.Uploader;
+import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Set;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 
 /** The parts with which any node, whether it holds copies or not, works on a key's holders. */
@@ -20,7 +22,7 @@ public record Coordinator(
         CopyReader reader,
         Uploader uploader,
         Proposer proposer,
-        RelayedCalls relayedCalls) {
+        WriteRelay relay) {
     public static Coordinator create(
             Transport transport, Supplier<Placement> placements, Settings settings, InstantSource clock) {
         Duration timeout = settings.get(StoreSettings.REQUEST_TIMEOUT);
@@ -38,7 +40,10 @@ public record Coordinator(
                 reader,
                 uploader,
                 proposer,
-                new RelayedCalls(peers, settings.get(StoreSettings.RELAY_GAP)));
+                new WriteRelay(
+                        peers,
+                        settings.get(StoreSettings.RELAY_GAP),
+                        transport.threadOf(Service.STORE_WRITES).orElseGet(ForkJoinPool::commonPool)));
     }
 
     public Placement placement() {

@@ -1,6 +1,7 @@
 package io.tallyhouse.store.agreement;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.store.disk.DiskSpace;
@@ -9,11 +10,13 @@ import io.tallyhouse.store.format.Outcome;
 import io.tallyhouse.store.format.Prepare;
 import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Both phases of a ballot in one round trip, for a key that has no row. This holder promises, and sends the write with
@@ -21,21 +24,30 @@ import org.jspecify.annotations.Nullable;
  * it hears of such a vote. Every vote is one that a {@link PaxosRound} could have got, so nothing else tells them apart.
  */
 public final class WriteRelay {
+    /** A message of this size costs by its bytes, so waiting for more would save nothing. */
+    private static final int ENOUGH_BYTES = 128 << 10;
+
+    /** Even a busy node sends a single write now and then. */
+    private static final int SINGLES_OF_LONE_WRITER = 3;
+
     private final Peers peers;
-    private final RelayedCalls calls;
-    private final Holders holders;
-    private final Request offer;
-    private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    private final Map<String, Response> votes = new HashMap<>();
+    private final long gapNanos;
+    private final ScheduledExecutorService timers;
 
-    private int unanswered;
-    private boolean mayHaveVotes;
+    /** By their holders. */
+    private final Map<List<String>, RelayedBatch> waiting = new HashMap<>();
 
-    public WriteRelay(Peers peers, RelayedCalls calls, Holders holders, Request offer) {
+    private int waitingBytes;
+    private boolean timed;
+    private long nextSendNanos = System.nanoTime();
+    private List<RelayedBatch> lastSent = List.of();
+    private int singlesInARow;
+
+    /** @param gap a busy node sends this far apart, so that writes share messages and syncs */
+    WriteRelay(Peers peers, Duration gap, ScheduledExecutorService timers) {
         this.peers = peers;
-        this.calls = calls;
-        this.holders = holders;
-        this.offer = offer;
+        this.gapNanos = gap.toNanos();
+        this.timers = timers;
     }
 
     /** Only then are any two a quorum, and the two that vote first a quorum too. */
@@ -50,75 +62,70 @@ public final class WriteRelay {
     }
 
     /** Never blocks. */
-    public CompletableFuture<Outcome> run() {
+    public CompletableFuture<Outcome> relay(Holders holders, Accept offer) {
         Prepare.Builder prepare = Prepare.newBuilder()
-                .setBallot(offer.getOffer().getBallot())
-                .addKeys(offer.getOffer().getProposals(0).getKey())
+                .setBallot(offer.getBallot())
+                .addKeys(offer.getProposals(0).getKey())
                 .setCreating(true);
-        var _ = peers.call(peers.self(), request().setPrepare(prepare).build()).whenComplete((promise, _) -> {
-            if (promise != null
-                    && promise.getGranted(0)
-                    && promise.getVotes(0).getBallot() == 0
-                    && promise.getPactsList().stream().noneMatch(holders::areBoundBy)) {
-                relay(promise.getFloor());
-            } else {
-                outcome.complete(Outcome.DECLINED);
+        return peers.call(
+                        peers.self(),
+                        Request.newBuilder()
+                                .setEpoch(holders.epoch())
+                                .setPrepare(prepare)
+                                .build())
+                .handle((promise, _) -> promise != null && isForNewKey(promise, holders)
+                        ? enqueue(holders, offer, promise.getFloor())
+                        : CompletableFuture.completedFuture(Outcome.DECLINED))
+                .thenCompose(outcome -> outcome);
+    }
+
+    private static boolean isForNewKey(Response promise, Holders holders) {
+        return promise.getGranted(0)
+                && promise.getVotes(0).getBallot() == 0
+                && !Iterables.any(promise.getPactsList(), holders::areBoundBy);
+    }
+
+    private CompletableFuture<Outcome> enqueue(Holders holders, Accept offer, long floor) {
+        CompletableFuture<Outcome> outcome;
+        List<RelayedBatch> due = List.of();
+        synchronized (this) {
+            outcome = waiting.computeIfAbsent(holders.all(), all -> new RelayedBatch(peers, all))
+                    .add(holders, offer, floor);
+            waitingBytes += offer.getSerializedSize();
+            long waitNanos = nextSendNanos - System.nanoTime();
+            if (waitingBytes >= ENOUGH_BYTES || (!timed && (waitNanos <= 0 || hasLoneWriter()))) {
+                due = take();
+            } else if (!timed) {
+                timed = true;
+                var _ = timers.schedule(this::endGap, waitNanos, TimeUnit.NANOSECONDS);
             }
-        });
+        }
+        // Outside the lock, since a call that fails at once runs its caller's next step.
+        due.forEach(RelayedBatch::send);
         return outcome;
     }
 
-    private void relay(long floor) {
-        List<String> others = holders.all().stream()
-                .filter(node -> !node.equals(peers.self()))
-                .toList();
+    /** Such a writer has nobody to share a message with, and is not held up. */
+    private boolean hasLoneWriter() {
+        return singlesInARow == SINGLES_OF_LONE_WRITER && lastSent.getFirst().isDone();
+    }
+
+    private void endGap() {
+        List<RelayedBatch> due;
         synchronized (this) {
-            unanswered = others.size();
+            timed = false;
+            due = take();
         }
-        Accept relayed =
-                offer.getOffer().toBuilder().setRelayed(true).setFloor(floor).build();
-        List<CompletableFuture<Response>> answers =
-                calls.send(others, request().setAccept(relayed).build());
-        for (int position = 0; position < others.size(); position++) {
-            listen(others.get(position), answers.get(position));
-        }
+        due.forEach(RelayedBatch::send);
     }
 
-    private void listen(String node, CompletableFuture<Response> call) {
-        var _ = call.whenComplete((answer, failure) -> {
-            if (hear(node, answer, failure)) {
-                listen(
-                        peers.self(),
-                        peers.call(
-                                peers.self(),
-                                request().setAccept(offer.getOffer()).build()));
-            }
-        });
-    }
-
-    /** True for the first vote, which shows that the write is safe to vote for here. */
-    private synchronized boolean hear(String node, @Nullable Response answer, @Nullable Throwable failure) {
-        boolean first = false;
-        if (answer != null && answer.getGranted(0)) {
-            first = votes.isEmpty();
-            votes.put(node, answer);
-            mayHaveVotes = true;
-        } else if (failure != null && !wasRefused(failure)) {
-            mayHaveVotes = true;
-        }
-        if (!first) {
-            // The first vote's place is taken by this node's.
-            unanswered--;
-        }
-        if (holders.haveAnswered(votes)) {
-            outcome.complete(Outcome.DECIDED);
-        } else if (unanswered == 0) {
-            outcome.complete(mayHaveVotes ? Outcome.OPEN : Outcome.DECLINED);
-        }
-        return first;
-    }
-
-    private Request.Builder request() {
-        return Request.newBuilder().setEpoch(offer.getEpoch());
+    private List<RelayedBatch> take() {
+        lastSent = List.copyOf(waiting.values());
+        boolean isSingle = lastSent.size() == 1 && lastSent.getFirst().size() == 1;
+        singlesInARow = isSingle ? Math.min(singlesInARow + 1, SINGLES_OF_LONE_WRITER) : 0;
+        waiting.clear();
+        waitingBytes = 0;
+        nextSendNanos = System.nanoTime() + gapNanos;
+        return lastSent;
     }
 }

@@ -12,12 +12,8 @@ import io.tallyhouse.store.format.DiskState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +23,9 @@ import org.slf4j.LoggerFactory;
 /** The one thread that changes the index and the packs. Whatever gathers during one sync shares the next. */
 public final class BatchWriter implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(BatchWriter.class);
-    private static final int MAX_STEPS = 1_024;
+
+    /** How long an unhurried change waits for a sync that another asks for. */
+    private static final Duration RIDE = Duration.ofMillis(2);
     /** A batch of more rows keeps a core for long enough that commits' threads should be able to take it. */
     private static final int PROMPT_ROWS = 64;
 
@@ -39,9 +37,8 @@ public final class BatchWriter implements Closeable {
     private final DiskMark mark;
     private final DiskSpace space;
     private final DiskHealth health;
-    private final long spacingNanos;
     private final ByteBudget budget = new ByteBudget();
-    private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
+    private final BatchQueue<Step> steps;
     private final Thread thread;
     private Scheduling scheduling = Scheduling.PROMPT;
     /** Stays open from a failed batch until a good one. */
@@ -51,7 +48,7 @@ public final class BatchWriter implements Closeable {
     private volatile boolean failing;
 
     BatchWriter(Supplier<IndexBatch> batches, DiskMark mark, DiskSpace space, DiskHealth health, Duration spacing) {
-        this.spacingNanos = spacing.toNanos();
+        this.steps = new BatchQueue<>(spacing, RIDE);
         this.batches = batches;
         this.mark = mark;
         this.space = space;
@@ -61,7 +58,12 @@ public final class BatchWriter implements Closeable {
 
     /** Runs {@code action} after all that were submitted before, and completes once its batch is synced. */
     public CompletableFuture<DiskState> submit(int bytes, Consumer<IndexBatch> action) {
-        return budget.admit(bytes, () -> enqueue(new Step(action, new CompletableFuture<>())));
+        return submit(bytes, false, action);
+    }
+
+    /** @param unhurried it may wait a little longer, to share another's sync */
+    public CompletableFuture<DiskState> submit(int bytes, boolean unhurried, Consumer<IndexBatch> action) {
+        return budget.admit(bytes, () -> enqueue(new Step(action, new CompletableFuture<>()), unhurried));
     }
 
     public DiskState commit(Consumer<IndexBatch> action) {
@@ -88,32 +90,25 @@ public final class BatchWriter implements Closeable {
     public void close() {
         synchronized (this) {
             closed = true;
-            steps.add(STOP);
+            steps.add(STOP, false);
         }
         Uninterruptibles.joinUninterruptibly(thread);
     }
 
-    private synchronized CompletableFuture<DiskState> enqueue(Step step) {
+    private synchronized CompletableFuture<DiskState> enqueue(Step step, boolean unhurried) {
         if (closed) {
             return CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("the store is stopping"));
         }
-        steps.add(step);
+        steps.add(step, unhurried);
         return step.done();
     }
 
     private void run() {
         for (boolean stop = false; !stop; ) {
-            List<Step> taken = new ArrayList<>();
-            taken.add(Uninterruptibles.takeUninterruptibly(steps));
-            long startNanos = System.nanoTime();
-            steps.drainTo(taken, MAX_STEPS);
+            List<Step> taken = steps.take();
             stop = taken.remove(STOP);
             if (!taken.isEmpty()) {
                 write(taken);
-            }
-            // A sync costs the CPU of many uploads. A lone caller has nobody to share one with, and is not held up.
-            if (taken.size() > 1 && taken.size() <= MAX_STEPS) {
-                LockSupport.parkNanos(startNanos + spacingNanos - System.nanoTime());
             }
         }
     }
