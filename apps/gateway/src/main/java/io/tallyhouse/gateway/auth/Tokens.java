@@ -34,8 +34,10 @@ public final class Tokens {
     private final Duration lifetime;
     private final Permits permits;
     private final InstantSource clock;
-    private final Cache<String, Verified> verified =
-            Caffeine.newBuilder().maximumSize(CACHE_BYTES / ENTRY_BYTES).build();
+    private final Cache<String, Verified> verified = Caffeine.newBuilder()
+            .maximumSize(CACHE_BYTES / ENTRY_BYTES)
+            .executor(Runnable::run)
+            .build();
 
     public Tokens(ClusterSecret secret, Duration lifetime, Permits permits, InstantSource clock) {
         this.permits = permits;

@@ -155,8 +155,9 @@ public final class Request {
             if (key.isEmpty() || key.length() > MAX_KEY_CHARS) {
                 throw Failure.INVALID.because("an Idempotency-Key has 1 to " + MAX_KEY_CHARS + " characters");
             }
+            String lowerCase = key.toLowerCase(Locale.ROOT);
             return RequestKey.newBuilder()
-                    .setKey(UUID_FORM.matcher(key).matches() ? key.toLowerCase(Locale.ROOT) : key)
+                    .setKey(lowerCase.equals(key) || UUID_FORM.matcher(key).matches() ? lowerCase : key)
                     .setFingerprint(fingerprint.getAsLong())
                     .build();
         });

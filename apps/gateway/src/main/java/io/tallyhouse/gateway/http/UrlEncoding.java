@@ -3,6 +3,7 @@ package io.tallyhouse.gateway.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.tallyhouse.model.Failure;
 import java.net.URLDecoder;
@@ -13,6 +14,9 @@ import java.util.Map;
 
 /** Strict decoding of paths, query strings and forms. A plus sign is a space, so a path's must be escaped first. */
 public final class UrlEncoding {
+    private static final CharMatcher PLAIN =
+            CharMatcher.ascii().and(CharMatcher.noneOf("%+")).precomputed();
+
     private UrlEncoding() {}
 
     /**
@@ -21,6 +25,9 @@ public final class UrlEncoding {
      * @param encoded one character a byte
      */
     public static String decode(String encoded) {
+        if (PLAIN.matchesAllOf(encoded)) {
+            return encoded;
+        }
         try {
             byte[] bytes = URLDecoder.decode(encoded, ISO_8859_1).getBytes(ISO_8859_1);
             return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();

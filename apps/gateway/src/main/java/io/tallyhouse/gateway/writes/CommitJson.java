@@ -1,7 +1,8 @@
 package io.tallyhouse.gateway.writes;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Suppliers;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tallyhouse.data.columns.Footers;
 import io.tallyhouse.data.columns.Numbering;
 import io.tallyhouse.gateway.http.Request;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.iceberg.Schema;
 
 /** Reads the body of a native commit. */
 final class CommitJson {
@@ -43,6 +45,10 @@ final class CommitJson {
             "schema-id",
             "summary",
             HEX_BOUNDS);
+
+    /** A digest takes as long as its table is wide, and a schema lasts for many commits. */
+    private static final LoadingCache<Schema, Long> NUMBERINGS =
+            Caffeine.newBuilder().weakKeys().build(Numbering::of);
 
     /** The cause of a refusal that the same commit would not get with other receipts. */
     private static final class BadReceipt extends Exception {
@@ -71,7 +77,7 @@ final class CommitJson {
                 .setOperation(operation(body.text("operation")))
                 .putAllSummary(body.textMap("summary"));
         boolean hasHexBounds = body.flag(HEX_BOUNDS);
-        Supplier<Long> numbering = Suppliers.memoize(() -> Numbering.of(layout.schema()));
+        Supplier<Long> numbering = () -> NUMBERINGS.get(layout.schema());
         Commit.Builder commit = Commit.newBuilder()
                 .setSchemaId(schemaId)
                 .setLayoutVersion(layout.definition().getVersion())

@@ -83,13 +83,17 @@ final class PostedBounds {
         }
     }
 
-    private static Spelling spellingOf(Type type, JsonNode value) {
+    private Spelling spellingOf(Type type, JsonNode value) {
         if (!value.isTextual() || !isHex(value.textValue())) {
             return Spelling.TYPED;
         }
         return switch (type.typeId()) {
             case STRING, DECIMAL, BINARY, FIXED -> Spelling.EITHER;
-            default -> QUOTED_NUMBER.matcher(value.textValue()).matches() ? Spelling.EITHER : Spelling.HEX;
+            default ->
+                spelling != Spelling.HEX
+                                && QUOTED_NUMBER.matcher(value.textValue()).matches()
+                        ? Spelling.EITHER
+                        : Spelling.HEX;
         };
     }
 

@@ -1,6 +1,8 @@
 package io.tallyhouse.gateway.writes;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.tallyhouse.gateway.routes.Fields;
@@ -31,6 +33,11 @@ final class PostedFile implements DeleteFile {
     private final Map<Integer, Long> valueCounts;
     private final Map<Integer, Long> nullValueCounts;
     private final Map<Integer, Long> nanValueCounts;
+
+    /** The statistics mostly all have the same columns, which are then indexed once. */
+    private JsonNode lastKeys = MissingNode.getInstance();
+
+    private Map<Integer, Integer> positionsOfLastKeys = Map.of();
 
     PostedFile(Fields file, TableLayout layout, boolean hasHexBounds) {
         this.file = file;
@@ -162,8 +169,10 @@ final class PostedFile implements DeleteFile {
 
     private Map<Integer, Long> counts(String field) {
         Map<Integer, JsonNode> counts = columnMap(field);
-        if (!counts.values().stream().allMatch(Fields::isCount)) {
-            throw Failure.INVALID.because("the values of " + field + " must be whole numbers, zero or above");
+        for (JsonNode count : counts.values()) {
+            if (!Fields.isCount(count)) {
+                throw Failure.INVALID.because("the values of " + field + " must be whole numbers, zero or above");
+            }
         }
         return Maps.transformValues(counts, JsonNode::longValue);
     }
@@ -179,13 +188,25 @@ final class PostedFile implements DeleteFile {
         if (!map.isEmpty() && (!keys.isArray() || !values.isArray() || keys.size() != values.size())) {
             throw Failure.INVALID.because(field + " must have arrays of one length named keys and values");
         }
-        Map<Integer, JsonNode> columns = HashMap.newHashMap(keys.size());
+        return Maps.transformValues(positionsOf(keys, values, field), values::get);
+    }
+
+    private Map<Integer, Integer> positionsOf(JsonNode keys, JsonNode values, String field) {
+        boolean hasNulls = Iterables.any(values, JsonNode::isNull);
+        if (!hasNulls && keys.equals(lastKeys)) {
+            return positionsOfLastKeys;
+        }
+        Map<Integer, Integer> positions = HashMap.newHashMap(keys.size());
         for (int i = 0; i < keys.size(); i++) {
             if (!Fields.isId(keys.get(i))
-                    || (!values.get(i).isNull() && columns.put(keys.get(i).intValue(), values.get(i)) != null)) {
+                    || (!values.get(i).isNull() && positions.put(keys.get(i).intValue(), i) != null)) {
                 throw Failure.INVALID.because("the keys of " + field + " must be distinct field ids");
             }
         }
-        return columns;
+        if (!hasNulls) {
+            lastKeys = keys;
+            positionsOfLastKeys = positions;
+        }
+        return positions;
     }
 }
