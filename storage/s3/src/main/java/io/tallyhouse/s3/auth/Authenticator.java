@@ -2,8 +2,8 @@ package io.tallyhouse.s3.auth;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.tallyhouse.model.access.Permit;
@@ -16,28 +16,29 @@ import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** Checks a request's Signature Version 4 and session token. The body is checked later, as {@code Payload} reads it. */
 public final class Authenticator {
     public static final String CONTENT_SHA256 = "x-amz-content-sha256";
 
+    private static final String SECURITY_TOKEN = "x-amz-security-token";
     private static final Duration MAX_SKEW = Duration.ofMinutes(15);
     private static final DateTimeFormatter TIMESTAMP =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
     private static final int DATE_LENGTH = 8;
-    private static final int CACHE_BYTES = 32 << 20;
-    /** Only what we issued is cached, and so no entry is larger. */
-    private static final int CACHE_ENTRY_BYTES = 640;
+    private static final int CACHE_BYTES = 64 << 20;
+    private static final int CACHE_ENTRY_BYTES = 400;
+    private static final int NAME_BYTES = 48;
 
     private final SignedCredentials credentials;
     private final Permits permits;
     private final InstantSource clock;
     private final Cache<SessionName, Session> sessions = Caffeine.newBuilder()
-            .maximumSize(CACHE_BYTES / CACHE_ENTRY_BYTES)
+            .maximumWeight(CACHE_BYTES)
+            .weigher(Authenticator::estimatedBytes)
             .executor(Runnable::run)
             .build();
 
@@ -46,9 +47,10 @@ public final class Authenticator {
 
     private record Timestamp(String text, Instant instant) {}
 
-    private record SessionName(String accessKeyId, String token, String scope) {}
+    /** @param authorization the header, up to its signature */
+    private record SessionName(String authorization, String token) {}
 
-    private record Session(Grant grant, Permit permit, SigningKey key) {}
+    private record Session(Authorization authorization, Grant grant, Permit permit, SigningKey key) {}
 
     public record Caller(Grant grant, Permit permit, SignatureChain signatures) {}
 
@@ -60,37 +62,41 @@ public final class Authenticator {
 
     public Caller authenticate(HttpRequest request, RequestTarget target) {
         HttpHeaders headers = request.headers();
-        Authorization authorization = Authorization.parse(required(headers, "authorization"));
+        String header = required(headers, "authorization");
+        int signatureStart = Authorization.startOfSignature(header);
+        SessionName name = new SessionName(header.substring(0, signatureStart), headers.get(SECURITY_TOKEN, ""));
+        Session session = sessions.getIfPresent(name);
+        Authorization authorization = session == null ? Authorization.parse(header) : session.authorization();
         String timestamp = required(headers, "x-amz-date");
         Instant now = clock.instant();
         checkTime(timestamp, authorization, now);
-        Session session = sessions.get(
-                new SessionName(
-                        authorization.accessKeyId(), required(headers, "x-amz-security-token"), authorization.scope()),
-                this::open);
-        String canonicalRequest = String.join(
-                "\n",
-                request.method().name(),
-                target.canonical(),
-                canonicalHeaders(headers, authorization.signedHeaders()),
-                authorization.signedHeaders(),
-                required(headers, CONTENT_SHA256));
-        session.key().verify("", timestamp, SigningKey.sha256Hex(canonicalRequest), authorization.signature());
+        if (session == null) {
+            session = open(authorization, required(headers, SECURITY_TOKEN));
+            sessions.put(name, session);
+        }
+        String signature = header.substring(signatureStart);
+        session.key().verify("", timestamp, SigningKey.sha256Hex(canonical(request, target, authorization)), signature);
         if (!now.isBefore(session.grant().expiresAt())) {
             throw S3Error.EXPIRED_TOKEN.because(
                     "the credentials expired at " + session.grant().expiresAt());
         }
         session.permit().screen();
-        return new Caller(
-                session.grant(),
-                session.permit(),
-                new SignatureChain(session.key(), timestamp, authorization.signature()));
+        return new Caller(session.grant(), session.permit(), new SignatureChain(session.key(), timestamp, signature));
     }
 
-    private Session open(SessionName name) {
-        SignedCredentials.Verified verified = credentials.verify(name.accessKeyId(), name.token());
+    private Session open(Authorization authorization, String token) {
+        SignedCredentials.Verified verified = credentials.verify(authorization.accessKeyId(), token);
         return new Session(
-                verified.grant(), permits.of(verified.holder()), new SigningKey(verified.secret(), name.scope()));
+                authorization,
+                verified.grant(),
+                permits.of(verified.holder()),
+                new SigningKey(verified.secret(), authorization.scope()));
+    }
+
+    private static int estimatedBytes(SessionName name, Session session) {
+        return CACHE_ENTRY_BYTES
+                + 3 * name.authorization().length()
+                + NAME_BYTES * session.authorization().signedNames().size();
     }
 
     private Instant parse(String timestamp) {
@@ -116,24 +122,33 @@ public final class Authenticator {
         }
     }
 
-    private static String canonicalHeaders(HttpHeaders headers, String signedHeaders) {
-        // As a set, so that naming one large header many times cannot multiply the work.
-        Set<String> signed = new TreeSet<>(Splitter.on(';').splitToList(signedHeaders.toLowerCase(Locale.ROOT)));
-        for (Map.Entry<String, String> header : headers) {
-            String name = header.getKey().toLowerCase(Locale.ROOT);
-            if ((name.equals("host") || name.startsWith("x-amz-")) && !signed.contains(name)) {
+    private static String canonical(HttpRequest request, RequestTarget target, Authorization authorization) {
+        Map<String, String> signed = new HashMap<>();
+        for (Map.Entry<String, String> header : request.headers()) {
+            String name = Ascii.toLowerCase(header.getKey());
+            if (authorization.signedNames().contains(name)) {
+                signed.merge(name, header.getValue(), (first, next) -> first + "," + next);
+            } else if (name.equals("host") || name.startsWith("x-amz-")) {
                 throw S3Error.ACCESS_DENIED.because("the header " + name + " must be signed");
             }
         }
-        StringBuilder lines = new StringBuilder();
-        for (String name : signed) {
-            String values = String.join(",", headers.getAll(name));
-            lines.append(name)
+        StringBuilder text = new StringBuilder(1024)
+                .append(request.method().name())
+                .append('\n')
+                .append(target.canonical())
+                .append('\n');
+        for (String name : authorization.signedNames()) {
+            String values = signed.getOrDefault(name, "");
+            text.append(name)
                     .append(':')
-                    .append(CharMatcher.is(' ').trimAndCollapseFrom(values, ' '))
+                    .append(values.contains(" ") ? CharMatcher.is(' ').trimAndCollapseFrom(values, ' ') : values)
                     .append('\n');
         }
-        return lines.toString();
+        return text.append('\n')
+                .append(authorization.signedHeaders())
+                .append('\n')
+                .append(required(request.headers(), CONTENT_SHA256))
+                .toString();
     }
 
     private static String required(HttpHeaders headers, String name) {

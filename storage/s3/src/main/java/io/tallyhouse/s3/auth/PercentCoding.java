@@ -2,6 +2,7 @@ package io.tallyhouse.s3.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.net.PercentEscaper;
 import io.tallyhouse.s3.S3Error;
 import java.nio.ByteBuffer;
@@ -25,6 +26,9 @@ public final class PercentCoding {
 
     /** @param encoded one character a byte, as the request line is read */
     public static String decode(String encoded) {
+        if (encoded.indexOf('%') < 0 && CharMatcher.ascii().matchesAllOf(encoded)) {
+            return encoded;
+        }
         ByteBuffer bytes = ByteBuffer.allocate(encoded.length());
         try {
             int position = 0;
