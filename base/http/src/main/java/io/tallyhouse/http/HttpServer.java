@@ -41,7 +41,8 @@ public final class HttpServer implements AutoCloseable {
     /** Accepting has a thread of its own, so that a new client is not kept waiting by a busy loop. */
     private final EventLoopGroup acceptor = EventLoops.start("http-accept", 1);
 
-    private final EventLoopGroup loops = EventLoops.Shared.LOOPS;
+    private final EventLoopGroup loops = EventLoops.start(
+            "http", Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_LOOP), 2, 12));
     private final Tls tls;
     private final List<HttpPort> ports = new CopyOnWriteArrayList<>();
 
@@ -57,7 +58,7 @@ public final class HttpServer implements AutoCloseable {
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(MAX_PIECE_BYTES);
         ChannelFuture bound = new ServerBootstrap()
-                .group(acceptor, Boolean.getBoolean("x.split") ? EventLoops.Shared.get(ports.size()) : loops)
+                .group(acceptor, loops)
                 .channel(EventLoops.listeningSocket())
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)

@@ -27,10 +27,6 @@ final class IoThreads implements AutoCloseable {
 
     /** All Raft connections share one thread, which can then run the protocol too, with no hand-over. */
     Optional<EventLoop> reservedFor(Service service) {
-        int share = Integer.getInteger("x.share", 0);
-        if ((share > 0 && service == Service.STORE_WRITES) || (share > 1 && service == Service.RAFT)) {
-            return Optional.of(EventLoops.Shared.get(0));
-        }
         return service == Service.RAFT ? Optional.of(raft.next()) : Optional.empty();
     }
 

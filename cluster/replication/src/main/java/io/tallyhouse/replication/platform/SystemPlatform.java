@@ -86,7 +86,7 @@ public final class SystemPlatform implements Platform {
 
     @Override
     public Executor appliers() {
-        return Boolean.getBoolean("x.inline") ? loop : unlessClosed(appliers);
+        return unlessClosed(appliers);
     }
 
     @Override

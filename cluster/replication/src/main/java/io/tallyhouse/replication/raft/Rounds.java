@@ -103,7 +103,7 @@ public final class Rounds {
     }
 
     private synchronized long nanosUntilDue() {
-        return answered && !Boolean.getBoolean("x.round") ? 0 : nextRoundNanos - nanoTime.getAsLong();
+        return answered ? 0 : nextRoundNanos - nanoTime.getAsLong();
     }
 
     private void startIfDue() {
