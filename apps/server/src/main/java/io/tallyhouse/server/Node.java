@@ -122,7 +122,7 @@ public final class Node implements AutoCloseable {
 
         NodeSecurity secrets = own(new NodeSecurity(config));
         NettyTransport transport =
-                own(new NettyTransport(id, config.peerListenAddress(), config.secret(), secrets.tls(), settings));
+                own(new NettyTransport(id, config.peerListenAddress(), config.secret(), secrets.tls()));
 
         directory.cluster().ifPresent(transport::setCluster);
         directory.becomeLatest(config.secret());

@@ -20,14 +20,19 @@ final class IoThreads implements AutoCloseable {
     private final EventLoopGroup group =
             EventLoops.start("transport", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 6));
     private final EventLoopGroup raft = EventLoops.start("raft", 1);
+    private final EventLoopGroup storeWrites = EventLoops.start("store-relay", 1);
 
     EventLoop next() {
         return group.next();
     }
 
-    /** All Raft connections share one thread, which can then run the protocol too, with no hand-over. */
+    /** All connections of such a service share one thread, which can then run its protocol too, with no hand-over. */
     Optional<EventLoop> reservedFor(Service service) {
-        return service == Service.RAFT ? Optional.of(raft.next()) : Optional.empty();
+        return switch (service) {
+            case RAFT -> Optional.of(raft.next());
+            case STORE_WRITES -> Optional.of(storeWrites.next());
+            default -> Optional.empty();
+        };
     }
 
     Bootstrap dialler(EventLoop thread) {
@@ -51,7 +56,7 @@ final class IoThreads implements AutoCloseable {
 
     @Override
     public void close() {
-        Stream.of(group, raft)
+        Stream.of(group, raft, storeWrites)
                 .map(threads -> threads.shutdownGracefully(0, 2, TimeUnit.SECONDS))
                 .toList()
                 .forEach(Future::awaitUninterruptibly);

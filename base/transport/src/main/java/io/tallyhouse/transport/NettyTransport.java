@@ -7,7 +7,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.tallyhouse.model.ClusterSecret;
-import io.tallyhouse.runtime.Settings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -91,24 +90,19 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Detours detours;
     private final Channel listener;
 
-    /** Without TLS, and with the default settings. */
+    /** Without TLS. */
     public NettyTransport(String self, InetSocketAddress listenAddress, ClusterSecret secret) throws IOException {
-        this(self, listenAddress, secret, Tls.NONE, Settings.DEFAULTS);
+        this(self, listenAddress, secret, Tls.NONE);
     }
 
     /** Starts listening; port 0 picks a free one. */
-    public NettyTransport(
-            String self, InetSocketAddress listenAddress, ClusterSecret secret, Tls tls, Settings settings)
+    public NettyTransport(String self, InetSocketAddress listenAddress, ClusterSecret secret, Tls tls)
             throws IOException {
         this.tls = tls;
         this.self = self;
         this.relay = new Relay(self, handlers, this::connectionTo);
         this.detours = new Detours(relay, peers);
-        this.side = new Side(
-                new Side.Credentials(self, new SecureRandom().nextLong(), secret),
-                handlers,
-                relay,
-                settings.get(TransportSettings.GATHERING));
+        this.side = new Side(new Side.Credentials(self, new SecureRandom().nextLong(), secret), handlers, relay);
         ChannelFuture bound = threads.acceptor()
                 .childHandler(new ChannelInitializer<>() {
                     @Override

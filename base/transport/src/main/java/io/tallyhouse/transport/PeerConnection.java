@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,12 +38,10 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final SendQueue outbox = new SendQueue();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final OpenCalls calls = new OpenCalls();
-    private final AtomicInteger beingAnswered = new AtomicInteger();
     private final Handshake handshake;
     private final Side.Credentials own;
     private final Handlers handlers;
     private final Relay relay;
-    private final long gatheringNanos;
     private volatile EventLoop thread;
     private volatile String toldCluster;
     private volatile @Nullable Session session;
@@ -55,7 +52,6 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         this.handshake = new Handshake(own);
         this.handlers = side.handlers();
         this.relay = side.relay();
-        this.gatheringNanos = side.gathering().toNanos();
         this.thread = thread;
     }
 
@@ -80,7 +76,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Any thread. */
     final void call(Frame.Kind kind, ByteString request, CompletableFuture<ByteString> reply) {
-        calls.make(peer(), kind, request, reply, frame -> enqueue(frame, calls.size() - 1 + beingAnswered.get()));
+        calls.make(peer(), kind, request, reply, this::enqueue);
     }
 
     final boolean hasOpenCalls() {
@@ -94,15 +90,10 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Any thread. Frames wait until the handshake is over. False if too many bytes wait already. */
     final boolean enqueue(Frame frame) {
-        return enqueue(frame, 0);
-    }
-
-    /** A frame waits for company only beside other open calls, so a lone caller never waits. */
-    private boolean enqueue(Frame frame, int otherCalls) {
         if (!tellCluster() || !outbox.offer(frame)) {
             return false;
         }
-        scheduleDrain(otherCalls > 0 && service().gathers() ? gatheringNanos : 0);
+        scheduleDrain();
         return true;
     }
 
@@ -136,14 +127,10 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     // Even on the I/O thread this waits for the present reads to end, so that their replies share a write.
-    private void scheduleDrain(long afterNanos) {
+    private void scheduleDrain() {
         if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
             try {
-                if (afterNanos == 0) {
-                    thread.execute(this::drain);
-                } else {
-                    var _ = thread.schedule(this::drain, afterNanos, NANOSECONDS);
-                }
+                thread.execute(this::drain);
             } catch (RejectedExecutionException stopping) {
                 drainScheduled.set(false);
             }
@@ -160,7 +147,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
             outbox.drainTo(open.channel(), open.signers().own(), this::willWrite);
         } else {
             // This drain was queued before the move, and two threads must not share the outbox.
-            scheduleDrain(0);
+            scheduleDrain();
         }
     }
 
@@ -249,7 +236,6 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void answer(long callId, boolean mayServe, Supplier<CompletableFuture<ByteString>> handling) {
-        beingAnswered.incrementAndGet();
         if (!mayServe) {
             reply(Frame.failure(
                     callId,
@@ -264,8 +250,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void reply(Frame reply) {
-        int others = beingAnswered.decrementAndGet() + calls.size();
-        if (!enqueue(reply, others)) {
+        if (!enqueue(reply)) {
             enqueue(Frame.failure(
                     reply.callId(), Failure.UNKNOWN.because("too many replies are waiting for " + peer())));
         }
@@ -281,7 +266,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void open(Channel channel) {
         session = new Session(channel, endHandshake(channel));
-        scheduleDrain(0);
+        scheduleDrain();
         checkSilenceNextSecond(channel);
     }
 
@@ -306,7 +291,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public final void channelWritabilityChanged(ChannelHandlerContext context) {
         if (context.channel().isWritable()) {
-            scheduleDrain(0);
+            scheduleDrain();
         }
     }
 

@@ -48,11 +48,6 @@ public enum Service {
         return this == RAFT || this == STORE_WRITES;
     }
 
-    /** Whether a frame may wait for others. Raft has its own way to gather, and a commit waits for the rest. */
-    boolean gathers() {
-        return this == STORE_WRITES;
-    }
-
     /** The store has nothing but the cluster's id by which to tell its own nodes from strangers. */
     boolean needsSameCluster() {
         return this == STORE_CONTROL || this == STORE_DATA || this == STORE_WRITES;

@@ -1,11 +1,10 @@
 package io.tallyhouse.transport;
 
 import io.tallyhouse.model.ClusterSecret;
-import java.time.Duration;
 import java.util.Map;
 
 /** What a node brings to each of its connections. */
-record Side(Credentials credentials, Handlers handlers, Relay relay, Duration gathering) {
+record Side(Credentials credentials, Handlers handlers, Relay relay) {
     /** Its run tells this process from any other that has its id. The cluster and the addresses are empty until known. */
     static final class Credentials {
         final String node;

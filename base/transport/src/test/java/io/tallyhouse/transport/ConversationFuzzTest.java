@@ -11,7 +11,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.RequestException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -186,11 +185,7 @@ class ConversationFuzzTest {
     }
 
     private static Side side(String node, ClusterSecret secret, Handlers handlers) {
-        return new Side(
-                new Side.Credentials(node, 1, secret),
-                handlers,
-                new Relay(node, handlers, (_, _) -> null),
-                Duration.ZERO);
+        return new Side(new Side.Credentials(node, 1, secret), handlers, new Relay(node, handlers, (_, _) -> null));
     }
 
     private static byte[] damaged(byte[] sent, Random random) {

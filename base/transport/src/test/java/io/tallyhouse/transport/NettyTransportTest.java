@@ -12,7 +12,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.runtime.Settings;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -185,21 +184,6 @@ class NettyTransportTest extends TransportContract {
         stop("a");
 
         assertThat(failureOf(open).failure()).isEqualTo(Failure.UNKNOWN);
-    }
-
-    @Test
-    void aLoneCallerNeverWaitsForCompany() throws IOException {
-        Settings hour = new Settings(Map.of(TransportSettings.GATHERING.key(), "3600000000"));
-        try (NettyTransport c = new NettyTransport("c", loopback(0), SECRET, Tls.NONE, hour);
-                NettyTransport d = new NettyTransport("d", loopback(0), SECRET, Tls.NONE, hour)) {
-            c.setPeers(Map.of("d", "127.0.0.1:" + d.port()));
-            d.onCall(Service.STORE_WRITES, ECHO);
-
-            for (int call = 0; call < 100; call++) {
-                assertThat(c.call("d", Service.STORE_WRITES, PING, PATIENCE).join())
-                        .isEqualTo(PING);
-            }
-        }
     }
 
     @Test

@@ -16,7 +16,6 @@ import io.tallyhouse.runtime.Setting;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.s3.S3Settings;
 import io.tallyhouse.store.StoreSettings;
-import io.tallyhouse.transport.TransportSettings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +29,6 @@ public final class KnownSettings {
                     NodeSettings.ALL,
                     ClusterSettings.ALL,
                     AdmissionSettings.ALL,
-                    TransportSettings.ALL,
                     ReplicationSettings.ALL,
                     StoreSettings.ALL,
                     S3Settings.ALL,

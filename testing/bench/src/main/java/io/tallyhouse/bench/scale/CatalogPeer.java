@@ -12,7 +12,6 @@ import io.tallyhouse.client.ClusterStatus;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.replication.ReplicationService;
-import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.server.config.NodeConfig;
 import io.tallyhouse.transport.NettyTransport;
 import io.tallyhouse.transport.Tls;
@@ -52,8 +51,7 @@ public final class CatalogPeer implements AutoCloseable {
                 ID,
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 config.secret(),
-                config.loadTls().map(Tls.class::cast).orElse(Tls.NONE),
-                Settings.DEFAULTS);
+                config.loadTls().map(Tls.class::cast).orElse(Tls.NONE));
         directory = Files.createTempDirectory(Files.createDirectories(scratch), ID);
         transport.setPeers(
                 config.members().stream().collect(Collectors.toMap(ClusterNode::id, ClusterNode::peerAddress)));
