@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.store.Reporter;
+import io.tallyhouse.store.agreement.BallotClock;
 import io.tallyhouse.store.agreement.Coordinator;
 import io.tallyhouse.store.agreement.Holders;
 import io.tallyhouse.store.agreement.PeerReplies;
@@ -22,6 +23,9 @@ import java.util.concurrent.locks.LockSupport;
 
 /** An operator's way on when groups are stopped: each recovering node copies from all that answer. */
 public record StoreRebuilder(Coordinator coordinator) {
+    /** Each restart moves a node's ballots two seconds ahead of its clock, and the order must outrank an unheard node's. */
+    private static final long UNHEARD_LEAD = 10 * BallotClock.SECOND;
+
     public Optional<RebuildPlan> plan() {
         return planFrom(survey());
     }
@@ -34,7 +38,7 @@ public record StoreRebuilder(Coordinator coordinator) {
             Request order = Request.newBuilder()
                     .setRebuild(Rebuild.newBuilder()
                             .addAllUnheard(chosen.unheard())
-                            .setBallot(coordinator.ballots().next()))
+                            .setBallot(coordinator.ballots().next() + UNHEARD_LEAD))
                     .build();
             coordinator
                     .peers()
