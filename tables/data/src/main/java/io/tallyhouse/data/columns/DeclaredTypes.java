@@ -7,6 +7,7 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
 /**
  * SQL's types that take values otherwise than the ones that store them. A column's comment keeps them, as in
@@ -23,6 +24,18 @@ public final class DeclaredTypes {
 
     public static String comment(String type) {
         return PREFIX + type;
+    }
+
+    /** What people have written about a field. It follows any declaration, on a line of its own. */
+    public static @Nullable String remark(NestedField field) {
+        String comment = Strings.nullToEmpty(field.doc());
+        int end = comment.indexOf('\n');
+        return Strings.emptyToNull(text(field).isEmpty() ? comment : end < 0 ? "" : comment.substring(end + 1));
+    }
+
+    /** The comment that keeps a field's declaration, and has this remark. */
+    public static @Nullable String withRemark(NestedField field, @Nullable String remark) {
+        return text(field).isEmpty() ? remark : comment(text(field)) + (remark == null ? "" : "\n" + remark);
     }
 
     /** Whether a comment keeps this plain type beside the stored one. */
@@ -95,7 +108,7 @@ public final class DeclaredTypes {
     }
 
     private static String text(NestedField field) {
-        String comment = Strings.nullToEmpty(field.doc());
+        String comment = Strings.nullToEmpty(field.doc()).lines().findFirst().orElse("");
         if (comment.equals(JSON)) {
             return JSON;
         }

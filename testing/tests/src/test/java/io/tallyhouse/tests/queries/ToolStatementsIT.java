@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -115,6 +116,92 @@ class ToolStatementsIT {
         assertThatThrownBy(session.submit("SET TIME ZONE 'UTC-05:30'")::await).hasMessageContaining("no time zone");
         assertThatThrownBy(session.submit("SET threads = 64")::await).hasMessageContaining("only the time zone");
         assertThatThrownBy(() -> rows("USE app")).hasMessageContaining("keeps no session");
+    }
+
+    @Test
+    void theInformationSchemaListsWhatTheTenantHasWithItsComments() {
+        TenantSql.newTenant(CLUSTER).queries().run("CREATE TABLE foreign_table (n INTEGER)");
+        runAll(
+                "CREATE SCHEMA app.inner",
+                "CREATE TABLE t (id BIGINT NOT NULL, price DECIMAL(9, 2), properties JSON)",
+                "CREATE VIEW app.inner.v AS SELECT id FROM t",
+                "COMMENT ON COLUMN t.properties IS 'it''s open'",
+                "COMMENT ON TABLE t IS $x$Sales$x$",
+                "COMMENT ON VIEW app.inner.v IS 'Ids'",
+                "COMMENT ON SCHEMA app IS 'All'",
+                "COMMENT ON COLUMN t.id IS 'gone'",
+                "COMMENT ON COLUMN t.id IS NULL");
+
+        assertThat(
+                        rows(
+                                "SELECT table_schema, table_name, table_type FROM information_schema.tables WHERE table_catalog = current_database() ORDER BY 1"))
+                .containsExactly("[\"app\",\"t\",\"BASE TABLE\"]", "[\"app.inner\",\"v\",\"VIEW\"]");
+        assertThat(rows(
+                        "SELECT column_name, data_type, is_nullable, numeric_scale, column_comment FROM information_schema.columns WHERE table_name = ?",
+                        "t"))
+                .containsExactly(
+                        "[\"id\",\"BIGINT\",\"NO\",0,null]",
+                        "[\"price\",\"DECIMAL(9,2)\",\"YES\",2,null]",
+                        "[\"properties\",\"JSON\",\"YES\",null,\"it's open\"]");
+        assertThat(rows("SELECT description FROM pg_description WHERE objsubid = 0 ORDER BY 1"))
+                .containsExactly("[\"All\"]", "[\"Ids\"]", "[\"Sales\"]");
+        assertThat(rows("SELECT view_definition FROM information_schema.views"))
+                .containsExactly("[\"SELECT id FROM t\"]");
+        for (String all : List.of(
+                "WHERE table_name = 'v' OR table_name = 't'",
+                "WHERE table_name IN ('v', lower('T'))",
+                "WHERE NOT table_name = 'u'")) {
+            assertThat(rows("SELECT count(*) FROM information_schema.columns " + all))
+                    .as(all)
+                    .containsExactly("[4]");
+        }
+        assertThat(
+                        rows(
+                                "SELECT (SELECT count(*) FROM information_schema.columns) FROM information_schema.columns WHERE table_name = 'v'"))
+                .containsExactly("[4]");
+    }
+
+    @Test
+    void aNameCanBeginWithItsOwnTenantAndNoOther() {
+        TenantSql other = TenantSql.newTenant(CLUSTER);
+        String own = '"' + sql.tenant().name() + '"';
+        runAll(
+                "CREATE SCHEMA %s.marts".formatted(own),
+                "CREATE TABLE %s.marts.t AS SELECT 1 AS n".formatted(own),
+                "UPDATE %s.marts.t SET n = 2".formatted(own));
+        String query = "FROM %s.marts.t".formatted(own);
+
+        assertThat(rows(query + " UNION ALL FROM marts.t")).containsExactly("[2]", "[2]");
+        assertThatThrownBy(() -> other.rows(query)).hasMessageContaining("there is no table");
+        sql.tenant().createNamespace(Namespace.of(sql.tenant().name()));
+        assertThat(rows(query)).containsExactly("[2]");
+        sql.tenant().createNamespace(Namespace.of(sql.tenant().name(), "marts"));
+        runAll("CREATE TABLE %s.marts.t AS SELECT 3 AS n".formatted(own));
+        assertThat(rows(query + " UNION ALL FROM marts.t")).containsExactlyInAnyOrder("[3]", "[2]");
+    }
+
+    @Test
+    void cascadeDropsAllInASchemaAndNothingElse() {
+        runAll(
+                "CREATE SCHEMA s",
+                "CREATE SCHEMA s.deep",
+                "CREATE TABLE s.t (n INTEGER)",
+                "CREATE TABLE s.deep.t (n INTEGER)",
+                "CREATE VIEW s.v AS FROM s.t",
+                "CREATE TABLE kept (n INTEGER)",
+                "CREATE TABLE t (n INTEGER)",
+                "DROP TABLE t CASCADE");
+        assertThatThrownBy(() -> rows("DROP SCHEMA s RESTRICT")).hasMessageContaining("empty");
+        assertThatThrownBy(() -> rows("DROP SCHEMA \".\" CASCADE")).hasMessageContaining("cannot be empty");
+
+        runAll("DROP SCHEMA s CASCADE", "DROP SCHEMA IF EXISTS s CASCADE");
+
+        assertThat(rows("SELECT schema_name FROM information_schema.schemata")).containsExactly("[\"app\"]");
+        assertThat(rows("SHOW TABLES")).containsExactly("[\"kept\"]");
+    }
+
+    private void runAll(String... statements) {
+        List.of(statements).forEach(sql.queries()::run);
     }
 
     private List<String> rows(String statement, @Nullable Object... parameters) {

@@ -47,6 +47,10 @@ final class Alter {
     private static StatementPlan.Write redefine(StatementContext session, TableIdentifier name, SqlTokens tokens) {
         Consumer<Draft> edit = edit(session, tokens);
         tokens.expectEnd();
+        return redefine(session, name, edit);
+    }
+
+    static StatementPlan.Write redefine(StatementContext session, TableIdentifier name, Consumer<Draft> edit) {
         Tenant tenant = session.tenant();
         return new StatementPlan.Write(() -> {
             Draft draft = Draft.load(tenant, name);
@@ -120,6 +124,7 @@ final class Alter {
         if (verb.peek("ADD")) {
             change = add(column, TableClauses.column(session, column.last(), tokens));
         } else if (verb.peek("DROP")) {
+            DdlStatements.cascades(tokens);
             change = (update, schema) -> drop(column, update, schema);
         } else if (verb.peek("RENAME")) {
             tokens.expect("TO");

@@ -14,6 +14,8 @@ import io.tallyhouse.query.engine.syntax.References.Reference;
 import io.tallyhouse.query.engine.syntax.ShortForms;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
+import io.tallyhouse.query.engine.syntax.SystemNames;
+import io.tallyhouse.query.engine.system.SystemCatalog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -44,12 +46,14 @@ final class Binder {
     private final Scans scans;
     private final Sources sources;
     private final NamespaceResolver names;
+    private final SystemCatalog system;
     private final Map<Found, String> views = new HashMap<>();
     private final Set<String> takenInLowerCase = new HashSet<>();
     private final Set<String> namespaces = new HashSet<>();
     private final Deque<TableIdentifier> viewsBeingRead = new ArrayDeque<>();
 
-    Binder(Sandbox sandbox, Scans scans, Sources sources, NamespaceResolver names) {
+    Binder(Sandbox sandbox, Scans scans, Sources sources, NamespaceResolver names, SystemCatalog system) {
+        this.system = system;
         this.names = names;
         this.sandbox = sandbox;
         this.scans = scans;
@@ -58,13 +62,20 @@ final class Binder {
 
     /** @param home where a name with no namespace is looked for */
     String bind(String query, Namespace home) {
-        SqlTokens tokens = withoutShortForms(SqlTokens.of(SqlTokens.of(query).text()));
+        SqlTokens tokens = withoutShortForms(
+                SystemNames.resolved(SqlTokens.of(SqlTokens.of(query).text())));
         String text = tokens.source();
-        List<Reference> references = references(tokens).stream()
+        JsonNode tree = tree(tokens);
+        List<Reference> references = References.in(tokens, tree).stream()
                 .filter(reference -> !Sql.isHidden(reference.name().last()))
                 .toList();
+        system.prepare(
+                tokens,
+                tree,
+                references.stream().map(Reference::name).filter(system::has).toList());
         Function<Reference, List<?>> meaning = each -> List.of(each.name(), each.unit(), each.moment());
         List<Reference> distinct = List.copyOf(references.stream()
+                .filter(reference -> !system.has(reference.name()))
                 .collect(Collectors.toMap(meaning, each -> each, (first, _) -> first))
                 .values());
         if (views.size() + distinct.size() > MAX_RELATIONS) {
@@ -81,7 +92,10 @@ final class Binder {
         for (Reference reference : references) {
             bound.append(text, copied, reference.start())
                     .append(' ')
-                    .append(viewsByMeaning.get(meaning.apply(reference)));
+                    .append(
+                            system.has(reference.name())
+                                    ? systemView(reference)
+                                    : viewsByMeaning.get(meaning.apply(reference)));
             bound.append(' ').append(reference.alias());
             copied = reference.end();
         }
@@ -98,10 +112,21 @@ final class Binder {
         return SqlTokens.of(spelled);
     }
 
+    private static String systemView(Reference reference) {
+        if (!reference.unit().isEmpty()) {
+            throw Failure.INVALID.because("%s has no snapshots".formatted(reference.name()));
+        }
+        return SystemCatalog.view(reference.name());
+    }
+
     private List<Reference> references(SqlTokens query) {
+        return References.in(query, tree(query));
+    }
+
+    private JsonNode tree(SqlTokens query) {
         JsonNode tree = Sql.json(sandbox.run(References.treeOf(query.source())));
         FaultyJoins.avoid(tree, sandbox);
-        return References.in(query, tree);
+        return tree;
     }
 
     private Found find(Reference reference, Namespace home) {

@@ -1,18 +1,25 @@
 package io.tallyhouse.query.engine.statement;
 
+import com.google.common.collect.Lists;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
+import io.tallyhouse.query.engine.system.TenantContents;
 import io.tallyhouse.query.engine.write.StatementCommits;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
 
 /** CREATE SCHEMA, and DROP. */
 final class DdlStatements {
+    /** Each takes a request of its own, which the checkpoint holds. */
+    private static final int MAX_CASCADED = 1_000;
+
     private DdlStatements() {}
 
     static StatementPlan createNamespace(StatementContext session, SqlTokens tokens) {
@@ -33,17 +40,53 @@ final class DdlStatements {
         }
         boolean mayBeAbsent = tokens.accept("IF EXISTS");
         Name name = tokens.name();
+        boolean cascades = cascades(tokens);
         tokens.expectEnd();
         Tenant tenant = session.tenant();
         if (!isView && !isTable) {
-            Change.Builder change = StatementCommits.delete(tenant.route(session.namespace(name)));
-            return StatementPlan.Write.of(
-                    mayBeAbsent ? StatementCommits.tolerating(change, Failure.NO_SUCH_NAMESPACE) : change);
+            Namespace namespace = session.namespace(name);
+            return new StatementPlan.Write(() -> {
+                Change.Builder change = StatementCommits.delete(tenant.route(namespace))
+                        .addAllFirst(cascades ? emptying(session, namespace) : List.of());
+                return (mayBeAbsent || change.getFirstCount() > 0
+                                ? StatementCommits.tolerating(change, Failure.NO_SUCH_NAMESPACE)
+                                : change)
+                        .build();
+            });
         }
         TableIdentifier spelled = session.spelling(name, isView);
         RoutePath route = isView ? ViewStatements.route(tenant, spelled) : tenant.route(spelled);
         StatementPlan.Write drop = new StatementPlan.Write(() ->
                 StatementCommits.delete(session.bound(route, spelled, isView)).build());
         return mayBeAbsent ? drop.ifExists() : drop;
+    }
+
+    /** As in DuckDB, only a schema has dependents: a view outlives the tables that it reads. */
+    static boolean cascades(SqlTokens tokens) {
+        return !tokens.accept("RESTRICT") && tokens.accept("CASCADE");
+    }
+
+    private static List<Change> emptying(StatementContext session, Namespace top) {
+        if (top.isEmpty()) {
+            throw Failure.INVALID.because("a schema's name cannot be empty");
+        }
+        TenantContents contents = new TenantContents(session.tenant());
+        List<Namespace> below = contents.namespacesBelow(top, MAX_CASCADED);
+        List<RoutePath> routes = new ArrayList<>();
+        for (TenantContents.Relation each :
+                contents.relationsIn(Lists.asList(top, below.toArray(Namespace[]::new)), MAX_CASCADED)) {
+            Sources.ifPresent(() -> session.uuid(each.name(), each.isView()))
+                    .ifPresent(uuid -> routes.add(contents.route(each).with("table-uuid", uuid)));
+        }
+        below.reversed().forEach(namespace -> routes.add(session.tenant().route(namespace)));
+        return routes.stream()
+                .map(route -> StatementCommits.tolerating(
+                                StatementCommits.delete(route),
+                                Failure.NO_SUCH_TABLE,
+                                Failure.NO_SUCH_VIEW,
+                                Failure.NO_SUCH_NAMESPACE,
+                                Failure.NOT_EMPTY)
+                        .build())
+                .toList();
     }
 }

@@ -4,6 +4,7 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.syntax.Name;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,13 +24,28 @@ final class NamespaceResolver {
     Namespace spelled(Name name) {
         Namespace written = of(name.written());
         Namespace folded = of(name.folded());
-        return written.equals(folded) || existing.computeIfAbsent(written, this::exists) ? written : folded;
+        return written.equals(folded) || isKnown(written) ? written : folded;
     }
 
     Namespace of(List<String> parts) {
-        return parts.stream().anyMatch(part -> part.contains("."))
-                ? meanings.computeIfAbsent(parts, this::choose)
-                : Name.namespace(parts);
+        return withoutTenant(
+                parts.stream().anyMatch(part -> part.contains("."))
+                        ? meanings.computeIfAbsent(parts, this::choose)
+                        : Name.namespace(parts));
+    }
+
+    /** Tools begin a name with its database, which is the tenant. A namespace of the tenant's name keeps what is in it. */
+    private Namespace withoutTenant(Namespace full) {
+        if (full.length() < 2 || !full.level(0).equalsIgnoreCase(tenant.name())) {
+            return full;
+        }
+        Namespace rest = Namespace.of(Arrays.copyOfRange(full.levels(), 1, full.length()));
+        boolean isNested = isKnown(Namespace.of(full.level(0))) && (isKnown(full) || !isKnown(rest));
+        return isNested ? full : rest;
+    }
+
+    private boolean isKnown(Namespace namespace) {
+        return existing.computeIfAbsent(namespace, this::exists);
     }
 
     private boolean exists(Namespace namespace) {

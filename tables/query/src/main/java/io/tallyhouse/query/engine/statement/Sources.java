@@ -6,6 +6,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Source;
 import io.tallyhouse.query.engine.ViewText;
 import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.system.TenantContents;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,9 +30,6 @@ public final class Sources implements AutoCloseable {
             TableIdentifier name, Source source, @Nullable PinnedTable table) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
-
-    private static final Set<Failure> ABSENT =
-            Set.of(Failure.NO_SUCH_TABLE, Failure.NO_SUCH_VIEW, Failure.NO_SUCH_NAMESPACE);
 
     private static final long MAX_DEFINITION_CHARS = 8 << 20;
 
@@ -66,14 +64,7 @@ public final class Sources implements AutoCloseable {
 
     /** Empty if the catalog has no such thing. */
     static <T> Optional<T> ifPresent(Supplier<T> lookUp) {
-        try {
-            return Optional.of(lookUp.get());
-        } catch (RequestException failed) {
-            if (ABSENT.contains(failed.failure())) {
-                return Optional.empty();
-            }
-            throw failed;
-        }
+        return TenantContents.unlessDropped(lookUp);
     }
 
     /** Only saved pins get a long lease, since nobody would release the others after a crash. */

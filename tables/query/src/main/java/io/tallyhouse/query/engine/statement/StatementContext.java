@@ -14,6 +14,7 @@ import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.TypeLimits;
+import io.tallyhouse.query.engine.system.SystemCatalog;
 import io.tallyhouse.query.engine.write.TableWriter;
 import java.time.Duration;
 import java.util.HashMap;
@@ -49,7 +50,7 @@ public final class StatementContext {
         this.sources = sources;
         this.binding = binding;
         this.namespaces = new NamespaceResolver(tenant);
-        this.binder = new Binder(sandbox, scans, sources, namespaces);
+        this.binder = new Binder(sandbox, scans, sources, namespaces, new SystemCatalog(tenant, sandbox, this::home));
     }
 
     Statement statement() {
@@ -186,7 +187,7 @@ public final class StatementContext {
         return route.with("table-uuid", binding.uuid());
     }
 
-    private String uuid(TableIdentifier name, boolean isView) {
+    String uuid(TableIdentifier name, boolean isView) {
         JsonNode uuid = isView
                 ? tenant.rest().get(ViewStatements.route(tenant, name)).requiredAt("/metadata/view-uuid")
                 : tenant.rest().get(tenant.route(name).to("head")).required("table-uuid");

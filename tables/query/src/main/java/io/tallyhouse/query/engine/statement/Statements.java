@@ -16,7 +16,7 @@ import java.util.Optional;
 public final class Statements {
     private static final String[] QUERIES = {"SELECT", "FROM", "VALUES", "TABLE", "WITH", "PIVOT", "UNPIVOT", "("};
     private static final String[] ROW_CHANGES = {"INSERT INTO", "INSERT OR", "UPDATE", "DELETE FROM", "MERGE INTO"};
-    private static final String[] OTHER_WRITES = {"CREATE", "DROP", "ALTER", "TRUNCATE"};
+    private static final String[] OTHER_WRITES = {"CREATE", "DROP", "ALTER", "TRUNCATE", "COMMENT ON"};
 
     private Statements() {}
 
@@ -145,6 +145,9 @@ public final class Statements {
         }
         if (tokens.accept("ALTER")) {
             return Alter.plan(session, tokens);
+        }
+        if (tokens.accept("COMMENT ON")) {
+            return CommentStatement.plan(session, tokens);
         }
         tokens.expect("CREATE");
         boolean replaces = tokens.accept("OR REPLACE");

@@ -36,6 +36,34 @@ final class Lexer {
      * @param maxTokens the text after so many is not read
      */
     static SqlTokens read(String sql, int maxTokens) {
+        SqlTokens all = scan(sql, maxTokens);
+        List<Token> tokens = new ArrayList<>(all.rest());
+        while (!tokens.isEmpty() && tokens.getLast().is(";")) {
+            tokens.removeLast();
+        }
+        if (tokens.stream().anyMatch(token -> token.is(";"))) {
+            throw Failure.INVALID.because("send one statement at a time");
+        }
+        return new SqlTokens(all.source(), tokens);
+    }
+
+    static List<String> statements(String script) {
+        List<Token> tokens = scan(script, Integer.MAX_VALUE).rest();
+        List<String> statements = new ArrayList<>();
+        int first = 0;
+        for (int index = 0; index <= tokens.size(); index++) {
+            if (index == tokens.size() || tokens.get(index).is(";")) {
+                if (index > first) {
+                    statements.add(script.substring(
+                            tokens.get(first).start(), tokens.get(index - 1).end()));
+                }
+                first = index + 1;
+            }
+        }
+        return statements;
+    }
+
+    private static SqlTokens scan(String sql, int maxTokens) {
         StringBuilder plain = new StringBuilder(sql);
         List<Token> tokens = new ArrayList<>();
         Matcher next = NEXT.matcher(sql);
@@ -51,12 +79,6 @@ final class Lexer {
             for (int position = start; position < end; position++) {
                 plain.setCharAt(position, sql.charAt(position) == '\n' ? '\n' : ' ');
             }
-        }
-        while (!tokens.isEmpty() && tokens.getLast().is(";")) {
-            tokens.removeLast();
-        }
-        if (tokens.stream().anyMatch(token -> token.is(";"))) {
-            throw Failure.INVALID.because("send one statement at a time");
         }
         return new SqlTokens(plain.toString(), tokens);
     }

@@ -30,6 +30,11 @@ public final class SqlTokens {
         return Lexer.read(sql, Integer.MAX_VALUE);
     }
 
+    /** Cuts a script at its semicolons, and leaves out empty statements. */
+    public static List<String> statements(String script) {
+        return Lexer.statements(script);
+    }
+
     public boolean isEmpty() {
         return next == tokens.size();
     }
@@ -75,6 +80,18 @@ public final class SqlTokens {
     /** A string, a name, a word or a whole number. */
     public String value() {
         return take("a value", Kind.values()).text();
+    }
+
+    /** A string as it is written, with its quotes of whatever kind. */
+    public String string() {
+        if (isEmpty()
+                || !(tokens.get(next).kind() == Kind.STRING
+                        || (tokens.get(next).kind() == Kind.OTHER
+                                && tokens.get(next).text().matches("(?s)[eE]'.*|\\$.+")))) {
+            throw unexpected("a string");
+        }
+        next++;
+        return slice(next - 1, next).text();
     }
 
     public int number() {

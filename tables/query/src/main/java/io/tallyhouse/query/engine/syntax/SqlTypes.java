@@ -56,7 +56,8 @@ public final class SqlTypes {
 
     /** The comment that a field needs once it, or the part of it with this id, has another's type. */
     public static @Nullable String commentAfter(Types.NestedField field, int id, Types.NestedField other) {
-        return new SqlTypes().field(field.name(), nameAfter(field, id, other)).doc();
+        return DeclaredTypes.withRemark(
+                new SqlTypes().field(field.name(), nameAfter(field, id, other)), DeclaredTypes.remark(field));
     }
 
     private static String nameAfter(Types.NestedField field, int id, Types.NestedField other) {

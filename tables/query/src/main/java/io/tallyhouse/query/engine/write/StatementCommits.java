@@ -88,6 +88,7 @@ public final class StatementCommits {
 
     /** Returns how many rows it changed, which is none if its failure was tolerated. */
     public static long send(Tenant tenant, Change change) {
+        change.getFirstList().forEach(drop -> send(tenant, seal(tenant, drop)));
         byte[] body = change.hasStoredBody()
                 ? read(tenant, change.getStoredBody())
                 : change.getBody().toByteArray();
@@ -102,7 +103,8 @@ public final class StatementCommits {
                             change.getKey());
             return change.getRows();
         } catch (RequestException refused) {
-            if (change.getMayBeOvertaken() && refused.failure() == Failure.ALREADY_EXISTS) {
+            if ((change.getMayBeOvertaken() && refused.failure() == Failure.ALREADY_EXISTS)
+                    || (change.getFirstCount() > 0 && refused.failure() == Failure.NOT_EMPTY)) {
                 throw Failure.CONFLICT.because(refused.getMessage(), refused);
             }
             if (!change.getToleratedList().contains(refused.failure().name())) {

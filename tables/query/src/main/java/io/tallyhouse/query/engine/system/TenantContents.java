@@ -1,0 +1,131 @@
+package io.tallyhouse.query.engine.system;
+
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.RoutePath;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.scan.ParallelSteps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.view.SQLViewRepresentation;
+import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewMetadataParser;
+
+/** What a tenant has, as the statement's credential sees it through the ordinary routes. */
+public record TenantContents(Tenant tenant) {
+    /** A table or a view. */
+    public record Relation(TableIdentifier name, boolean isView) {}
+
+    static final int REQUESTS_AT_ONCE = 16;
+
+    private static final Set<Failure> ABSENT =
+            Set.of(Failure.NO_SUCH_TABLE, Failure.NO_SUCH_VIEW, Failure.NO_SUCH_NAMESPACE);
+
+    /** At every depth, parents first. */
+    public List<Namespace> namespacesBelow(Namespace top, int max) {
+        List<Namespace> all = new ArrayList<>();
+        AtomicInteger count = new AtomicInteger();
+        for (List<Namespace> level = List.of(top); !level.isEmpty(); all.addAll(level)) {
+            level = listEach(level, tenant::namespaces, count, max);
+        }
+        return all;
+    }
+
+    public List<Relation> relationsIn(List<Namespace> namespaces, int max) {
+        return listEach(
+                namespaces,
+                namespace -> Stream.concat(
+                        tenant.tables(namespace).map(name -> new Relation(name, false)),
+                        tenant.views(namespace).map(name -> new Relation(name, true))),
+                new AtomicInteger(),
+                max);
+    }
+
+    public RoutePath route(Relation relation) {
+        return tenant.route(relation.name().namespace())
+                .to(relation.isView() ? "views" : "tables", relation.name().name());
+    }
+
+    /** None if it has been dropped since it was listed. */
+    List<Types.NestedField> columns(Relation relation) {
+        return unlessDropped(() -> relation.isView()
+                        ? view(relation).schema()
+                        : SchemaParser.fromJson(
+                                tenant.rest().get(route(relation).to("head")).required("schema")))
+                .map(Schema::columns)
+                .orElse(List.of());
+    }
+
+    Optional<String> comment(Relation relation) {
+        return relation.isView()
+                ? comment(route(relation), "/metadata")
+                : comment(route(relation).to("properties"), "");
+    }
+
+    Optional<String> comment(Namespace namespace) {
+        return comment(tenant.route(namespace), "");
+    }
+
+    Optional<String> definition(Relation view) {
+        return unlessDropped(() -> view(view)).stream()
+                .flatMap(found -> found.currentVersion().representations().stream())
+                .flatMap(each -> each instanceof SQLViewRepresentation text ? Stream.of(text.sql()) : Stream.empty())
+                .findFirst();
+    }
+
+    private Optional<String> comment(RoutePath route, String holder) {
+        return unlessDropped(() -> tenant.rest().get(route))
+                .map(reply -> reply.at(holder + "/properties/comment").textValue());
+    }
+
+    private ViewMetadata view(Relation view) {
+        return ViewMetadataParser.fromJson(tenant.rest().get(route(view)).required("metadata"));
+    }
+
+    private static <T> List<T> listEach(
+            List<Namespace> namespaces, Function<Namespace, Stream<T>> listing, AtomicInteger count, int max) {
+        UnaryOperator<T> counted = item -> {
+            if (count.incrementAndGet() > max) {
+                throw Failure.TOO_LARGE.because(String.format(
+                        Locale.ROOT,
+                        "the statement takes in over %,d namespaces, or tables and views; use the API",
+                        max));
+            }
+            return item;
+        };
+        return ParallelSteps.map(
+                        namespaces,
+                        REQUESTS_AT_ONCE,
+                        namespace -> unlessDropped(() ->
+                                        listing.apply(namespace).map(counted).toList())
+                                .orElse(List.of()))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Empty if the catalog has no such thing. */
+    public static <T> Optional<T> unlessDropped(Supplier<T> lookUp) {
+        try {
+            return Optional.of(lookUp.get());
+        } catch (RequestException failed) {
+            if (ABSENT.contains(failed.failure())) {
+                return Optional.empty();
+            }
+            throw failed;
+        }
+    }
+}
