@@ -34,6 +34,7 @@
     <module>tables/query</module>
     <module>apps/gateway</module>
     <module>apps/backup</module>
+    <module>apps/postgres</module>
     <module>apps/server</module>
     <module>apps/client</module>
     <module>apps/cli</module>
@@ -54,6 +55,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <arrow.version>19.0.0</arrow.version>
     <duckdb.version>2.0.1.0</duckdb.version>
+    <postgresql.version>42.7.15</postgresql.version>
     <iceberg.version>1.12.0</iceberg.version>
     <protobuf.version>4.36.2</protobuf.version>
     <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:EliminateAllocationArraySizeLimit=0</argLine>

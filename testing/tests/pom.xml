@@ -14,6 +14,12 @@
   <description>Whole-cluster, fault and real-client tests</description>
 
   <dependencies>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <version>${postgresql.version}</version>
+      <scope>test</scope>
+    </dependency>
     <!-- The stock client's S3FileIO. The bundle comes first, so that its whole SDK wins over the client's few parts. -->
     <dependency>
       <groupId>org.apache.iceberg</groupId>

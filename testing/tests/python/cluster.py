@@ -19,6 +19,7 @@ class Node:
     url: str
     s3_url: str
     pid: int
+    postgres_url: str
 
 
 class Cluster:
@@ -34,7 +35,9 @@ class Cluster:
         self._launch("up", "--port", str(self.first_port))
         described = json.loads((self.directory / "cluster.json").read_text())
         self.admin_token = described["admin-token"]
-        self.nodes = [Node(node["url"], node["s3-url"], node["pid"]) for node in described["nodes"]]
+        self.nodes = [
+            Node(node["url"], node["s3-url"], node["pid"], node["postgres-url"]) for node in described["nodes"]
+        ]
 
     def down(self) -> None:
         self._launch("down")

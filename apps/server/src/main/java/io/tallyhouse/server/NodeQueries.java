@@ -8,6 +8,7 @@ import io.tallyhouse.gateway.Gateway;
 import io.tallyhouse.membership.Cluster;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.membership.Role;
+import io.tallyhouse.postgres.PostgresPort;
 import io.tallyhouse.query.engine.DuckEngine;
 import io.tallyhouse.query.flight.FlightPort;
 import io.tallyhouse.query.flight.SignInTokens;
@@ -26,12 +27,13 @@ import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 
-/** The parts of SQL that are clients of this node's own HTTP port: Flight SQL, and on a worker the engine. */
+/** The parts of SQL that are clients of this node's own HTTP port: the two SQL ports, and on a worker the engine. */
 final class NodeQueries implements AutoCloseable {
     private final NodeConfig config;
     private final Gateway.Security security;
     private final Tallyhouse self;
     private final Optional<FlightPort> flight;
+    private final Optional<PostgresPort> postgres;
     private Optional<DiskProbe> probe = Optional.empty();
 
     NodeQueries(NodeConfig config, Gateway.Security security, InstantSource clock) throws IOException {
@@ -47,6 +49,10 @@ final class NodeQueries implements AutoCloseable {
                                 security.cluster(), config.settings().get(QuerySettings.FLIGHT_SIGN_IN), clock),
                         security.tls()::http2Context,
                         config.settings().get(QuerySettings.FLIGHT_CONNECTIONS)))
+                : Optional.empty();
+        Optional<InetSocketAddress> postgresAddress = config.postgresListenAddress();
+        this.postgres = postgresAddress.isPresent()
+                ? Optional.of(new PostgresPort(postgresAddress.get(), self, security.tls(), config.settings()))
                 : Optional.empty();
     }
 
@@ -80,6 +86,7 @@ final class NodeQueries implements AutoCloseable {
     public void close() {
         probe.ifPresent(DiskProbe::close);
         flight.ifPresent(FlightPort::close);
+        postgres.ifPresent(PostgresPort::close);
         self.close();
     }
 }

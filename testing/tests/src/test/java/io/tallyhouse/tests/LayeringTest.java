@@ -38,6 +38,7 @@ class LayeringTest {
             entry("ingest", List.of("runtime", "data")),
             entry("maintenance", List.of("runtime", "data")),
             entry("client", List.of("data")),
+            entry("postgres", List.of("runtime", "transport", "client", "query")),
             entry("query", List.of("runtime", "data", "client", "catalog")),
             entry(
                     "gateway",
@@ -70,6 +71,7 @@ class LayeringTest {
                             "query",
                             "gateway",
                             "backup",
+                            "postgres",
                             "client")),
             entry("backup", List.of("runtime", "data", "replication", "membership", "catalog", "client")),
             entry("cli", List.of("backup", "runtime", "data", "transport", "membership", "ingest", "client", "server")),

@@ -71,7 +71,7 @@ class UpAndDownIT {
                 .hasSize(3)
                 .allSatisfy(node -> assertThat(node.fieldNames())
                         .toIterable()
-                        .containsExactlyInAnyOrder("id", "url", "s3-url", "flight-url", "pid", "dir"));
+                        .containsExactlyInAnyOrder("id", "url", "s3-url", "flight-url", "postgres-url", "pid", "dir"));
         ClusterFile first = ClusterFile.read(directory);
         TenantCredentials credentials;
         Table table;

@@ -36,6 +36,7 @@ public record ClusterFile(
             URI url,
             @JsonProperty("s3-url") URI s3Url,
             @JsonProperty("flight-url") @Nullable URI flightUrl,
+            @JsonProperty("postgres-url") @Nullable URI postgresUrl,
             long pid,
             String dir) {}
 

@@ -122,10 +122,19 @@ record ClusterLayout(Path directory) {
                     Members.lines(id, "127.0.0.1:" + (port + 2), loopback(scheme, port), loopback(scheme, port + 1)));
             if (id.equals(self)) {
                 lines.put(NodeSettings.FLIGHT_PORT.key(), Integer.toString(port + 3));
+                lines.put(
+                        NodeSettings.POSTGRES_PORT.key(),
+                        postgresPort(ids(nodes).indexOf(id), nodes, firstPort));
             }
             port += PORTS_PER_NODE;
         }
         return lines;
+    }
+
+    /** These count down from the range's end, since a node's other ports cannot move. The largest clusters have no room. */
+    private static String postgresPort(int index, int nodes, int firstPort) {
+        int offset = PortRange.SIZE - 2 - index;
+        return offset < nodes * PORTS_PER_NODE ? "" : Integer.toString(firstPort + offset);
     }
 
     private static int checkedSize(int nodes) {

@@ -308,6 +308,7 @@ public final class LocalCluster implements AutoCloseable {
                     config.self().url(),
                     config.self().s3Url(),
                     config.flightUrl().orElse(null),
+                    config.postgresUrl().orElse(null),
                     processes.latestPid(id),
                     config.directory().toString()));
         }

@@ -9,6 +9,7 @@ import io.tallyhouse.iceberg.IcebergSettings;
 import io.tallyhouse.ingest.IngestSettings;
 import io.tallyhouse.maintenance.WorkerSettings;
 import io.tallyhouse.membership.ClusterSettings;
+import io.tallyhouse.postgres.PostgresSettings;
 import io.tallyhouse.query.engine.EngineSettings;
 import io.tallyhouse.query.service.QuerySettings;
 import io.tallyhouse.replication.ReplicationSettings;
@@ -38,6 +39,7 @@ public final class KnownSettings {
                     IcebergSettings.ALL,
                     IngestSettings.ALL,
                     QuerySettings.ALL,
+                    PostgresSettings.ALL,
                     EngineSettings.ALL,
                     WorkerSettings.ALL)
             .flatMap(List::stream)

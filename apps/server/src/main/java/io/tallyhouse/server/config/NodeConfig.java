@@ -147,6 +147,16 @@ public final class NodeConfig {
                                 port)));
     }
 
+    public Optional<InetSocketAddress> postgresListenAddress() {
+        return postgresUrl().map(url -> listenAddress(url.getAuthority()));
+    }
+
+    public Optional<URI> postgresUrl() {
+        return settings.get(NodeSettings.POSTGRES_PORT)
+                .map(port ->
+                        URI.create("postgresql://%s:%d".formatted(self.url().getHost(), port)));
+    }
+
     private InetSocketAddress listenAddress(String advertised) {
         HostAndPort own = HostAndPort.fromString(advertised);
         String override = settings.get(NodeSettings.LISTEN_HOST);

@@ -33,14 +33,8 @@ public final class NodeSettings {
             "listen.plaintext-beyond-loopback",
             false,
             "Allows listening beyond loopback without TLS, so that tokens and data cross the network unencrypted.");
-    public static final Setting<Optional<Integer>> FLIGHT_PORT = new Setting<>(
-            "flight.port",
-            "",
-            "The port for Arrow Flight SQL, on the host of this member's url. Without it there is none.",
-            text -> Optional.of(text)
-                    .filter(given -> !given.isEmpty())
-                    .map(given -> HostAndPort.fromParts("host", Integer.parseInt(given))
-                            .getPort()));
+    public static final Setting<Optional<Integer>> FLIGHT_PORT = port("flight.port", "Arrow Flight SQL");
+    public static final Setting<Optional<Integer>> POSTGRES_PORT = port("postgres.port", "PostgreSQL's clients");
     public static final Setting<Level> LOG_LEVEL =
             new Setting<>("log.level", "info", "One of error, warn, info and debug.", NodeSettings::level);
     public static final Setting<Boolean> LOG_JSON =
@@ -57,11 +51,23 @@ public final class NodeSettings {
             TLS_AUTHORITY,
             LISTEN_HOST,
             FLIGHT_PORT,
+            POSTGRES_PORT,
             PLAINTEXT_BEYOND_LOOPBACK,
             LOG_LEVEL,
             LOG_JSON);
 
     private NodeSettings() {}
+
+    private static Setting<Optional<Integer>> port(String key, String purpose) {
+        return new Setting<>(
+                key,
+                "",
+                "The port for %s, on the host of this member's url. Without it there is none.".formatted(purpose),
+                text -> Optional.of(text)
+                        .filter(given -> !given.isEmpty())
+                        .map(given -> HostAndPort.fromParts("host", Integer.parseInt(given))
+                                .getPort()));
+    }
 
     private static Level level(String text) {
         if (!List.of("error", "warn", "info", "debug").contains(text)) {

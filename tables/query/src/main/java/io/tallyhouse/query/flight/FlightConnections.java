@@ -12,29 +12,22 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.tallyhouse.query.service.FairConnections;
 import java.net.SocketAddress;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Optional;
 
-/**
- * Bounds the port's connections. One too many closes the longest unused connection of whoever holds the most, and all
- * that have not signed in count as one holder. So a flood pushes out only itself.
- */
+/** Tells {@link FairConnections} of gRPC's connections, and whose they are. */
 final class FlightConnections implements ServerInterceptor {
     private static final Context.Key<SocketAddress> PEER = Context.key("peer");
-    private static final String STRANGERS = "";
 
-    private final int max;
-    private final Map<SocketAddress, Channel> byPeer = new HashMap<>();
-    private final Map<Channel, String> holders = new HashMap<>();
-    private final Map<String, SequencedSet<Channel>> byHolder = new HashMap<>();
+    private final FairConnections bound;
+    private final Map<SocketAddress, Channel> byPeer = Collections.synchronizedMap(new HashMap<>());
 
     FlightConnections(int max) {
-        this.max = max;
+        this.bound = new FairConnections(max);
     }
 
     /** gRPC shows a connection to no one before its handshake, and then not in a form that can be closed. */
@@ -58,40 +51,14 @@ final class FlightConnections implements ServerInterceptor {
     }
 
     /** Call it within a call: the connection is then this tenant's. */
-    synchronized void usedBy(String tenant) {
-        Channel channel = byPeer.get(PEER.get());
-        if (channel != null && forget(channel)) {
-            remember(channel, tenant);
-        }
+    void usedBy(String tenant) {
+        Optional.ofNullable(PEER.get()).map(byPeer::get).ifPresent(channel -> bound.usedBy(channel, tenant));
     }
 
-    private synchronized void opened(Channel channel) {
-        if (holders.size() >= max) {
-            Channel unused = Collections.max(byHolder.values(), Comparator.comparingInt(SequencedSet::size))
-                    .getFirst();
-            forget(unused);
-            var _ = unused.close();
-        }
+    private void opened(Channel channel) {
         SocketAddress peer = channel.remoteAddress();
         byPeer.put(peer, channel);
-        remember(channel, STRANGERS);
-        var _ = channel.closeFuture().addListener(_ -> closed(peer, channel));
-    }
-
-    private synchronized void closed(SocketAddress peer, Channel channel) {
-        byPeer.remove(peer, channel);
-        forget(channel);
-    }
-
-    private void remember(Channel channel, String holder) {
-        holders.put(channel, holder);
-        byHolder.computeIfAbsent(holder, _ -> new LinkedHashSet<>()).add(channel);
-    }
-
-    /** False if it was forgotten already. */
-    private boolean forget(Channel channel) {
-        String holder = holders.remove(channel);
-        byHolder.computeIfPresent(holder, (_, held) -> held.remove(channel) && held.isEmpty() ? null : held);
-        return holder != null;
+        bound.opened(channel);
+        var _ = channel.closeFuture().addListener(_ -> byPeer.remove(peer, channel));
     }
 }

@@ -32,7 +32,7 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
 
 /** Writes Arrow's values in Iceberg's JSON forms, so that none is rounded; but a struct is keyed by its fields' names. */
 public record JsonValues(JsonGenerator json) {
-    void write(ValueVector column, int row) throws IOException {
+    public void write(ValueVector column, int row) throws IOException {
         if (column.isNull(row)) {
             json.writeNull();
             return;

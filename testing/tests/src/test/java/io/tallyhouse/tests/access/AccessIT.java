@@ -299,6 +299,52 @@ class AccessIT {
     }
 
     @Test
+    void thePostgresPortTakesOnlyTlsAndKeepsToItsCredentialsTenantRoleAndLife() throws Exception {
+        FurnishedTenant world = cast.intruder();
+        String own = world.credentials.name();
+        String other = cast.owner().credentials.name();
+        TenantCredentials reader = world.operator().access(own).create("postgres", TenantRole.READ);
+        FurnishedTenant.SECRETS.add(reader.clientSecret());
+        String url = "jdbc:%s/%s?sslrootcert=%s&sslmode=verify-full"
+                .formatted(
+                        ClusterFile.read(CLUSTER.directory()).nodes().getFirst().postgresUrl(),
+                        own,
+                        TestAuthority.TRUSTED.certificate());
+        Function<String, String> refusal =
+                to -> catchThrowable(() -> DriverManager.getConnection(to, reader.clientId(), reader.clientSecret()))
+                        .getMessage();
+
+        assertThat(refusal.apply(url.replace("verify-full", "disable"))).contains("only TLS");
+        assertThat(refusal.apply(url.replace(own, other)))
+                .contains("database is " + own)
+                .isEqualTo(refusal.apply(url.replace(own, "nobody")));
+        assertThatThrownBy(() -> DriverManager.getConnection(
+                        url.replace(own, other), cast.owner().credentials.clientId(), reader.clientSecret()))
+                .hasFieldOrPropertyWithValue("SQLState", "28P01");
+        try (Connection connection = DriverManager.getConnection(url, reader.clientId(), reader.clientSecret());
+                Statement sql = connection.createStatement()) {
+            try (ResultSet rows = sql.executeQuery(
+                    "SELECT name, (SELECT string_agg(datname) FROM pg_database) FROM app.events WHERE id = 1")) {
+                assertThat(rows.next()).isTrue();
+                assertThat(List.of(rows.getString(1), rows.getString(2))).containsExactly(world.mark, own);
+            }
+            assertThatThrownBy(() -> sql.execute("FROM \"%s\".app.events".formatted(other)))
+                    .hasFieldOrPropertyWithValue("SQLState", "42P01");
+            for (String write : List.of(
+                    "INSERT INTO app.events VALUES (9, 'x')",
+                    "COMMENT ON TABLE app.events IS 'x'",
+                    "DROP SCHEMA app CASCADE")) {
+                assertThatThrownBy(() -> sql.execute(write)).hasFieldOrPropertyWithValue("SQLState", "42501");
+            }
+
+            world.revoke("postgres");
+
+            assertThatThrownBy(() -> sql.execute("SELECT 1")).hasFieldOrPropertyWithValue("SQLState", "28P01");
+            assertThat(connection.isValid(60)).isFalse();
+        }
+    }
+
+    @Test
     void everyPortSpeaksOnlyTlsAndANewCertificateIsTakenUpWhileServing() throws Exception {
         TestNode node = CLUSTER.nodes().getFirst();
         List<Integer> ports = List.of(

@@ -467,7 +467,7 @@ class FlightSqlIT {
                 .formatted(flight.getAuthority(), TestAuthority.TRUSTED.certificate());
     }
 
-    private static List<String> rows(ResultSet result, String... columns) throws SQLException {
+    static List<String> rows(ResultSet result, String... columns) throws SQLException {
         try (result) {
             List<String> rows = new ArrayList<>();
             while (result.next()) {

@@ -43,12 +43,16 @@ public final class Statements {
     /** A text that is too malformed to tell is never planned, so it writes nothing either. */
     public static boolean onlyReads(String sql) {
         try {
-            SqlTokens tokens = SqlTokens.of(sql);
-            var _ = withClause(tokens);
-            return !isWrite(tokens);
+            return !writes(SqlTokens.of(sql));
         } catch (RequestException malformed) {
             return true;
         }
+    }
+
+    /** If so, the tokens are left at its verb. */
+    public static boolean writes(SqlTokens tokens) {
+        var _ = withClause(tokens);
+        return isWrite(tokens);
     }
 
     private static boolean isWrite(SqlTokens tokens) {

@@ -1,0 +1,132 @@
+package io.tallyhouse.postgres.session;
+
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.postgres.wire.BackendWriter;
+import io.tallyhouse.postgres.wire.FrontendParser;
+import io.tallyhouse.postgres.wire.PgSocket;
+import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.postgres.wire.SqlStateException;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Serves one connection from its first byte to its last, on a virtual thread of its own. */
+public final class PgConversation implements Runnable {
+    private static final int SIGN_IN_SECONDS = 60;
+    private static final int MAX_MESSAGE_BYTES = 1 << 20;
+    /** A shorter message is read even with no memory to spare, so that a client can close what it holds. */
+    private static final int UNCOUNTED_BYTES = 1 << 10;
+    /** What a message can take on the heap once it is parsed, for each of its bytes. */
+    private static final int GROWTH = 16;
+
+    private final PgSocket socket;
+    private final PortContext port;
+    private final BackendWriter out;
+    private volatile boolean isCancelled;
+
+    public PgConversation(PgSocket socket, PortContext port) {
+        this.socket = socket;
+        this.port = port;
+        this.out = new BackendWriter(socket);
+    }
+
+    @Override
+    public void run() {
+        try {
+            try {
+                signInAndServe();
+            } catch (RuntimeException problem) {
+                out.fatal(SqlStateException.of(problem));
+                out.flush();
+            }
+        } catch (IOException | InterruptedException _) {
+            // The client has left, or the node is stopping.
+        } finally {
+            socket.close();
+        }
+    }
+
+    private void signInAndServe() throws IOException, InterruptedException {
+        var deadline = socket.channel().eventLoop().schedule(socket::close, SIGN_IN_SECONDS, TimeUnit.SECONDS);
+        Optional<PgStartup.Accepted> accepted;
+        try {
+            accepted = new PgStartup(socket, out, port).perform();
+        } finally {
+            deadline.cancel(false);
+        }
+        if (accepted.isEmpty()) {
+            return;
+        }
+        PgStartup.Accepted client = accepted.get();
+        long key = port.cancelKeys().register(() -> isCancelled = true);
+        try (PgSession session = PgSession.open(
+                client.tenant(),
+                client.settings(),
+                out,
+                port.memory(),
+                () -> isCancelled || !socket.channel().isOpen())) {
+            out.authenticationOk();
+            out.backendKey(key);
+            QueryProtocol protocol = new QueryProtocol(session, out, client.isFromJdbc());
+            do {
+                port.connections().usedBy(socket.channel(), client.tenant().name());
+                char status = session.transaction().pause();
+                session.settings().report(out);
+                out.readyForQuery(status);
+                out.flush();
+            } while (serveRound(protocol, client.tenant()));
+        } finally {
+            port.cancelKeys().forget(key);
+        }
+    }
+
+    /** Answers a script, or a pipeline up to its Sync. After an error, the rest of that is skipped. False at the end. */
+    private boolean serveRound(QueryProtocol protocol, Tenant tenant) throws IOException, InterruptedException {
+        char type = (char) socket.read(1)[0];
+        isCancelled = false;
+        port.connections().usedBy(socket.channel(), tenant.name());
+        for (boolean hasFailed = false; type != 'X'; type = (char) socket.read(1)[0]) {
+            int length = socket.readInt();
+            if (length < Integer.BYTES || "QPBDECHSF".indexOf(type) < 0) {
+                throw SqlState.PROTOCOL_VIOLATION.because("a message has no valid type or length");
+            }
+            boolean isLast = type == 'S' || (!hasFailed && (type == 'Q' || type == 'F'));
+            if (hasFailed) {
+                socket.skip(length - Integer.BYTES);
+            } else {
+                hasFailed = !tryToAnswer(protocol, tenant, type, length - Integer.BYTES);
+            }
+            if (isLast) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean tryToAnswer(QueryProtocol protocol, Tenant tenant, char type, int length)
+            throws IOException, InterruptedException {
+        int unread = length;
+        try (var _ = reserve(tenant, length)) {
+            unread = 0;
+            protocol.answer(FrontendParser.message(type, socket.read(length)));
+            out.flushIfFull();
+            return true;
+        } catch (RuntimeException problem) {
+            SqlStateException error = protocol.session().transaction().failedWith(SqlStateException.of(problem));
+            if (error.state() == SqlState.INVALID_PASSWORD) {
+                throw error;
+            }
+            socket.skip(unread);
+            out.error(error);
+            out.flush();
+            return false;
+        }
+    }
+
+    private PortMemory.Reservation reserve(Tenant tenant, int length) {
+        if (length > MAX_MESSAGE_BYTES) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a statement has at most 256 KiB, with its parameters");
+        }
+        return port.memory().reserve(tenant, length <= UNCOUNTED_BYTES ? 0 : (long) GROWTH * length);
+    }
+}

@@ -1,0 +1,68 @@
+package io.tallyhouse.postgres.session;
+
+import com.google.common.base.Ascii;
+import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.query.engine.statement.Statements;
+import io.tallyhouse.query.engine.syntax.SqlTokens;
+import java.util.List;
+
+/**
+ * One statement, and who runs it.
+ *
+ * @param verb as PostgreSQL's reply names it, such as {@code CREATE TABLE}
+ */
+record PgStatement(String sql, Kind kind, String verb) {
+    enum Kind {
+        EMPTY,
+        QUERY,
+        WRITE,
+        /** It is about the connection, and needs no worker. */
+        SESSION
+    }
+
+    private static final int MAX_CHARS = 256 << 10;
+
+    /** An empty script counts as one empty statement. */
+    static List<String> inScript(String script) {
+        if (script.length() > MAX_CHARS) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because(
+                    "a message has at most %d KiB of SQL".formatted(MAX_CHARS >> 10));
+        }
+        List<String> statements = SqlTokens.statements(script);
+        return statements.isEmpty() ? List.of("") : statements;
+    }
+
+    static PgStatement of(String sql) {
+        SqlTokens tokens = SqlTokens.of(sql);
+        if (tokens.isEmpty()) {
+            return new PgStatement(sql, Kind.EMPTY, "");
+        }
+        if (SessionStatements.includes(tokens)) {
+            return new PgStatement(sql, Kind.SESSION, Ascii.toUpperCase(tokens.value()));
+        }
+        if (!Statements.writes(tokens)) {
+            return new PgStatement(sql, Kind.QUERY, "SELECT");
+        }
+        boolean hasObject = tokens.peek("CREATE", "DROP", "ALTER");
+        String verb = tokens.value();
+        tokens.accept("OR REPLACE");
+        return new PgStatement(
+                sql,
+                Kind.WRITE,
+                Ascii.toUpperCase(hasObject && !tokens.isEmpty() ? verb + " " + tokens.value() : verb));
+    }
+
+    boolean returnsRows() {
+        return kind == Kind.QUERY || verb.matches("SHOW|FETCH");
+    }
+
+    boolean changesRows() {
+        return verb.matches("INSERT|UPDATE|DELETE|MERGE");
+    }
+
+    String tag(long rows) {
+        return verb
+                + (verb.equals("INSERT") ? " 0" : "")
+                + (changesRows() || verb.matches("SELECT|FETCH|MOVE") ? " " + rows : "");
+    }
+}

@@ -1,0 +1,9 @@
+package io.tallyhouse.postgres.session;
+
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.query.service.FairConnections;
+import io.tallyhouse.transport.Tls;
+
+/** What the port's connections share. */
+public record PortContext(
+        Tallyhouse house, Tls tls, FairConnections connections, PortMemory memory, CancelKeys cancelKeys) {}

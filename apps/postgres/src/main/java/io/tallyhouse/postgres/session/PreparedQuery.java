@@ -1,0 +1,81 @@
+package io.tallyhouse.postgres.session;
+
+import com.google.common.collect.Lists;
+import io.tallyhouse.postgres.types.ParameterValues;
+import io.tallyhouse.postgres.types.PgColumn;
+import io.tallyhouse.postgres.types.PgType;
+import io.tallyhouse.postgres.wire.BackendWriter;
+import io.tallyhouse.postgres.wire.FrontendMessage;
+import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.query.engine.syntax.Placeholders;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** A parsed statement, with the types of its parameters. */
+final class PreparedQuery {
+    private static final Set<Integer> OPEN_TYPES = Set.of(0, 705);
+
+    private final PgStatement statement;
+    private final List<PgType> types = new ArrayList<>();
+    private Optional<List<PgType>> told = Optional.empty();
+
+    /** One that has no parameters. */
+    PreparedQuery(PgStatement statement) {
+        this.statement = statement;
+    }
+
+    /** A parameter whose type the client leaves open has the one that the statement casts it to, or else is text. */
+    static PreparedQuery of(FrontendMessage.Parse parse) {
+        List<String> statements = PgStatement.inScript(parse.sql());
+        if (statements.size() > 1) {
+            throw SqlState.SYNTAX_ERROR.because("a prepared statement cannot hold several statements");
+        }
+        PreparedQuery prepared = new PreparedQuery(PgStatement.of(statements.getFirst()));
+        for (String cast : Placeholders.in(statements.getFirst()).casts()) {
+            int oid =
+                    prepared.types.size() < parse.types().size() ? parse.types().get(prepared.types.size()) : 0;
+            prepared.types.add(OPEN_TYPES.contains(oid) ? PgType.named(cast) : PgType.withOid(oid));
+        }
+        return prepared;
+    }
+
+    PgStatement statement() {
+        return statement;
+    }
+
+    List<PgType> types() {
+        return types;
+    }
+
+    /** @param isFromJdbc whether the client is the driver that leaves a date's type open, and no string's */
+    List<Object> values(FrontendMessage.Bind bind, boolean isFromJdbc) {
+        if (bind.values().size() != types.size()) {
+            throw SqlState.PROTOCOL_VIOLATION.because("the statement takes %d parameter(s), but was given %d"
+                    .formatted(types.size(), bind.values().size()));
+        }
+        bind.formats().requireFit(types.size());
+        List<Object> values = new ArrayList<>();
+        for (PgType type : types) {
+            Object value = ParameterValues.of(
+                    type, bind.formats().isBinary(values.size()), bind.values().get(values.size()));
+            values.add(
+                    isFromJdbc && type.equals(PgType.TEXT) && value instanceof String text
+                            ? ParameterValues.withMidnight(text)
+                            : value);
+        }
+        return values;
+    }
+
+    void describedAs(List<PgColumn> columns) {
+        told = Optional.of(columns.stream().map(PgColumn::type).toList());
+    }
+
+    /** A client that does not ask again reads the rows by the types that it was last told. */
+    void requireAsDescribed(List<PgColumn> columns) {
+        if (told.isPresent() && !told.get().equals(Lists.transform(columns, PgColumn::type))) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.because(BackendWriter.STALE_PLAN);
+        }
+    }
+}

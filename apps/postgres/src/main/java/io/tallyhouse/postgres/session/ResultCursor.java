@@ -1,0 +1,110 @@
+package io.tallyhouse.postgres.session;
+
+import io.tallyhouse.client.Query;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.postgres.types.PgColumn;
+import io.tallyhouse.postgres.wire.SqlState;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a finished query's stored result, and holds one page of it at a time. */
+final class ResultCursor implements RowCursor {
+    private record OpenPage(PortMemory.Reservation reservation, ArrowStreamReader reader) {}
+
+    private final Tenant tenant;
+    private final Query query;
+    private final PortMemory memory;
+    private List<PgColumn> columns = List.of();
+    private List<FieldVector> batch = List.of();
+    private Optional<OpenPage> page = Optional.empty();
+    private int nextPage;
+    private int batchRows;
+    private int row;
+    private boolean isClosed;
+
+    /** The first page is fetched now, for its columns. */
+    ResultCursor(Tenant tenant, Query query, PortMemory memory) {
+        this.tenant = tenant;
+        this.query = query;
+        this.memory = memory;
+        try {
+            openNextPage();
+        } catch (IOException damaged) {
+            close();
+            throw new UncheckedIOException(damaged);
+        }
+        if (columns.size() > Short.MAX_VALUE) {
+            close();
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a result can have at most 32,767 columns");
+        }
+    }
+
+    @Override
+    public List<PgColumn> columns() {
+        return columns;
+    }
+
+    @Override
+    public boolean advance() {
+        if (isClosed) {
+            throw SqlState.INVALID_CURSOR_NAME.because("the cursor has been closed");
+        }
+        try {
+            for (row++; row >= batchRows; row = 0) {
+                batchRows = 0;
+                if (page.isPresent() && page.get().reader().loadNextBatch()) {
+                    batchRows = page.get().reader().getVectorSchemaRoot().getRowCount();
+                } else if (nextPage < query.await().pages()) {
+                    openNextPage();
+                } else {
+                    closePage();
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException damaged) {
+            throw new UncheckedIOException(damaged);
+        }
+    }
+
+    @Override
+    public @Nullable Object value(int column) {
+        return columns.get(column).valueIn(batch.get(column), row);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        closePage();
+    }
+
+    private void closePage() {
+        if (page.isPresent()) {
+            try (var _ = page.get().reservation();
+                    var _ = page.get().reader()) {
+                page = Optional.empty();
+            } catch (IOException impossible) {
+                throw new UncheckedIOException(impossible);
+            }
+        }
+    }
+
+    private void openNextPage() throws IOException {
+        closePage();
+        byte[] bytes = query.arrowPage(nextPage);
+        // Its bytes, and a batch of them as vectors.
+        OpenPage opened = new OpenPage(
+                memory.reserve(tenant, 2L * bytes.length),
+                new ArrowStreamReader(new ByteArrayInputStream(bytes), memory.arrow()));
+        page = Optional.of(opened);
+        nextPage++;
+        batch = opened.reader().getVectorSchemaRoot().getFieldVectors();
+        columns = batch.stream().map(vector -> PgColumn.of(vector.getField())).toList();
+    }
+}

@@ -1,0 +1,123 @@
+package io.tallyhouse.postgres.session;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
+import io.tallyhouse.client.Queries;
+import io.tallyhouse.client.Query;
+import io.tallyhouse.client.QueryStatus;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.postgres.types.ParameterValues;
+import io.tallyhouse.postgres.types.PgColumn;
+import io.tallyhouse.postgres.types.PgType;
+import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.query.engine.syntax.SettingChange;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/** Runs a connection's queries and writes through the HTTP routes, with the rights of whoever signed in. */
+record WorkerStatements(
+        Tenant tenant,
+        SessionSettings settings,
+        TransactionBlock transaction,
+        PortMemory memory,
+        BooleanSupplier isCancelled) {
+    private static final Duration CANCEL_CHECK = Duration.ofMillis(250);
+
+    RowCursor query(String sql, List<?> parameters) {
+        return rows(queries().submit(sql, parameters));
+    }
+
+    /** Returns how many rows it changed. */
+    long write(PgStatement statement, List<?> parameters) {
+        if (settings.get(SessionSettings.READ_ONLY).equals("on")) {
+            throw SqlState.READ_ONLY_SQL_TRANSACTION.because(
+                    "cannot run %s in a read-only transaction".formatted(statement.verb()));
+        }
+        try {
+            long rows = Objects.requireNonNullElse(
+                    await(queries().submit(statement.sql(), parameters)).rowsChanged(), 0L);
+            if (rows > 0 || !statement.changesRows()) {
+                transaction.wrote();
+            }
+            return rows;
+        } catch (RequestException failed) {
+            if (failed.failure() == Failure.UNKNOWN) {
+                transaction.wrote();
+            }
+            throw failed;
+        }
+    }
+
+    /** A null for text would make {@code SELECT $1} a number. Empty text does not, but a LIMIT refuses it. */
+    List<PgColumn> describe(String sql, List<PgType> types) {
+        try {
+            return columns(
+                    sql,
+                    Lists.transform(
+                            types, type -> ParameterValues.isUntyped(type) ? "" : ParameterValues.nullOf(type)));
+        } catch (RequestException refused) {
+            if (refused.failure() != Failure.INVALID || types.stream().noneMatch(ParameterValues::isUntyped)) {
+                throw refused;
+            }
+            return columns(sql, Lists.transform(types, ParameterValues::nullOf));
+        }
+    }
+
+    void stopIfCancelled() {
+        if (isCancelled.getAsBoolean()) {
+            throw SqlState.QUERY_CANCELED.because("the statement was cancelled");
+        }
+    }
+
+    private List<PgColumn> columns(String sql, List<?> parameters) {
+        RowCursor none = rows(queries().describe(sql, parameters));
+        none.close();
+        return none.columns();
+    }
+
+    private RowCursor rows(Query query) {
+        await(query);
+        return new ResultCursor(tenant, query, memory);
+    }
+
+    private Queries queries() {
+        stopIfCancelled();
+        return tenant.queries()
+                .in(settings.get(SettingChange.NAMESPACE))
+                .inTimeZone(settings.timeZone().getId());
+    }
+
+    private QueryStatus.Result await(Query query) {
+        Stopwatch running = Stopwatch.createStarted();
+        BooleanSupplier isLate =
+                () -> !settings.timeout().isZero() && running.elapsed().compareTo(settings.timeout()) > 0;
+        try {
+            return query.await(CANCEL_CHECK, _ -> {
+                if (isCancelled.getAsBoolean() || isLate.getAsBoolean()) {
+                    cancel(query);
+                }
+            });
+        } catch (RequestException failed) {
+            if (failed.failure() == Failure.CONFLICT && query.status().state().equals("cancelled")) {
+                throw SqlState.QUERY_CANCELED.because(
+                        "the statement was cancelled" + (isLate.getAsBoolean() ? " by statement_timeout" : ""));
+            }
+            throw failed;
+        }
+    }
+
+    /** A write that has begun to commit goes on, and its client is told how it ended. */
+    private static void cancel(Query query) {
+        try {
+            query.cancel();
+        } catch (RequestException refused) {
+            if (refused.failure() != Failure.CONFLICT) {
+                throw refused;
+            }
+        }
+    }
+}

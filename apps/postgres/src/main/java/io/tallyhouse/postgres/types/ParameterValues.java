@@ -1,0 +1,90 @@
+package io.tallyhouse.postgres.types;
+
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.postgres.wire.FrontendParser;
+import io.tallyhouse.postgres.wire.SqlState;
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Turns a client's parameters into those of the HTTP route. */
+public final class ParameterValues {
+    private static final int MAX_DECIMAL_DIGITS = 38;
+    private static final Pattern DECIMAL =
+            Pattern.compile("[+-]?(\\d{1,500}(\\.\\d{0,500})?|\\.\\d{1,500})([eE][+-]?\\d{1,3})?");
+
+    private ParameterValues() {}
+
+    public static Object of(PgType type, boolean isBinary, Optional<ByteString> sent) {
+        PgScalar scalar = type.scalar();
+        if (sent.isEmpty()) {
+            return nullOf(type);
+        }
+        Function<ByteString, String> text = bytes -> isBinary
+                ? TextForms.scalar(scalar, BinaryForms.read(scalar, bytes), ZoneOffset.UTC)
+                : FrontendParser.text(bytes.asReadOnlyByteBuffer());
+        if (!type.isArray()) {
+            return ofText(scalar, text.apply(sent.get()));
+        }
+        List<Optional<String>> elements = isBinary
+                ? Lists.transform(BinaryForms.elements(scalar, sent.get()), element -> element.map(text))
+                : TextForms.elements(text.apply(sent.get()));
+        List<Object> values = elements.stream()
+                .map(element -> element.map(each -> ofText(scalar, each)).orElse(NullNode.getInstance()))
+                .toList();
+        return elements.stream().anyMatch(Optional::isPresent) ? values : typed(scalar.sqlName + "[]", values);
+    }
+
+    /** Text has no type of its own, so that it can stand for a date or a number, as a quoted constant can. */
+    public static boolean isUntyped(PgType type) {
+        return !type.isArray() && type.scalar().sqlName.equals(PgScalar.TEXT.sqlName);
+    }
+
+    public static Object nullOf(PgType type) {
+        return isUntyped(type)
+                ? NullNode.getInstance()
+                : typed(type.scalar().sqlName + (type.isArray() ? "[]" : ""), NullNode.getInstance());
+    }
+
+    private static Object ofText(PgScalar type, String text) {
+        return switch (type) {
+            case TEXT, VARCHAR, BPCHAR, NAME -> text;
+            case NUMERIC -> decimal(text);
+            case BYTEA -> {
+                if (!text.startsWith("\\x")) {
+                    throw SqlState.INVALID_TEXT_REPRESENTATION.because("send bytes in the hex format, as in \\x00ff");
+                }
+                yield typed(type.sqlName, text.substring(2));
+            }
+            case DATE, TIMESTAMP, TIMESTAMPTZ ->
+                typed(type.sqlName, withMidnight(text).replaceFirst("^(\\S++)(.*) BC$", "$1 (BC)$2"));
+            default -> typed(type.sqlName, text);
+        };
+    }
+
+    /** The JDBC driver writes a date with an offset and no time, which DuckDB does not read. */
+    public static String withMidnight(String date) {
+        return date.replaceFirst("^(\\d{4}-\\d\\d-\\d\\d) ([+-]\\d\\d(:\\d\\d){0,2})$", "$1 00:00:00$2");
+    }
+
+    private static BigDecimal decimal(String text) {
+        return Optional.of(text)
+                .filter(DECIMAL.asMatchPredicate())
+                .map(BigDecimal::new)
+                .filter(number -> Ints.max(number.precision(), number.scale(), number.precision() - number.scale())
+                        <= MAX_DECIMAL_DIGITS)
+                .orElseThrow(() -> SqlState.NUMERIC_VALUE_OUT_OF_RANGE.because(
+                        "a numeric parameter must be a number of at most 38 digits"));
+    }
+
+    private static Object typed(String type, Object value) {
+        return Map.of("type", type, "value", value);
+    }
+}

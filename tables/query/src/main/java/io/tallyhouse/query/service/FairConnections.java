@@ -1,0 +1,54 @@
+package io.tallyhouse.query.service;
+
+import io.netty.channel.Channel;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/**
+ * Bounds a SQL port's connections. One too many closes the longest unused connection of whoever holds the most, and all
+ * that have not signed in count as one holder. So a flood pushes out only itself.
+ */
+public final class FairConnections {
+    private static final String STRANGERS = "";
+
+    private final int max;
+    private final Map<Channel, String> holders = new HashMap<>();
+    private final Map<String, SequencedSet<Channel>> byHolder = new HashMap<>();
+
+    public FairConnections(int max) {
+        this.max = max;
+    }
+
+    public synchronized void opened(Channel channel) {
+        if (holders.size() >= max) {
+            Channel unused = Collections.max(byHolder.values(), Comparator.comparingInt(SequencedSet::size))
+                    .getFirst();
+            forget(unused);
+            var _ = unused.close();
+        }
+        remember(channel, STRANGERS);
+        var _ = channel.closeFuture().addListener(_ -> forget(channel));
+    }
+
+    public synchronized void usedBy(Channel channel, String tenant) {
+        if (forget(channel)) {
+            remember(channel, tenant);
+        }
+    }
+
+    private void remember(Channel channel, String holder) {
+        holders.put(channel, holder);
+        byHolder.computeIfAbsent(holder, _ -> new LinkedHashSet<>()).add(channel);
+    }
+
+    /** False if it was forgotten already. */
+    private synchronized boolean forget(Channel channel) {
+        String holder = holders.remove(channel);
+        byHolder.computeIfPresent(holder, (_, held) -> held.remove(channel) && held.isEmpty() ? null : held);
+        return holder != null;
+    }
+}

@@ -1,0 +1,115 @@
+"""Stock psql, psycopg, SQLAlchemy and pandas on the PostgreSQL port."""
+
+import datetime as dt
+import math
+import subprocess
+from decimal import Decimal
+
+import pandas as pd
+import psycopg
+import pytest
+import sqlalchemy as sa
+
+from tenants import NAMESPACE, Tenant
+
+
+@pytest.fixture
+def url(tenant: Tenant) -> str:
+    address = sa.make_url(tenant.cluster.nodes[1].postgres_url).set(
+        username=tenant.client_id,
+        password=tenant.client_secret,
+        database=tenant.name,
+        query={"options": f"-csearch_path={NAMESPACE}"},
+    )
+    return address.render_as_string(hide_password=False)
+
+
+def psql(url: str, script: str) -> list[str]:
+    command = ["psql", "--no-psqlrc", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1", url]
+    done = subprocess.run(command, input=script, capture_output=True, text=True, check=False)
+    assert (done.returncode, done.stderr) == (0, "")
+    return done.stdout.splitlines()
+
+
+def test_psql_writes_lists_and_describes(url: str, tenant: Tenant) -> None:
+    script = """
+        CREATE TABLE sales (id BIGINT NOT NULL, price DECIMAL(9, 2), sold TIMESTAMPTZ);
+        INSERT INTO sales VALUES (1, 9.5, '2027-01-05 12:00:00Z');
+        CREATE VIEW ids AS SELECT id FROM sales;
+        COMMENT ON COLUMN sales.price IS 'In euros';
+        SET TIME ZONE 'Asia/Kolkata';
+        FROM sales;"""
+
+    assert psql(url, script) == [
+        "CREATE TABLE",
+        "INSERT 0 1",
+        "CREATE VIEW",
+        "COMMENT",
+        "SET",
+        "1|9.50|2027-01-05 17:30:00+05:30",
+    ]
+    assert psql(url, r"\dt") == [f"{NAMESPACE}|sales|table|{tenant.name}"]
+    assert psql(url, r"\dn") == [f"{NAMESPACE}|{tenant.name}"]
+    assert psql(url, r"\d sales") == [
+        "id|bigint||not null|",
+        "price|numeric(9,2)|||",
+        "sold|timestamp with time zone|||",
+    ]
+    assert psql(url, rf"\d {NAMESPACE}.ids") == ["id|bigint|||"]
+    assert psql(url, r"\d+ sales")[1].endswith("|In euros")
+    assert [line.split("|")[0] for line in psql(url, r"\l")] == [tenant.name]
+
+
+@pytest.mark.parametrize("binary", [False, True])
+def test_psycopg_gets_back_the_values_that_it_sends(url: str, binary: bool) -> None:
+    values = (
+        None, True, -5, 2**62, 2**100, -math.inf, 0.1, Decimal("-0.000012300"), "it's \\ 🚀", b"\x00\xff",
+        dt.date(1, 1, 1), dt.time(23, 59, 59, 1), dt.datetime.fromisoformat("1969-12-31 23:59:59.5"),
+        dt.datetime(2027, 1, 5, 12, tzinfo=dt.UTC), dt.timedelta(days=-3, microseconds=7), [1, None, 3], [dt.date(2027, 1, 5)],
+    )  # fmt: skip
+    places = ", ".join(["%b" if binary else "%t"] * len(values))
+    with psycopg.connect(url) as connection:
+        connection.execute("SET TIME ZONE 'America/St_Johns'")
+
+        assert connection.execute(f"SELECT {places}", values, binary=binary).fetchall() == [values]
+        assert connection.execute("SELECT {'a': [1]}", binary=binary).fetchall() == [({"a": [1]},)]
+        assert connection.execute("SELECT 'a,b' = ANY(%s)", [["a,b", '"']]).fetchall() == [(True,)]
+
+
+def test_psycopg_reads_through_a_cursor_and_is_told_what_went_wrong(url: str) -> None:
+    with psycopg.connect(url) as connection:
+        with connection.cursor("numbers") as cursor:
+            cursor.execute("FROM range(%s)", [1000])
+            assert cursor.fetchmany(2) == [(0,), (1,)]
+            cursor.scroll(8)
+            assert [number for (number,) in cursor] == list(range(10, 1000))
+        for statement, error in [
+            ("SELEC 1", psycopg.errors.SyntaxError),
+            ("SELECT nothing", psycopg.errors.UndefinedColumn),
+            ("SELECT 'x'::INTEGER", psycopg.errors.InvalidTextRepresentation),
+            ("SET work_mem = '1GB'", psycopg.errors.UndefinedObject),
+        ]:
+            with pytest.raises(error):
+                connection.execute(statement)
+            connection.rollback()
+
+        connection.execute("CREATE TABLE t (n INTEGER)")
+        connection.cursor().executemany("INSERT INTO t VALUES (%s)", [[1], [2]])
+        with pytest.raises(psycopg.errors.InvalidTransactionState, match=r"3 write\(s\) stay"):
+            connection.rollback()
+
+
+def test_pandas_writes_and_reads_a_table_that_sqlalchemy_reflects(url: str) -> None:
+    engine = sa.create_engine(url.replace("postgresql:", "postgresql+psycopg:"))
+    frame = pd.DataFrame(
+        {"id": [1, 2], "name": ["it's", None], "score": [0.5, None], "seen": pd.to_datetime(["2027-01-05 12:00", None])}
+    )
+
+    frame.to_sql("people", engine, index=False, method="multi")
+    frame.to_sql("people", engine, index=False, method="multi", if_exists="replace")
+
+    assert sa.inspect(engine).get_table_names() == ["people"]
+    pd.testing.assert_frame_equal(pd.read_sql_table("people", engine), frame, check_dtype=False)
+    query = sa.text("SELECT id FROM people WHERE name = :name")
+    assert pd.read_sql(query, engine, params={"name": "it's"})["id"].tolist() == [1]
+    engine.dispose()
