@@ -49,7 +49,7 @@ def test_psql_writes_lists_and_describes(url: str, tenant: Tenant) -> None:
         "1|9.50|2027-01-05 17:30:00+05:30",
     ]
     assert psql(url, r"\dt") == [f"{NAMESPACE}|sales|table|{tenant.name}"]
-    assert psql(url, r"\dn") == [f"{NAMESPACE}|{tenant.name}"]
+    assert psql(url, r"\dn") == [f"{NAMESPACE}|{tenant.name}", f"pg_catalog|{tenant.name}"]
     assert psql(url, r"\d sales") == [
         "id|bigint||not null|",
         "price|numeric(9,2)|||",
@@ -65,7 +65,8 @@ def test_psycopg_gets_back_the_values_that_it_sends(url: str, binary: bool) -> N
     values = (
         None, True, -5, 2**62, 2**100, -math.inf, 0.1, Decimal("-0.000012300"), "it's \\ 🚀", b"\x00\xff",
         dt.date(1, 1, 1), dt.time(23, 59, 59, 1), dt.datetime.fromisoformat("1969-12-31 23:59:59.5"),
-        dt.datetime(2027, 1, 5, 12, tzinfo=dt.UTC), dt.timedelta(days=-3, microseconds=7), [1, None, 3], [dt.date(2027, 1, 5)],
+        dt.datetime(2027, 1, 5, 12, tzinfo=dt.UTC), dt.timedelta(days=-3, microseconds=7),
+        [1, None, 3], [dt.date(2027, 1, 5)],
     )  # fmt: skip
     places = ", ".join(["%b" if binary else "%t"] * len(values))
     with psycopg.connect(url) as connection:

@@ -23,6 +23,10 @@ record QueryProtocol(PgSession session, BackendWriter out, boolean isFromJdbc) {
         switch (message) {
             case FrontendMessage.SimpleQuery query -> runScript(query.script());
             case FrontendMessage.Parse parse -> {
+                if (parse.name().isEmpty()) {
+                    // If this one is refused, a later Bind must not find the one before.
+                    session.statements().close("");
+                }
                 PreparedQuery prepared = PreparedQuery.of(parse);
                 session.statements()
                         .put(

@@ -1,6 +1,5 @@
 package io.tallyhouse.postgres.types;
 
-import java.util.UUID;
 /**
  * PostgreSQL's types that this port knows. In Java, whole numbers, days since 1970 and times in microseconds are all a
  * {@code Long}, and the text of a type that has no form of its own is a {@code String}.

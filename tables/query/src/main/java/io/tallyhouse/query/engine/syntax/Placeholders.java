@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The places in a statement that take parameters: each {@code ?}, or {@code $1}, {@code $2} and so on. A value is
@@ -61,7 +62,9 @@ public final class Placeholders {
         return places.stream().mapToInt(Place::index).max().orElse(-1) + 1;
     }
 
-    /** For each parameter, the first word of the type that the statement casts it to, in upper case, or else empty. */
+    /** For each parameter, the first word of the type that the statement casts it to, in upper case, or else empty.
+     * One that stands alone in ANY or ALL counts as a list of text.
+     */
     public List<String> casts() {
         List<String> casts = new ArrayList<>(Collections.nCopies(count(), ""));
         places.stream()
@@ -103,6 +106,9 @@ public final class Placeholders {
 
     private static String cast(List<Token> tokens, int first, int after) {
         SqlTokens rest = new SqlTokens("", tokens.subList(after, tokens.size()));
+        if (first >= 2 && Stream.of("ANY", "ALL").anyMatch(tokens.get(first - 2)::is) && rest.peek(")")) {
+            return "VARCHAR[]";
+        }
         boolean isCast =
                 rest.accept(": :") || (first >= 2 && tokens.get(first - 2).is("CAST") && rest.accept("AS"));
         return isCast && !rest.isEmpty() ? Ascii.toUpperCase(rest.value()) + (rest.peek("[") ? "[]" : "") : "";

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 
 /**
  * PostgreSQL's tools put {@code pg_catalog} before built-in functions, types, operators and collations, and DuckDB finds
- * those only by their plain names.
+ * those only by their plain names. It also lacks one function and one setting that SQLAlchemy names, which no macro can supply.
  */
 public final class SystemNames {
     private SystemNames() {}
@@ -50,7 +50,19 @@ public final class SystemNames {
         if (token.is("OPERATOR") && rest.accept("( pg_catalog .")) {
             String sign = rest.until(")").text();
             rest.expect(")");
-            return Optional.of(" " + sign + " ");
+            // PostgreSQL's own operator looks for a match anywhere in the text.
+            return Optional.of(
+                    sign.matches("!?~")
+                            ? " %s ('(?s).*(?:' || %s || ').*')".formatted(sign, rest.string())
+                            : " " + sign + " ");
+        }
+        if (token.is("json_build_object") && rest.accept("(")) {
+            return Optional.of("json_object(");
+        }
+        if (token.is("current_setting")
+                && rest.rest().stream().limit(3).anyMatch(each -> each.text().equals("default_table_access_method"))) {
+            rest.parenthesized();
+            return Optional.of("('heap')");
         }
         if (token.is("COLLATE") && rest.accept("pg_catalog . default")) {
             return Optional.of("");
