@@ -220,7 +220,7 @@ public final class Replica {
         });
     }
 
-    /** Waits for the disk, and returns how many bytes it checked: none if the rows are not open, or not due. */
+    /** Waits for the disk, and returns how many bytes to rest for: none unless it has checked the rows once more. */
     long scrubIfDue(Duration period) {
         long nowNanos = context.platform().nanoTime();
         OptionalLong last = scrubbedNanos;
@@ -229,7 +229,7 @@ public final class Replica {
         }
         AtomicLong bytes = new AtomicLong();
         withRows(rows -> {
-            bytes.set(rows.sizeBytes());
+            bytes.set(last.isPresent() ? rows.sizeBytes() : 0);
             try {
                 rows.verify();
                 rows.setDamage(null);

@@ -22,7 +22,10 @@ record RowScrubber(Collection<Replica> replicas, Platform platform) {
         platform.loop(Groups.ROOT).schedule(() -> platform.disk().execute(this::scrub), delay);
     }
 
-    /** A group is read whole, so a large one is followed by a long rest. */
+    /**
+     * A group is read whole, so a large one is followed by a long rest. A first check gets no rest, since the group is not
+     * healthy before it, and the next node of a rolling restart waits for that.
+     */
     private void scrub() {
         long bytes = 0;
         for (Replica replica : replicas) {
