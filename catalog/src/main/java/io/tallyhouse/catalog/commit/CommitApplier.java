@@ -226,8 +226,12 @@ public final class CommitApplier {
     /** Swaps the pointer. */
     CommitResult publish() {
         table.editHead().setUpdatedAtMs(Math.max(table.head().getUpdatedAtMs(), table.now.wallTimeMs()));
+        List<SnapshotRow> snapshots = new ArrayList<>(added.size());
         for (int step = 0; step < added.size(); step++) {
-            publishSnapshot(step);
+            snapshots.add(publishSnapshot(step));
+        }
+        if (!snapshots.isEmpty()) {
+            writer.writeSnapshots(snapshots);
         }
         if (commit.hasDefinitionChange()) {
             DefinitionVersions.write(table, commit.getDefinitionChange(), header.getOptions());
@@ -262,7 +266,7 @@ public final class CommitApplier {
                 .build();
     }
 
-    private void publishSnapshot(int step) {
+    private SnapshotRow publishSnapshot(int step) {
         SnapshotDraft draft = commit.getSnapshots(step);
         Head.Builder head = table.editHead();
         Totals adds = added.get(step).build();
@@ -289,7 +293,7 @@ public final class CommitApplier {
             row.setPreviousEdit(table.row.getLastEdit());
             table.row.setLastEdit(snapshot.getId());
         }
-        writer.writeSnapshot(row.build());
+
         head.setSnapshotId(snapshot.getId())
                 .setAlias(snapshot.getAlias())
                 .setTotals(snapshot.getTotals())
@@ -298,6 +302,7 @@ public final class CommitApplier {
         Schemas.use(table, row.getSnapshot());
         Narrowing.afterSnapshot(table, row.getSnapshot());
         StreamingWriters.afterSnapshot(table, draft.getWriterId(), row.getSnapshot());
+        return row.build();
     }
 
     /** False if in doubt: of a staged commit, this has not seen every removal. */

@@ -83,11 +83,15 @@ public final class ChunkWriter implements EntryWriter {
     }
 
     @Override
-    public void writeSnapshot(SnapshotRow snapshot) {
+    public void writeSnapshots(List<SnapshotRow> snapshots) {
         if (young == null) {
-            table.put(SnapshotBlocks.key(table, snapshot.getSnapshot().getId()), snapshot);
+            SnapshotBlocks.pack(
+                    table,
+                    snapshots.getFirst().getSnapshot().getId(),
+                    snapshots.stream().map(SnapshotRow::toByteString).toList(),
+                    false);
         } else {
-            table.openChunk.append(table, snapshot, young);
+            table.openChunk.append(table, snapshots.getFirst(), young);
         }
     }
 }

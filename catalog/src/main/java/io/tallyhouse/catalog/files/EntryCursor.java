@@ -26,12 +26,12 @@ final class EntryCursor implements AutoCloseable {
     private final List<EntrySource> sources = new ArrayList<>();
     private EntrySource first;
 
-    /** @param dataAddedAfter it may leave out the data files up to this snapshot */
-    EntryCursor(TableView table, long snapshotId, long dataAddedAfter, byte[] from) {
+    /** @param young those of the open chunk's entries that may be wanted */
+    EntryCursor(TableView table, long snapshotId, List<StoredEntry> young, byte[] from) {
         this.table = table;
         first = scanning(RowKind.LIVE, from);
         sources.add(first);
-        sources.add(EntrySource.of(table.openChunk.entries(dataAddedAfter, snapshotId), from));
+        sources.add(EntrySource.of(young, from));
         if (table.row.getLastRemoval() > snapshotId) {
             sources.add(removedAfter(snapshotId, from));
             sources.add(EntrySource.of(Runs.filesOf(table, snapshotId), from));

@@ -40,7 +40,8 @@ public interface EntryWriter {
      */
     void write(List<StoredEntry> removed, List<NewFile> added, ColumnSums columns);
 
-    void writeSnapshot(SnapshotRow snapshot);
+    /** At least one, in order. */
+    void writeSnapshots(List<SnapshotRow> snapshots);
 
     /** Called once the head has moved. */
     default void finish() {}

@@ -2,6 +2,8 @@ package io.tallyhouse.catalog.files;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.SnapshotBlocks;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
@@ -16,9 +18,12 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.replication.Rows;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +39,8 @@ public final class OpenChunk {
     private static final int MAX_BYTES = 1 << 20;
     private static final int MAX_FILES_A_COMMIT = 32;
     private static final int MAX_BYTES_A_COMMIT = MAX_BYTES / 8;
+
+    private static final int MAX_PARTITION_BYTES = 256;
 
     private record Member(NewFile file, FileEntry sketch) {}
 
@@ -58,7 +65,8 @@ public final class OpenChunk {
         }
         long bytes = 0;
         for (FileChanges.Addition addition : changes.getAdditionsList()) {
-            if (KnownObjects.isOurs(addition.getFile().getPath())) {
+            if (KnownObjects.isOurs(addition.getFile().getPath())
+                    || addition.getFile().getPartition().size() > MAX_PARTITION_BYTES) {
                 return false;
             }
             bytes += addition.getSerializedSize();
@@ -81,6 +89,19 @@ public final class OpenChunk {
     public boolean covers(long snapshotId) {
         return table.row.hasOpenChunk()
                 && snapshotId >= table.row.getOpenChunk().getFromSnapshot();
+    }
+
+    /** @param skip as {@link FileChoice#skip} */
+    boolean mayHoldWanted(Function<byte[], byte @Nullable []> skip) {
+        OpenChunkHead head = table.row.getOpenChunk();
+        if (head.getFirstPartition().isEmpty()) {
+            return false;
+        }
+        byte[] wanted = skip.apply(head.getFirstPartition().toByteArray());
+        return wanted == null
+                || Arrays.compareUnsigned(
+                                wanted, Key.after(head.getLastPartition().toByteArray()))
+                        < 0;
     }
 
     /** The files that the snapshots {@code [from, through]} added, in that order. */
@@ -121,11 +142,15 @@ public final class OpenChunk {
         }
         byte[] row = append.build().toByteArray();
         edit.put(SnapshotBlocks.key(edit, snapshotId), row);
-        OpenChunkHead before = edit.row.getOpenChunk();
-        edit.row.setOpenChunk(OpenChunkHead.newBuilder()
-                .setFromSnapshot(edit.row.hasOpenChunk() ? before.getFromSnapshot() : snapshotId)
-                .setRowBytes(before.getRowBytes() + row.length)
-                .setPathHashes(PathHashes.listWith(before.getPathHashes(), Lists.transform(files, NewFile::path))));
+        OpenChunkHead.Builder head = edit.row.getOpenChunk().toBuilder();
+        head.setFromSnapshot(edit.row.hasOpenChunk() ? head.getFromSnapshot() : snapshotId)
+                .setRowBytes(head.getRowBytes() + row.length)
+                .setPathHashes(PathHashes.listWith(head.getPathHashes(), Lists.transform(files, NewFile::path)));
+        files.forEach(file -> widen(
+                head,
+                UnsafeByteOperations.unsafeWrap(
+                        EntryKeys.partitionPrefix(file.entry().key()))));
+        edit.row.setOpenChunk(head);
         contents = null;
     }
 
@@ -136,7 +161,7 @@ public final class OpenChunk {
         }
         List<NewFile> files = files();
         SnapshotBlocks.pack(
-                edit, edit.row.getOpenChunk().getFromSnapshot(), contents().snapshots());
+                edit, edit.row.getOpenChunk().getFromSnapshot(), contents().snapshots(), true);
         edit.row.clearOpenChunk();
         contents = null;
         return files;
@@ -177,6 +202,16 @@ public final class OpenChunk {
             }
         }
         return appends;
+    }
+
+    private static void widen(OpenChunkHead.Builder head, ByteString partition) {
+        Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
+        if (head.getFirstPartition().isEmpty() || order.compare(partition, head.getFirstPartition()) < 0) {
+            head.setFirstPartition(partition);
+        }
+        if (order.compare(partition, head.getLastPartition()) > 0) {
+            head.setLastPartition(partition);
+        }
     }
 
     private static StoredEntry entry(SnapshotBlock append, int index) {

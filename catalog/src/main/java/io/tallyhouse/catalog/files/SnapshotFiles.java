@@ -46,8 +46,11 @@ public final class SnapshotFiles {
             choices.add(new OnePartition(scan.getPartition()));
         }
         rowFilter(table, scan).ifPresent(choices::add);
-        try (EntryCursor cursor = new EntryCursor(
-                table, snapshotId, scan.getDataAddedAfter(), token.length == 0 ? token : Key.tail(token, Long.BYTES))) {
+        List<StoredEntry> young = table.openChunk.mayHoldWanted(partition -> skip(choices, partition))
+                ? table.openChunk.entries(scan.getDataAddedAfter(), snapshotId)
+                : List.of();
+        try (EntryCursor cursor =
+                new EntryCursor(table, snapshotId, young, token.length == 0 ? token : Key.tail(token, Long.BYTES))) {
             return fill(cursor, snapshotId, scan, choices);
         }
     }

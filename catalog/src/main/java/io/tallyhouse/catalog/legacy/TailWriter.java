@@ -76,8 +76,9 @@ public final class TailWriter implements EntryWriter {
     }
 
     @Override
-    public void writeSnapshot(SnapshotRow snapshot) {
-        table.put(SnapshotBlocks.key(table, snapshot.getSnapshot().getId()), snapshot);
+    public void writeSnapshots(List<SnapshotRow> snapshots) {
+        snapshots.forEach(
+                row -> table.put(SnapshotBlocks.key(table, row.getSnapshot().getId()), row));
     }
 
     @Override

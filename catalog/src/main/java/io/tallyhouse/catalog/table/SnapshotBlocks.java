@@ -85,8 +85,12 @@ public final class SnapshotBlocks {
                                 .toByteArray());
     }
 
-    /** Stores the snapshots of an open chunk again without their files, and in blocks where they complete one. */
-    public static void pack(TableEdit table, long firstId, List<ByteString> snapshots) {
+    /**
+     * Stores the table's newest snapshots, in blocks where they complete one.
+     *
+     * @param hadRows whether each has a row of the open chunk, which this replaces
+     */
+    public static void pack(TableEdit table, long firstId, List<ByteString> snapshots, boolean hadRows) {
         Stretch all = new Stretch(firstId, snapshots);
         Stretch kept = all.within(table.row.getPurgedBelow(), all.lastId());
         deleteRows(table, firstId, kept.firstId());
@@ -95,7 +99,7 @@ public final class SnapshotBlocks {
             Stretch block = part.lastId() == blockEnd(from) ? withEarlier(table, part) : null;
             if (block != null
                     && block.snapshots().stream().mapToInt(ByteString::size).sum() <= MAX_BYTES) {
-                deleteRows(table, block.firstId(), block.lastId());
+                deleteRows(table, block.firstId(), hadRows ? block.lastId() : from);
                 put(table, block);
             } else {
                 LongStream.rangeClosed(from, part.lastId()).forEach(id -> put(table, part.within(id, id)));

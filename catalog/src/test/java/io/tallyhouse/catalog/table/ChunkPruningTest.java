@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -40,7 +41,16 @@ final class ChunkPruningTest {
                     head, draft(Operation.DELETE, List.of(), files[random.nextInt(files.length)].getPath()));
             table.collect();
         }
+        IntStream.range(0, seed).forEach(each -> table.append(table.data("young" + each, random.nextInt(4), 0, 9)));
         List<FileEntry> all = table.files(FileScan.newBuilder());
+        for (int day = 0; day < 4; day++) {
+            ByteString partition = table.data("day" + day, day, 0, 0).getPartition();
+            assertThat(table.files(FileScan.newBuilder()
+                            .setFilterJson(ExpressionParser.toJson(Expressions.equal("day", day)))))
+                    .isEqualTo(all.stream()
+                            .filter(file -> file.getPartition().equals(partition))
+                            .toList());
+        }
         for (int each = 0; each < 200; each++) {
             long value = random.nextInt(6_000);
             Expression filter = switch (random.nextInt(5)) {

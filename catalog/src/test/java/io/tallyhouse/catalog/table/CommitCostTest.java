@@ -86,6 +86,17 @@ final class CommitCostTest {
     }
 
     @Test
+    void listingAnOldDaySkipsTheLatestAppends() {
+        EventsTable table = new EventsTable(KEEP_ALL);
+        table.append(table.data("old", 0, 0, 9));
+        appendMany(table, CYCLE + 200);
+        FileScan.Builder scan =
+                FileScan.newBuilder().setFilterJson(ExpressionParser.toJson(Expressions.equal("day", 0)));
+        MemoryRows.Cost cost = costOf(table, () -> assertThat(table.files(scan)).hasSize(1));
+        assertThat(cost.keysRead() + cost.seeks()).isLessThan(20);
+    }
+
+    @Test
     void listingAPinnedSnapshotSkipsWhatWasRemovedBeforeIt() {
         EventsTable table = new EventsTable(KEEP_ALL);
         long pinned = 0;

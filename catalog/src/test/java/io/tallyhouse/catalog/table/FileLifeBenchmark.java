@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.TableId;
@@ -48,10 +49,14 @@ import org.apache.iceberg.types.Types;
  * Counts what one replica of one shard spends on a small file's whole life: appended, compacted, expired, collected.
  * Each table gets a file every 3 s of a clock that runs as fast as the shard can. Arguments: an empty directory, the
  * number of tables, the snapshots to keep, the seconds to keep snapshots and keys, and the files a table to warm up with
- * and then to count, and the files of an idle table beside each.
+ * and then to count, and the files of an idle table beside each. The properties {@code columns}, {@code appends} and
+ * {@code files} set the tables' width, the appends that each gets at once, and the files of an append.
  */
 public final class FileLifeBenchmark {
-    private static final int COLUMNS = 10;
+    private static final int COLUMNS = Integer.getInteger("columns", 10);
+    private static final int APPENDS = Integer.getInteger("appends", 1);
+    private static final int FILES = Integer.getInteger("files", 1);
+    private static final int FILES_A_MERGE = 255;
     private static final Duration LEASE = Duration.ofMinutes(1);
 
     /** A node has about eight shards, which share its memory. */
@@ -128,10 +133,13 @@ public final class FileLifeBenchmark {
         compacted = 0;
         collected = 0;
         for (int step = 0; step < 3 * filesEach; step++) {
-            shard.advanceTo(++seconds * 1000);
+            shard.advanceTo(Math.max(shard.logTimeMs(), ++seconds * 1000));
             shard.enter("1 append");
             for (int index = (int) (seconds % 3); index < tables.size(); index += 3) {
-                append(tables.get(index));
+                for (int each = 0; each < APPENDS; each++) {
+                    shard.advanceTo(shard.logTimeMs() + Math.min(each, 1));
+                    append(tables.get(index));
+                }
             }
             shard.enter("2 compact");
             claim(Upkeep.Chore.COMPACT).forEach(this::compact);
@@ -155,8 +163,11 @@ public final class FileLifeBenchmark {
                 table,
                 Commit.newBuilder()
                         .addKeys(RequestKey.newBuilder().setKey(key.toString()).setFingerprint(random.nextLong())),
-                SnapshotDraft.newBuilder().addAdd(file("data/", 4)));
-        appended++;
+                SnapshotDraft.newBuilder()
+                        .addAllAdd(Stream.generate(() -> file("data/", 4))
+                                .limit(FILES)
+                                .toList()));
+        appended += FILES;
     }
 
     /** The calls of a real turn. */
@@ -176,14 +187,16 @@ public final class FileLifeBenchmark {
                 .map(FileEntry::getPath)
                 .filter(path -> !path.startsWith(TablePaths.COMPACTED))
                 .toList();
-        checkState(small.size() <= changes && changes <= small.size() + 1, "%s of %s", small.size(), changes);
-        commit(
-                byId,
-                Commit.newBuilder().setReadSnapshotId(head.getSnapshotId()),
-                SnapshotDraft.newBuilder()
-                        .setOperation(Operation.REPLACE)
-                        .addAllRemove(small)
-                        .addAdd(file(TablePaths.COMPACTED, 4L * small.size())));
+        checkState(small.size() <= changes && changes <= small.size() * 11 / 10 + 1, "%s of %s", small.size(), changes);
+        for (List<String> inputs : Lists.partition(small, FILES_A_MERGE)) {
+            commit(
+                    byId,
+                    Commit.newBuilder().setReadSnapshotId(head.getSnapshotId()),
+                    SnapshotDraft.newBuilder()
+                            .setOperation(Operation.REPLACE)
+                            .addAllRemove(inputs)
+                            .addAdd(file(TablePaths.COMPACTED, 4L * inputs.size())));
+        }
         catalog.upkeep()
                 .finishCompaction(List.of(new Upkeep.CompactionEnd(
                         table, head.getSnapshotId(), Optional.empty(), OptionalLong.of(pin.getNumber()))));
@@ -191,9 +204,11 @@ public final class FileLifeBenchmark {
     }
 
     private void collect(TableId table) {
-        var doomed = catalog.upkeep().doomed(table, 256);
-        catalog.upkeep().forget(table, doomed, true);
-        collected += doomed.size();
+        for (int count = 256; count == 256; collected += count) {
+            var doomed = catalog.upkeep().doomed(table, 256);
+            catalog.upkeep().forget(table, doomed, true);
+            count = doomed.size();
+        }
     }
 
     private void commit(TableRef table, Commit.Builder commit, SnapshotDraft.Builder draft) {

@@ -69,6 +69,10 @@ final class MeteredShard implements Groups, AutoCloseable {
         databases.tidy();
     }
 
+    long logTimeMs() {
+        return logTimeMs;
+    }
+
     long wallTimeMs() {
         return startWallMs + logTimeMs;
     }
