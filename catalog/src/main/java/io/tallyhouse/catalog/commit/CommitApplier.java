@@ -4,9 +4,9 @@ import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.files.ColumnSums;
 import io.tallyhouse.catalog.files.EntryKeys;
 import io.tallyhouse.catalog.files.EntryWriter;
+import io.tallyhouse.catalog.files.IncomingFile;
 import io.tallyhouse.catalog.files.LiveFile;
 import io.tallyhouse.catalog.files.Narrowing;
-import io.tallyhouse.catalog.files.NewFile;
 import io.tallyhouse.catalog.files.StoredEntry;
 import io.tallyhouse.catalog.retention.Chores;
 import io.tallyhouse.catalog.retention.Expiry;
@@ -136,8 +136,7 @@ public final class CommitApplier {
             if (addition.hasRemovedInStep()) {
                 FileTotals.add(removed.get(addition.getRemovedInStep()), addition.getFile());
             } else if (young != YoungFiles.JOIN) {
-                columns.add(StoredEntry.of(addition.getFile(), addition.getColumns())
-                        .parse());
+                columns.add(StoredEntry.of(addition.getFile(), addition.getColumns()));
             }
         }
         for (FileChanges.Removal removal : part.getRemovalsList()) {
@@ -156,7 +155,7 @@ public final class CommitApplier {
         }
         checkedRemovals.put(path, live);
         if (young == YoungFiles.SETTLE || !writer.isYoung(live.entry())) {
-            columns.subtract(live.entry().parse());
+            columns.subtract(live.entry());
         }
         return live.sketch();
     }
@@ -179,7 +178,7 @@ public final class CommitApplier {
         }
         List<StoredEntry> removals = new ArrayList<>(part.getRemovalsCount());
         part.getRemovalsList().forEach(removal -> removals.add(removing(removal)));
-        List<NewFile> additions = new ArrayList<>(part.getAdditionsCount());
+        List<IncomingFile> additions = new ArrayList<>(part.getAdditionsCount());
         part.getAdditionsList().forEach(addition -> additions.add(adding(addition)));
         if (young == YoungFiles.JOIN) {
             writer.addYoung(additions);
@@ -188,7 +187,7 @@ public final class CommitApplier {
         }
     }
 
-    private NewFile adding(FileChanges.Addition addition) {
+    private IncomingFile adding(FileChanges.Addition addition) {
         FileEntry file = entryFor(addition);
         StoredEntry entry = StoredEntry.of(file, addition.getColumns());
         if (addition.hasRemovedInStep()) {
@@ -198,10 +197,11 @@ public final class CommitApplier {
             noteRowsLeaving(entry.key(), addition.getStep());
         }
         if (!addition.getRevived()) {
-            return NewFile.uploaded(entry, file, addition.getWrittenWallMs(), table.now.index());
+            return IncomingFile.uploaded(entry, file, addition.getWrittenWallMs(), table.now.index());
         }
         table.row.setLastUndelete(file.getAddedSnapshot());
-        return NewFile.another(entry, file.getPath(), Objects.requireNonNull(table.path(file.getPath())).toBuilder());
+        return IncomingFile.another(
+                entry, file.getPath(), Objects.requireNonNull(table.path(file.getPath())).toBuilder());
     }
 
     private StoredEntry removing(FileChanges.Removal removal) {

@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.commit;
 
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.table.RowKind;
+import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.WriterMarkers;
@@ -43,7 +44,7 @@ public final class StreamingWriters {
             marker.setUndoneBy(counted ? 0 : undoneBy);
         }
         if (markers.getMarkersCount() > 0) {
-            table.put(table.key(RowKind.WRITERS), markers.build());
+            table.put(table.key(RowKind.WRITERS), markers.build().toByteArray());
         }
     }
 
@@ -59,11 +60,15 @@ public final class StreamingWriters {
                         .addMarkers(WriterMarkers.Marker.newBuilder()
                                 .setWriterId(writerId)
                                 .setSnapshot(snapshot))
-                        .build());
+                        .build()
+                        .toByteArray());
     }
 
+    /** It is read and written as bytes, since a parsed row would be cached at many times its size. */
     private static List<WriterMarkers.Marker> stored(TableView table) {
-        WriterMarkers markers = table.find(table.key(RowKind.WRITERS), WriterMarkers.parser());
-        return markers == null ? List.of() : markers.getMarkersList();
+        byte[] row = table.get(table.key(RowKind.WRITERS));
+        return row == null
+                ? List.of()
+                : StoredMessages.parse(WriterMarkers.parser(), row).getMarkersList();
     }
 }

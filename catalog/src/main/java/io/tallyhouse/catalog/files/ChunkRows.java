@@ -32,7 +32,7 @@ public final class ChunkRows {
     private static final int MIN_DOOMED_TOGETHER = 4;
 
     private static final class Draft {
-        final List<NewFile> files = new ArrayList<>();
+        final List<IncomingFile> files = new ArrayList<>();
         long bytes;
 
         /** Files that stay are not put with files that go, which every listing of the head would then read. */
@@ -53,7 +53,7 @@ public final class ChunkRows {
     private ChunkRows() {}
 
     /** @param files in the order of their adding, and all newer than any that is sealed already */
-    public static void seal(TableEdit table, List<NewFile> files) {
+    public static void seal(TableEdit table, List<IncomingFile> files) {
         List<Draft> drafts = cut(files);
         for (int first = 0, end = 0; first < drafts.size(); first = end) {
             // A listing of changes must merge these drafts, since their files came in turns.
@@ -130,13 +130,13 @@ public final class ChunkRows {
     }
 
     /** The drafts are in the order of their first files. */
-    private static List<Draft> cut(List<NewFile> files) {
+    private static List<Draft> cut(List<IncomingFile> files) {
         checkArgument(
-                Comparators.isInStrictOrder(Lists.transform(files, NewFile::entry), StoredEntry.AS_ADDED),
+                Comparators.isInStrictOrder(Lists.transform(files, IncomingFile::entry), StoredEntry.AS_ADDED),
                 "the files are not in the order of their adding");
         List<Draft> drafts = new ArrayList<>();
         Map<ByteBuffer, Draft> byPartition = new HashMap<>();
-        for (NewFile file : files) {
+        for (IncomingFile file : files) {
             ByteBuffer partition =
                     ByteBuffer.wrap(EntryKeys.partitionPrefix(file.entry().key()));
             Draft draft = byPartition.get(partition);
@@ -154,7 +154,7 @@ public final class ChunkRows {
     private static void link(TableEdit table, Draft draft, byte[] lastInterleaved) {
         ChunkRow.Builder header = ChunkRow.newBuilder();
         Newest.Builder newest = header.getNewestBuilder();
-        for (NewFile file : draft.files) {
+        for (IncomingFile file : draft.files) {
             newest.setWrittenWallMs(
                             Math.max(newest.getWrittenWallMs(), file.object().getWrittenWallMs()))
                     .setKnownAtIndex(
@@ -164,7 +164,7 @@ public final class ChunkRows {
         if (EntryKeys.compareOrigins(lastInterleaved, draft.lastKey()) > 0) {
             header.setInterleavedThrough(UnsafeByteOperations.unsafeWrap(EntryKeys.origin(lastInterleaved)));
         }
-        List<StoredEntry> entries = Lists.transform(draft.files, NewFile::entry);
+        List<StoredEntry> entries = Lists.transform(draft.files, IncomingFile::entry);
         Chunk chunk = Chunk.of(draft.lastKey(), header, entries);
         table.put(rowKey(table, chunk), chunk.encode());
         index(table, chunk.key());

@@ -18,7 +18,7 @@ public final class ChunkWriter implements EntryWriter {
     private final TableEdit table;
 
     /** The files of a small append, until their snapshot's row is written. */
-    private @Nullable List<NewFile> young;
+    private @Nullable List<IncomingFile> young;
 
     public ChunkWriter(TableEdit table) {
         this.table = table;
@@ -40,7 +40,7 @@ public final class ChunkWriter implements EntryWriter {
     }
 
     @Override
-    public void addYoung(List<NewFile> files) {
+    public void addYoung(List<IncomingFile> files) {
         if (table.openChunk.isFull()) {
             settle();
         }
@@ -57,9 +57,9 @@ public final class ChunkWriter implements EntryWriter {
         }
     }
 
-    /** A young file that is removed is sealed as such, so its statistics are never parsed. */
+    /** A young file that is removed is sealed as such, so its statistics are never read. */
     @Override
-    public void write(List<StoredEntry> removed, List<NewFile> added, ColumnSums columns) {
+    public void write(List<StoredEntry> removed, List<IncomingFile> added, ColumnSums columns) {
         Map<ByteBuffer, Long> youngRemovals = new HashMap<>();
         List<StoredEntry> sealedRemovals = new ArrayList<>();
         for (StoredEntry entry : removed) {
@@ -70,11 +70,11 @@ public final class ChunkWriter implements EntryWriter {
             }
         }
         ChunkRows.remove(table, sealedRemovals);
-        List<NewFile> sealing = new ArrayList<>();
-        for (NewFile file : table.openChunk.drain(table)) {
+        List<IncomingFile> sealing = new ArrayList<>();
+        for (IncomingFile file : table.openChunk.drain(table)) {
             Long removedBy = youngRemovals.get(ByteBuffer.wrap(file.entry().key()));
             if (removedBy == null) {
-                columns.add(file.entry().parse());
+                columns.add(file.entry());
             }
             sealing.add(removedBy == null ? file : file.removedBy(removedBy));
         }

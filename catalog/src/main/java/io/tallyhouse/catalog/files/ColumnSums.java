@@ -2,142 +2,114 @@ package io.tallyhouse.catalog.files;
 
 import io.tallyhouse.catalog.legacy.Tail;
 import io.tallyhouse.catalog.table.RowKind;
+import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
-import io.tallyhouse.model.catalog.Bounds;
-import io.tallyhouse.model.catalog.ColumnMetrics;
+import io.tallyhouse.model.catalog.BoundOrder;
 import io.tallyhouse.model.catalog.ColumnStatistics;
-import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.TableStatistics;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** A table's statistics by column, as a commit changes them. */
+/** A table's statistics by column, as a commit changes them. Only data files count. */
 public final class ColumnSums {
     /** Stands for the columns of files that measured none, so that a column that is first measured later is unbounded. */
     private static final int UNMEASURED = -1;
 
-    private final Map<Integer, ColumnStatistics.Builder> columns = new LinkedHashMap<>();
+    private static final class Column {
+        final ColumnRange range;
+        boolean unbounded;
+        long nullCount;
+        long countedFiles;
+
+        /** The number of the last file that bounded its values. */
+        long boundedBy;
+
+        Column(BoundOrder order, boolean unbounded) {
+            this.range = new ColumnRange(order);
+            this.unbounded = unbounded;
+        }
+
+        void count(ColumnWalk metrics, int sign) {
+            if (metrics.hasNullCount) {
+                nullCount += sign * metrics.nullCount;
+                countedFiles += sign;
+            }
+        }
+    }
+
+    private final Map<Integer, Column> columns = new LinkedHashMap<>();
+    private long filesRead;
     private boolean changed;
 
     public ColumnSums(List<ColumnStatistics> start) {
-        start.forEach(column -> columns.put(column.getFieldId(), column.toBuilder()));
+        for (ColumnStatistics stored : start) {
+            Column column = new Column(stored.getOrder(), stored.getUnbounded());
+            column.range.widen(stored);
+            column.nullCount = stored.getNullCount();
+            column.countedFiles = stored.getCountedFiles();
+            columns.put(stored.getFieldId(), column);
+        }
         changed = !start.isEmpty();
     }
 
     public static List<ColumnStatistics> stored(TableView table) {
-        TableStatistics statistics = table.find(table.key(RowKind.STATISTICS), TableStatistics.parser());
-        return statistics == null ? List.of() : statistics.getColumnsList();
+        byte[] row = table.get(table.key(RowKind.STATISTICS));
+        return row == null
+                ? List.of()
+                : StoredMessages.parse(TableStatistics.parser(), row).getColumnsList();
     }
 
     /** The stored row leaves {@link EntryWriter young} files out. */
     public static ColumnSums withYoungFiles(TableView table) {
         ColumnSums sums = new ColumnSums(stored(table));
-        Tail.read(table, 0, Long.MAX_VALUE).forEach(entry -> sums.add(entry.parse()));
-        table.openChunk.entries(0, Long.MAX_VALUE).forEach(entry -> sums.add(entry.parse()));
+        Tail.read(table, 0, Long.MAX_VALUE).forEach(sums::add);
+        table.openChunk.entries(0, Long.MAX_VALUE).forEach(sums::add);
         return sums;
     }
 
-    public void add(FileEntry file) {
-        if (file.getKind() != FileKind.DATA) {
-            return;
+    public void add(StoredEntry file) {
+        if (file.isData()) {
+            changed = true;
+            read(file, true);
+            keepATrace();
         }
-        changed = true;
-        boolean othersCameFirst = !columns.isEmpty();
-        for (ColumnMetrics metrics : file.getColumnsList()) {
-            ColumnStatistics.Builder column = columns.get(metrics.getFieldId());
-            // Replacing a table can give a field id to a column of another type.
-            if (column == null || column.getOrder() != metrics.getOrder()) {
-                column = ColumnStatistics.newBuilder()
-                        .setFieldId(metrics.getFieldId())
-                        .setOrder(metrics.getOrder())
-                        .setUnbounded(othersCameFirst);
-                columns.put(metrics.getFieldId(), column);
-            }
-            count(column, metrics, 1);
-        }
-        widen(file);
-        keepATrace();
     }
 
-    /** For a data file that has been counted already. */
-    void widen(FileEntry file) {
-        Set<Integer> bounded = new HashSet<>();
-        for (ColumnMetrics metrics : file.getColumnsList()) {
-            ColumnStatistics.Builder column = columns.get(metrics.getFieldId());
-            if (column != null && column.getOrder() == metrics.getOrder() && boundsItsValues(metrics, file)) {
-                bounded.add(metrics.getFieldId());
-                widen(column, metrics);
-            }
-        }
-        if (bounded.size() < columns.size() && file.getRecordCount() > 0) {
-            columns.values().stream()
-                    .filter(column -> !bounded.contains(column.getFieldId()))
-                    .forEach(column -> column.setUnbounded(true));
+    /** For a file that has been counted already. */
+    void widen(StoredEntry file) {
+        if (file.isData()) {
+            read(file, false);
         }
     }
 
     /** By the sums of files that have been counted already. */
     void widen(List<ColumnStatistics> others) {
         for (ColumnStatistics other : others) {
-            ColumnStatistics.Builder column = columns.get(other.getFieldId());
-            if (column != null && column.getOrder() == other.getOrder()) {
-                ColumnMetrics.Builder bounds = ColumnMetrics.newBuilder();
-                if (other.hasLower()) {
-                    bounds.setLower(other.getLower());
-                }
-                if (other.hasUpper()) {
-                    bounds.setUpper(other.getUpper());
-                }
-                widen(column.setUnbounded(column.getUnbounded() || other.getUnbounded()), bounds.build());
+            Column column = find(other.getFieldId(), other.getOrder());
+            if (column != null) {
+                column.unbounded |= other.getUnbounded();
+                column.range.widen(other);
             }
         }
     }
 
-    private static boolean boundsItsValues(ColumnMetrics metrics, FileEntry file) {
-        if (metrics.hasLower() && metrics.hasUpper()) {
-            return Bounds.compare(metrics.getOrder(), metrics.getLower(), metrics.getUpper()) <= 0;
-        }
-        long values = metrics.hasValueCount() ? metrics.getValueCount() : file.getRecordCount();
-        return metrics.getNullCount() + metrics.getNanCount() == values;
-    }
-
-    private void keepATrace() {
-        if (columns.isEmpty()) {
-            columns.put(UNMEASURED, ColumnStatistics.newBuilder().setFieldId(UNMEASURED));
-        }
-    }
-
-    private static void widen(ColumnStatistics.Builder column, ColumnMetrics metrics) {
-        if (metrics.hasLower()
-                && (!column.hasLower()
-                        || Bounds.compare(column.getOrder(), metrics.getLower(), column.getLower()) < 0)) {
-            column.setLower(metrics.getLower());
-        }
-        if (metrics.hasUpper()
-                && (!column.hasUpper()
-                        || Bounds.compare(column.getOrder(), metrics.getUpper(), column.getUpper()) > 0)) {
-            column.setUpper(metrics.getUpper());
-        }
-    }
-
     void clearBounds() {
-        columns.values().forEach(column -> column.clearLower().clearUpper().clearUnbounded());
+        for (Column column : columns.values()) {
+            column.range.clear();
+            column.unbounded = false;
+        }
     }
 
-    public void subtract(FileEntry file) {
-        if (file.getKind() != FileKind.DATA) {
-            return;
-        }
-        for (ColumnMetrics metrics : file.getColumnsList()) {
-            ColumnStatistics.Builder column = columns.get(metrics.getFieldId());
-            if (column != null && column.getOrder() == metrics.getOrder()) {
-                count(column, metrics, -1);
+    public void subtract(StoredEntry file) {
+        for (ColumnWalk metrics = new ColumnWalk(file); file.isData() && metrics.next(); ) {
+            Column column = find(metrics.fieldId, metrics.order);
+            if (column != null) {
+                column.count(metrics, -1);
             }
         }
     }
@@ -151,7 +123,17 @@ public final class ColumnSums {
 
     public List<ColumnStatistics> toList() {
         List<ColumnStatistics> built = new ArrayList<>(columns.size());
-        columns.values().forEach(column -> built.add(column.build()));
+        columns.forEach((fieldId, column) -> {
+            ColumnStatistics.Builder sums = ColumnStatistics.newBuilder()
+                    .setFieldId(fieldId)
+                    .setOrder(column.range.order)
+                    .setUnbounded(column.unbounded)
+                    .setNullCount(column.nullCount)
+                    .setCountedFiles(column.countedFiles);
+            column.range.lower().ifPresent(sums::setLower);
+            column.range.upper().ifPresent(sums::setUpper);
+            built.add(sums.build());
+        });
         return built;
     }
 
@@ -165,18 +147,49 @@ public final class ColumnSums {
                 .toList();
     }
 
+    /** As bytes, since a parsed row would be cached at many times its size. */
     public void store(TableEdit table) {
         if (changed) {
             table.put(
                     table.key(RowKind.STATISTICS),
-                    TableStatistics.newBuilder().addAllColumns(toList()).build());
+                    TableStatistics.newBuilder().addAllColumns(toList()).build().toByteArray());
         }
     }
 
-    private static void count(ColumnStatistics.Builder column, ColumnMetrics metrics, int sign) {
-        if (metrics.hasNullCount()) {
-            column.setNullCount(column.getNullCount() + sign * metrics.getNullCount())
-                    .setCountedFiles(column.getCountedFiles() + sign);
+    private void read(StoredEntry file, boolean counting) {
+        boolean othersCameFirst = !columns.isEmpty();
+        filesRead++;
+        ColumnWalk metrics = new ColumnWalk(file);
+        while (metrics.next()) {
+            Column column = find(metrics.fieldId, metrics.order);
+            if (counting) {
+                if (column == null) {
+                    column = new Column(metrics.order, othersCameFirst);
+                    columns.put(metrics.fieldId, column);
+                }
+                column.count(metrics, 1);
+            }
+            if (column != null && metrics.boundsItsValues()) {
+                column.range.widen(metrics);
+                column.boundedBy = filesRead;
+            }
+        }
+        if (metrics.recordCount() > 0) {
+            for (Column column : columns.values()) {
+                column.unbounded |= column.boundedBy != filesRead;
+            }
+        }
+    }
+
+    /** Replacing a table can give a field id to a column of another type. */
+    private @Nullable Column find(int fieldId, BoundOrder order) {
+        Column column = columns.get(fieldId);
+        return column != null && column.range.order == order ? column : null;
+    }
+
+    private void keepATrace() {
+        if (columns.isEmpty()) {
+            columns.put(UNMEASURED, new Column(BoundOrder.UNSIGNED_BYTES, false));
         }
     }
 }

@@ -50,8 +50,10 @@ public final class EntrySketch {
                 if (tag == 0
                         || field == FileEntry.COLUMNS_FIELD_NUMBER
                         || field == FileEntry.SPLIT_OFFSETS_FIELD_NUMBER) {
-                    encoded.substring(from, at).copyTo(kept, length);
-                    length += at - from;
+                    if (at > from) {
+                        encoded.substring(from, at).copyTo(kept, length);
+                        length += at - from;
+                    }
                     from = in.getTotalBytesRead();
                 }
             }

@@ -29,7 +29,7 @@ public interface EntryWriter {
     boolean isYoung(StoredEntry live);
 
     /** For a commit that it admits. */
-    void addYoung(List<NewFile> files);
+    void addYoung(List<IncomingFile> files);
 
     /** Indexes all young files, and counts them in the stored statistics. */
     void settle();
@@ -38,7 +38,7 @@ public interface EntryWriter {
      * @param removed entries of live files, each marked with the snapshot that removes it
      * @param columns the statistics that the commit will store, which gain any young file that this settles
      */
-    void write(List<StoredEntry> removed, List<NewFile> added, ColumnSums columns);
+    void write(List<StoredEntry> removed, List<IncomingFile> added, ColumnSums columns);
 
     /** At least one, in order. */
     void writeSnapshots(List<SnapshotRow> snapshots);

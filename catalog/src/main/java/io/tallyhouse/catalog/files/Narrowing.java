@@ -7,7 +7,6 @@ import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.model.catalog.ColumnStatistics;
-import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableStatistics;
@@ -82,10 +81,7 @@ public final class Narrowing {
                 table.key(RowKind.LIVE).end())) {
             for (; rows.valid() && !budget.isSpent(); rows.next()) {
                 List<StoredEntry> files = Chunk.liveAt(rows).live();
-                files.stream()
-                        .map(StoredEntry::parse)
-                        .filter(file -> file.getKind() == FileKind.DATA)
-                        .forEach(sums::widen);
+                files.forEach(sums::widen);
                 budget.spend(StepBudget.FILE + files.size() - 1);
             }
             if (rows.valid()) {

@@ -42,7 +42,7 @@ public final class OpenChunk {
 
     private static final int MAX_PARTITION_BYTES = 256;
 
-    private record Member(NewFile file, FileEntry sketch) {}
+    private record Member(IncomingFile file, FileEntry sketch) {}
 
     /** @param files by path, in the order of their adding */
     private record Contents(List<ByteString> snapshots, Map<String, Member> files) {}
@@ -127,15 +127,15 @@ public final class OpenChunk {
         return member == null ? null : member.file().object();
     }
 
-    List<NewFile> files() {
+    List<IncomingFile> files() {
         return contents().files().values().stream().map(Member::file).toList();
     }
 
-    void append(TableEdit edit, SnapshotRow snapshot, List<NewFile> files) {
+    void append(TableEdit edit, SnapshotRow snapshot, List<IncomingFile> files) {
         long snapshotId = snapshot.getSnapshot().getId();
         SnapshotBlock.Builder append =
                 SnapshotBlock.newBuilder().addSnapshots(snapshot.toByteString()).setKnownAtIndex(edit.now.index());
-        for (NewFile file : files) {
+        for (IncomingFile file : files) {
             append.addFiles(file.entry().encoded())
                     .addEntryKeys(file.object().getLiveEntry())
                     .addWrittenWallMs(file.object().getWrittenWallMs());
@@ -145,7 +145,7 @@ public final class OpenChunk {
         OpenChunkHead.Builder head = edit.row.getOpenChunk().toBuilder();
         head.setFromSnapshot(edit.row.hasOpenChunk() ? head.getFromSnapshot() : snapshotId)
                 .setRowBytes(head.getRowBytes() + row.length)
-                .setPathHashes(PathHashes.listWith(head.getPathHashes(), Lists.transform(files, NewFile::path)));
+                .setPathHashes(PathHashes.listWith(head.getPathHashes(), Lists.transform(files, IncomingFile::path)));
         files.forEach(file -> widen(
                 head,
                 UnsafeByteOperations.unsafeWrap(
@@ -155,11 +155,11 @@ public final class OpenChunk {
     }
 
     /** Empties it, and returns the files for the caller to seal. */
-    List<NewFile> drain(TableEdit edit) {
+    List<IncomingFile> drain(TableEdit edit) {
         if (!edit.row.hasOpenChunk()) {
             return List.of();
         }
-        List<NewFile> files = files();
+        List<IncomingFile> files = files();
         SnapshotBlocks.pack(
                 edit, edit.row.getOpenChunk().getFromSnapshot(), contents().snapshots(), true);
         edit.row.clearOpenChunk();
@@ -181,8 +181,8 @@ public final class OpenChunk {
                 for (int index = 0; index < append.getFilesCount(); index++) {
                     StoredEntry entry = entry(append, index);
                     FileEntry sketch = entry.sketch();
-                    NewFile file =
-                            NewFile.uploaded(entry, sketch, append.getWrittenWallMs(index), append.getKnownAtIndex());
+                    IncomingFile file = IncomingFile.uploaded(
+                            entry, sketch, append.getWrittenWallMs(index), append.getKnownAtIndex());
                     contents.files().put(file.path(), new Member(file, sketch));
                 }
             }

@@ -105,9 +105,9 @@ public final class PathIndex {
         }
     }
 
-    public void addAll(TableEdit edit, List<NewFile> files) {
+    public void addAll(TableEdit edit, List<IncomingFile> files) {
         SequencedMap<String, ByteString> fresh = new LinkedHashMap<>();
-        for (NewFile file : files) {
+        for (IncomingFile file : files) {
             if (file.isRevived()) {
                 put(edit, file.path(), file.object());
             } else {

@@ -48,8 +48,8 @@ public record StoredEntry(byte[] key, ByteString encoded, long removedSnapshot) 
                                 .toByteString());
     }
 
-    public FileEntry parse() {
-        return StoredMessages.parseInPlace(FileEntry.parser(), encoded);
+    boolean isData() {
+        return EntryKeys.group(key) == EntryKeys.DATA;
     }
 
     /** All but its statistics. */

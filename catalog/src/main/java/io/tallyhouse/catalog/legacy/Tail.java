@@ -184,7 +184,7 @@ public final class Tail {
             }
             previous = entry.addedSnapshot();
             ChunkRows.index(table, entry.key());
-            sums.add(entry.parse());
+            sums.add(entry);
             budget.spend(1);
         }
         sums.store(table);

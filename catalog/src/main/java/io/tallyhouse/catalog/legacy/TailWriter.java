@@ -3,7 +3,7 @@ package io.tallyhouse.catalog.legacy;
 import io.tallyhouse.catalog.files.ChunkRows;
 import io.tallyhouse.catalog.files.ColumnSums;
 import io.tallyhouse.catalog.files.EntryWriter;
-import io.tallyhouse.catalog.files.NewFile;
+import io.tallyhouse.catalog.files.IncomingFile;
 import io.tallyhouse.catalog.files.StoredEntry;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.SnapshotBlocks;
@@ -46,8 +46,8 @@ public final class TailWriter implements EntryWriter {
     }
 
     @Override
-    public void addYoung(List<NewFile> files) {
-        for (NewFile file : files) {
+    public void addYoung(List<IncomingFile> files) {
+        for (IncomingFile file : files) {
             table.put(
                     table.key(RowKind.LIVE).add(file.entry().key()),
                     file.entry().encoded().toByteArray());
@@ -62,7 +62,7 @@ public final class TailWriter implements EntryWriter {
     }
 
     @Override
-    public void write(List<StoredEntry> removed, List<NewFile> added, ColumnSums columns) {
+    public void write(List<StoredEntry> removed, List<IncomingFile> added, ColumnSums columns) {
         List<StoredEntry> run = new ArrayList<>();
         List<StoredEntry> others = new ArrayList<>();
         for (StoredEntry entry : removed) {

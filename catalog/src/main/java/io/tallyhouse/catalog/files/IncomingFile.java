@@ -9,8 +9,8 @@ import io.tallyhouse.model.catalog.FileEntry;
  *
  * @param object what the {@link PathIndex} is to say of its path
  */
-public record NewFile(StoredEntry entry, String path, PathRow object) {
-    public static NewFile uploaded(StoredEntry entry, FileEntry file, long writtenWallMs, long knownAtIndex) {
+public record IncomingFile(StoredEntry entry, String path, PathRow object) {
+    public static IncomingFile uploaded(StoredEntry entry, FileEntry file, long writtenWallMs, long knownAtIndex) {
         return another(
                 entry,
                 file.getPath(),
@@ -21,9 +21,9 @@ public record NewFile(StoredEntry entry, String path, PathRow object) {
     }
 
     /** One more entry of this object. */
-    public static NewFile another(StoredEntry entry, String path, PathRow.Builder object) {
+    public static IncomingFile another(StoredEntry entry, String path, PathRow.Builder object) {
         object.setEntries(object.getEntries() + 1).setLiveEntry(UnsafeByteOperations.unsafeWrap(entry.key()));
-        return new NewFile(entry, path, object.build());
+        return new IncomingFile(entry, path, object.build());
     }
 
     /** Whether a restore has brought it back. */
@@ -31,7 +31,7 @@ public record NewFile(StoredEntry entry, String path, PathRow object) {
         return object.getEntries() > 1;
     }
 
-    NewFile removedBy(long snapshotId) {
-        return new NewFile(entry.removedBy(snapshotId), path, object);
+    IncomingFile removedBy(long snapshotId) {
+        return new IncomingFile(entry.removedBy(snapshotId), path, object);
     }
 }
