@@ -1645,7 +1645,7 @@ components:
         state: {enum: [queued, running, finished, failed, cancelled]}
         progress: {type: number, description: From 0 to 1; a rerun starts again}
         attempts: {type: integer, description: How many times a worker has taken it}
-        sql: {type: string, description: Absent once expired; cut after 1000 characters in a listing}
+        sql: {type: string, description: Only for its sender and admins; absent once expired; cut after 1000 characters in a listing}
         worker: {type: string, description: A node's id}
         submitted-at-ms: {type: integer}
         started-at-ms: {type: integer}

@@ -19,6 +19,7 @@ import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.gateway.routes.Fields;
 import io.tallyhouse.gateway.routes.Paging;
+import io.tallyhouse.model.Failure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +33,9 @@ public record LimitRoutes(Backend backend, Paging paging, long startedAtMs) impl
     public void addTo(Routes routes) {
         routes.operator(GET, TENANT + "/limits", this::read);
         routes.operator(POST, TENANT + "/limits", this::change);
-        routes.operator(GET, TENANT + "/usage", request -> usage(named(request)));
+        routes.operator(GET, TENANT + "/usage", request -> usage(request, named(request)));
         routes.operator(GET, "/admin/v1/usage", this::usageOfAll);
-        routes.tenant(GET, Routes.PREFIX + "/usage", request -> usage(request.tenant()));
+        routes.tenant(GET, Routes.PREFIX + "/usage", request -> usage(request, request.tenant()));
     }
 
     private Response read(Request request) {
@@ -51,18 +52,20 @@ public record LimitRoutes(Backend backend, Paging paging, long startedAtMs) impl
         return described(Limit.byName(set));
     }
 
-    private Response usage(TenantAccount tenant) {
+    private Response usage(Request request, TenantAccount tenant) {
         ObjectNode reply = counters(tenant);
         reply.withObjectProperty("used")
                 .put(Limit.TABLES.key(), backend.home().tenants().tableCount(tenant));
         ArrayNode refusals = reply.putArray("recent-refusals");
         for (Refusal refusal : backend.admission().refusals().recent(tenant.id())) {
+            // Any other cause can quote what another credential sent.
+            boolean isShown = request.isFromAdmin() || refusal.getStatus() == Failure.UNAVAILABLE.httpStatus();
             refusals.addObject()
                     .put("request-id", refusal.getRequestId())
                     .put("at-ms", refusal.getAtMs())
                     .put("request", refusal.getRequest())
                     .put("status", refusal.getStatus())
-                    .put("cause", refusal.getCause())
+                    .put("cause", isShown ? refusal.getCause() : "only the tenant's admins can read this")
                     .put("count", refusal.getCount());
         }
         return Response.json(reply.set("limits", inForce(accounts().overrides(tenant.id()))));

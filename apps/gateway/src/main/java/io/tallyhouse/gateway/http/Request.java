@@ -11,6 +11,7 @@ import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.iceberg.compat.JavaLibrary;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
 import java.io.UncheckedIOException;
@@ -80,6 +81,11 @@ public final class Request {
     /** From the token alone. Only a tenant's route has one. */
     public Client client() {
         return requireNonNull(client);
+    }
+
+    /** On a route that needs a token: whether that is the operator's, or one with the role admin. */
+    public boolean isFromAdmin() {
+        return client == null || client.role().includes(TenantRole.ADMIN);
     }
 
     public TenantAccount tenant() {

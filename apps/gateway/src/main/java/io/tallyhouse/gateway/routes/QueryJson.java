@@ -12,9 +12,12 @@ import java.util.Locale;
 
 /** A query as the routes show it. */
 final class QueryJson {
+    static final String WITHHELD = "only its sender and the tenant's admins can read a query's text, error and rows";
+
     private QueryJson() {}
 
-    static JsonNode of(QueryRecord record) {
+    /** @param withText whether to show the statement and any error's message, which can quote rows */
+    static JsonNode of(QueryRecord record, boolean withText) {
         Query query = record.getQuery();
         ObjectNode json = Json.object()
                 .put("query-id", query.getId().getUuid())
@@ -23,7 +26,7 @@ final class QueryJson {
                 .put("progress", query.getProgress())
                 .put("attempts", query.getAttempt())
                 .put("submitted-at-ms", query.getSubmittedAtMs());
-        if (record.hasJob()) {
+        if (record.hasJob() && withText) {
             json.put("sql", record.getJob().getSql());
         }
         if (query.getAttempt() > 0) {
@@ -44,7 +47,7 @@ final class QueryJson {
         if (query.hasProblem()) {
             Failure failure = Failure.valueOf(query.getProblem().getFailure());
             json.putObject("error")
-                    .put("message", query.getProblem().getMessage())
+                    .put("message", withText ? query.getProblem().getMessage() : WITHHELD)
                     .put("type", failure.errorType())
                     .put("code", failure.httpStatus());
         }

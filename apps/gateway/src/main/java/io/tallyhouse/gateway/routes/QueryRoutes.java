@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Bytes;
@@ -23,6 +24,7 @@ import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.QueryQuestion;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Request;
@@ -131,7 +133,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
             latest = queries.awaitEnd(
                     latest, Comparators.min(STOP_CHECK, Duration.ofNanos(endNanos - System.nanoTime())));
         }
-        return Response.json(QueryJson.of(latest));
+        return Response.json(shown(request, latest));
     }
 
     private static long waitMs(Request request) {
@@ -140,18 +142,14 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
 
     /** A credential that only reads must not stop another's work. */
     private Response cancelAsTenant(Request request) {
-        if (!find(request)
-                .getQuery()
-                .getSubmitter()
-                .getCredential()
-                .equals(request.client().credential())) {
+        if (!isSender(request.client(), find(request))) {
             request.client().require(TenantRole.WRITE);
         }
         return cancel(request, request.tenant());
     }
 
     private Response cancel(Request request, TenantAccount tenant) {
-        return Response.json(QueryJson.of(queries.ledgers().of(tenant).cancel(idInPath(request, tenant.id()))));
+        return Response.json(shown(request, queries.ledgers().of(tenant).cancel(idInPath(request, tenant.id()))));
     }
 
     private Response list(Request request, TenantAccount tenant) {
@@ -180,7 +178,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                         Bytes.concat(
                                 Ints.toByteArray(last.getTenant()),
                                 last.getUuid().getBytes(UTF_8))));
-        return new Paging.Reply<>(page, next).respond("queries", QueryJson::of);
+        return new Paging.Reply<>(page, next).respond("queries", each -> shown(request, each));
     }
 
     private Response rows(Request request) {
@@ -213,6 +211,9 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     private Query withResult(Request request) {
         QueryRecord record = find(request);
         Query query = record.getQuery();
+        if (!mayRead(request, record)) {
+            throw Failure.FORBIDDEN.because(QueryJson.WITHHELD);
+        }
         if (query.getState() != Query.State.FINISHED) {
             throw Failure.CONFLICT.because("the query has no result: its state is " + QueryJson.state(query));
         }
@@ -220,6 +221,18 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
             throw Failure.EXPIRED.because("the result has expired");
         }
         return query;
+    }
+
+    private static JsonNode shown(Request request, QueryRecord record) {
+        return QueryJson.of(record, mayRead(request, record));
+    }
+
+    private static boolean mayRead(Request request, QueryRecord record) {
+        return request.isFromAdmin() || isSender(request.client(), record);
+    }
+
+    private static boolean isSender(Client client, QueryRecord record) {
+        return record.getQuery().getSubmitter().getCredential().equals(client.credential());
     }
 
     private QueryRecord find(Request request) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Query;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.access.TenantRole;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
@@ -198,6 +201,31 @@ class ToolStatementsIT {
 
         assertThat(rows("SELECT schema_name FROM information_schema.schemata")).containsExactly("[\"app\"]");
         assertThat(rows("SHOW TABLES")).containsExactly("[\"kept\"]");
+    }
+
+    @Test
+    void aQuerysTextAndRowsBelongToItsSenderAndTheAdmins() {
+        Tenant sender = CLUSTER.client().tenant(sql.tenant().access().create("sender", TenantRole.READ));
+        Tenant other = CLUSTER.client().tenant(sql.tenant().access().create("other", TenantRole.WRITE));
+        String id = sender.queries().run("SELECT 'person-17'").id();
+        assertThatThrownBy(() -> sender.queries().run("SELECT error('person-' || 17)"))
+                .hasMessageContaining("person-17");
+        assertThatThrownBy(() -> sender.rest()
+                        .send("POST", sender.prefix().to("queries"), Map.of("person-17", 1), Resend.FREELY))
+                .hasMessageContaining("person-17");
+
+        Query foreign = other.queries().byId(id);
+        assertThat(List.of(other.queries().list().toList(), foreign.status(), foreign.cancel(), other.usage())
+                        .toString())
+                .contains(id)
+                .doesNotContain("person-");
+        assertThatThrownBy(foreign::rows).hasMessageContaining("only its sender");
+        assertThatThrownBy(() -> foreign.arrowPage(0)).hasMessageContaining("only its sender");
+        assertThat(sql.tenant().usage().toString()).contains("person-17");
+        for (Tenant allowed : List.of(sender, sql.tenant())) {
+            assertThat(allowed.queries().list()).allMatch(query -> query.sql().contains("person-"));
+            assertThat(TenantSql.rows(allowed.queries().byId(id))).containsExactly("[\"person-17\"]");
+        }
     }
 
     private void runAll(String... statements) {
