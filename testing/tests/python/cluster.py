@@ -42,6 +42,9 @@ class Cluster:
     def down(self) -> None:
         self._launch("down")
 
+    def back_up(self, place: Path) -> None:
+        self._launch("backup", "--to", str(place))
+
     def _launch(self, command: str, *options: str) -> None:
         subprocess.run([LAUNCHER, command, "--dir", self.directory, *options], env=self.environment, check=True)
 

@@ -3,6 +3,7 @@ import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.parse import quote
 from uuid import UUID, uuid4
 
@@ -403,7 +404,9 @@ def test_the_operator_sets_a_limit_and_sees_the_tenant_throttled(browser: Browse
     browser.until(is_in_both_rankings)
 
 
-def test_the_cluster_page_plots_commits_and_shows_a_silent_node(browser: Browser, tenant: Tenant) -> None:
+def test_the_cluster_page_plots_commits_and_shows_a_silent_node(
+    browser: Browser, tenant: Tenant, tmp_path: Path
+) -> None:
     def plots_commits() -> bool:
         table.commit("append", {})
         rate, p99 = browser.texts("figcaption strong")
@@ -413,6 +416,9 @@ def test_the_cluster_page_plots_commits_and_shows_a_silent_node(browser: Browser
     as_operator(browser, tenant.cluster)
     browser.sees("3 of 3", "dd")
     assert {"Expiry", "Collection", "Compaction"} <= {row[0] for row in browser.rows()}
+    browser.sees("none", "dd")
+    tenant.cluster.back_up(tmp_path)
+    browser.sees("s ago", "dd")
     browser.until(plots_commits)
 
     paused = tenant.cluster.nodes[2].pid

@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
  */
 public final class ClusterRestore {
     public static final String NOT_EMPTY =
-            "this cluster has tenants; a whole backup can be restored only into a new cluster";
+            "this cluster has tenants, or has had some; a whole backup can be restored only into a new cluster";
 
     private static final int SHARDS_AT_ONCE = 8;
     private static final int ROW_BYTES_PER_STEP = 512 << 10;
@@ -65,7 +65,7 @@ public final class ClusterRestore {
 
     private Result restore(BackupManifest manifest, boolean suspend) {
         StepReply target = cluster.describe();
-        if (target.getHasTenants()) {
+        if (target.getHasHadTenants()) {
             throw Failure.INVALID.because(NOT_EMPTY);
         }
         backup.requireReadableBy(target.getRules());

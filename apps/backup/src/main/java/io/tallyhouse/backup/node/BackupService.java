@@ -52,7 +52,7 @@ public final class BackupService {
             case DESCRIBE_CLUSTER ->
                 reply.setClusterId(cluster.identity().id())
                         .setRules(CommandRules.CURRENT)
-                        .setHasTenants(restore.hasTenants());
+                        .setHasHadTenants(restore.hasHadTenants());
             case BEGIN_BACKUP_MS ->
                 reply.addAllShards(checkpoints.begin(id, Duration.ofMillis(step.getBeginBackupMs())));
             case KEEP_HOLD_MS -> checkpoints.hold(id, Duration.ofMillis(step.getKeepHoldMs()));

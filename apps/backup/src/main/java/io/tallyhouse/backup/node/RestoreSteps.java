@@ -10,7 +10,6 @@ import io.tallyhouse.catalog.home.HomeShards;
 import io.tallyhouse.catalog.tenants.AuditLog;
 import io.tallyhouse.membership.ClusterAdmin;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.Futures;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.export.GroupImport;
 import io.tallyhouse.replication.wire.ImportState;
@@ -22,17 +21,23 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
 /**
- * Replaces the rows of a cluster that has no tenant. The registry's shard closes first and opens last, so its state alone
+ * Replaces the rows of a cluster that never had a tenant. The registry's shard closes first and opens last, so its state alone
  * says whether a restore is under way, and no tenant can be made in the middle of one.
  */
 record RestoreSteps(Groups groups, Supplier<List<Integer>> shards, ClusterAdmin admin, AuditLog log) {
     private static final int SHARDS_AT_ONCE = 32;
 
-    /** Those of an unfinished restore do not count. */
-    boolean hasTenants() {
-        return GroupImport.stateOf(groups, HomeShards.REGISTRY).getPhase() == Phase.SERVING
-                && !Futures.await(groups.query(HomeShards.REGISTRY, HomeBackups.anyTenant()))
-                        .isEmpty();
+    /**
+     * Deleted ones count, since nodes remember them by ids that restored tenants may have too. The homes are asked, because
+     * a rebuilt registry may have forgotten some. Those of an unfinished restore do not count.
+     */
+    boolean hasHadTenants() {
+        if (GroupImport.stateOf(groups, HomeShards.REGISTRY).getPhase() != Phase.SERVING) {
+            return false;
+        }
+        HomeBackups homes = new HomeBackups(groups);
+        return shards.get().stream()
+                .anyMatch(shard -> !homes.accessAfter(shard, 0, 1).isEmpty());
     }
 
     void begin(long newId, StepRequest.BeginRestore begin, StepReply.Builder reply) {
@@ -53,8 +58,6 @@ record RestoreSteps(Groups groups, Supplier<List<Integer>> shards, ClusterAdmin 
             admin.setShardCount(begin.getShards());
             throw Failure.UNAVAILABLE.because("the shards that the backup needs are being added");
         }
-        // Shards that the backup lacks are emptied too: a tenant that was deleted here may have had a restored one's
-        // id.
         // Once the registry has its rows, every shard has begun, and one that was added since must keep what it has.
         IntFunction<ImportState> joining = shard -> registry.getPhase() == Phase.FILLING
                 ? new GroupImport(groups, shard, registry.getId()).begin(begin.getSource())

@@ -183,10 +183,7 @@ class BackupIT {
                 .untilAsserted(() -> assertThat(SOURCE.admin().cluster().nodes())
                         .anyMatch(node -> node.figures().getOrDefault("tallyhouse.backup.age", 1e9) < 60));
 
-        // The tenant that this cluster once had took an id that the backup has too.
         startTarget(1, 8);
-        target.admin().deleteTenant(target.admin().createTenant("earlier").name());
-        await().atMost(PATIENCE).until(() -> target.admin().tenant("earlier").isEmpty());
         JsonNode restored = restore("--resume", "--backup", first).json();
         assertThat(restored.get("access-as-of")).isEqualTo(second.required("moment"));
         assertThat(Clicks.readIds(target.client().tenant(successor).table(name("clicks"))))
@@ -294,7 +291,10 @@ class BackupIT {
         assertThat(target.admin().tenants()).isEmpty();
         restore("--backup", "../x").failsWith(1, "there is no backup ../x");
         CommandRun.of("backup list --from", scratch).failsWith(1, "there are no backups in");
-        restore().json();
+
+        target.admin().deleteTenant(target.admin().createTenant("earlier").name());
+        await().atMost(PATIENCE).until(() -> target.admin().tenant("earlier").isEmpty());
+        restore().failsWith(1, "this cluster has tenants, or has had some");
     }
 
     @Test
