@@ -68,3 +68,9 @@ Data files are copied byte for byte. Their deletes, by position or by equality, 
 
 Small objects lie end to end in packs of up to 8 MiB, since a request to a bucket for each 5 KB file would cost more than its storage. Packs are by shard, so that only one shard's index is in memory.
 Pruning rewrites every pack that is partly dead, however little, because it is how erased rows leave the backups.
+
+## What it costs
+
+The target is half of the disk's speed, with commit p99 within 1.25 times. Neither has been shown. The only measurement so far ran three nodes and the command on four cores that a build and other tests also used.
+Three backups of 481 MB in four files copied at 36, 50 and 38 MiB a second, where `dd` with a sync wrote 155. Each took about 21 CPU-seconds in the command, start of the JVM included and half of it in the kernel,
+and 12 to 20 in the nodes. So that run was bound by the CPU. A part is copied several times between the socket and the file, always into fresh memory, which is the first thing to look at. Commit latency was not measured.
