@@ -210,6 +210,15 @@ CREATE TEMP MACRO array_upper(items, dimension) AS nullif(len(items), 0);
 CREATE TEMP MACRO quote_ident(word) AS
     if(regexp_full_match(word, '[a-z_][a-z0-9_]*'), word, '"' || replace(word, '"', '""') || '"');
 
+-- Superset writes the ends of a range of time with these.
+
+CREATE TEMP MACRO iso_time_text(written, form) AS CASE
+    WHEN form IN ('YYYY-MM-DD', 'YYYY-MM-DD HH24:MI:SS', 'YYYY-MM-DD HH24:MI:SS.US') THEN written
+    ELSE error('only formats such as YYYY-MM-DD HH24:MI:SS are known here; use strptime') END;
+CREATE TEMP MACRO to_date(written, form) AS CAST(iso_time_text(written, form) AS DATE);
+CREATE TEMP MACRO to_timestamp(sec) AS system.main.to_timestamp(sec),
+    (written, form) AS CAST(iso_time_text(written, form) AS TIMESTAMPTZ);
+
 -- These are asked only about things that a tenant cannot have, or that are not known here.
 
 CREATE TEMP MACRO pg_get_expr(tree, owner) AS NULL::VARCHAR, (tree, owner, pretty) AS NULL::VARCHAR;

@@ -95,6 +95,8 @@ class ToolStatementsIT {
             Queries zoned = sql.queries().inTimeZone(zone);
             for (String filter : List.of(
                     "instant::DATE = '2027-01-05'",
+                    "instant >= to_timestamp('2027-01-05 00:00:00.0', 'YYYY-MM-DD HH24:MI:SS.US')"
+                            + " AND instant < to_date('2027-01-06', 'YYYY-MM-DD')",
                     "instant::TIMESTAMP BETWEEN '2027-01-05' AND '2027-01-05 23:00'",
                     "wall::TIMESTAMPTZ BETWEEN '2027-01-05' AND '2027-01-05 23:00'",
                     "day::TIMESTAMPTZ = '2027-01-05'")) {

@@ -144,6 +144,23 @@ class SqlReadsIT extends SqlTest {
         assertFails(INVALID, damaged, () -> streaming.run(tenant, "FROM t"));
     }
 
+    @Test
+    void aFileWithTheOtherKindOfTimestampReadsTheSameInEveryTimeZone() throws IOException {
+        run("CREATE TABLE t (instant TIMESTAMPTZ, wall TIMESTAMP)" + UNCOMPACTED);
+        Table table = table("t");
+        table.commit(Commit.append(List.of(dataFile(
+                table,
+                DataFiles.builder(table.spec()),
+                "SELECT TIMESTAMP '1970-01-01' AS instant, to_timestamp(0) AS wall",
+                "instant: 1, wall: 2"))));
+        TestEngine.Query query = engine.query(tenant, "SELECT epoch_ms(instant), epoch_ms(wall) FROM t");
+        query.timeZone = "Asia/Tokyo";
+
+        query.finish();
+
+        assertThat(query.rows()).containsExactly("0|0");
+    }
+
     /** Which of DuckDB's threads meets the error is a matter of chance, so each of these tests asks many times. */
     @Test
     void aQueryThatFailsAfterItsFirstRowsNamesItsCause() {
