@@ -46,7 +46,8 @@ export function sqlPage({ namespace, table, query }, signal) {
     nameShownStatement = () =>
       show(
         label,
-        sql !== editor.text() && h("header", "This is the result of", h("code.one-line", sql ?? "(private or expired)")),
+        sql !== editor.text() &&
+          h("header", "This is the result of", h("code.one-line", sql ?? "(private or expired)")),
       );
     nameShownStatement();
     const view = queryView(routeOf(id), () => {
