@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.google.common.base.Suppliers;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -11,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Map;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
 
 /**
  * Tells Linux which threads must run as soon as they wake. Even with idle cores, it often queues a waking thread behind
@@ -28,6 +30,7 @@ public enum Scheduling {
     /** The number of {@code sched_setattr}, which older C libraries do not wrap. {@code sched_getattr} is the next. */
     private static final Map<String, Long> SET_ATTRIBUTES = Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
 
+    private static final Supplier<MethodHandle> SYSCALL = Suppliers.memoize(Scheduling::linkSyscall);
     private static final int ATTRIBUTES_BYTES = 48;
     private static final int NICE_OFFSET = 16;
     private static final int SLICE_OFFSET = 24;
@@ -66,14 +69,17 @@ public enum Scheduling {
     }
 
     @SuppressWarnings("restricted")
-    private static long callForThisThread(long number, MemorySegment attributes, long argument) {
+    private static MethodHandle linkSyscall() {
         Linker linker = Linker.nativeLinker();
-        MethodHandle syscall = linker.downcallHandle(
+        return linker.downcallHandle(
                 linker.defaultLookup().findOrThrow("syscall"),
                 FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
                 Linker.Option.firstVariadicArg(1));
+    }
+
+    private static long callForThisThread(long number, MemorySegment attributes, long argument) {
         try {
-            return (long) syscall.invokeExact(number, 0L, attributes, argument, 0L);
+            return (long) SYSCALL.get().invokeExact(number, 0L, attributes, argument, 0L);
         } catch (Throwable impossible) {
             throw new IllegalStateException(impossible);
         }

@@ -48,6 +48,7 @@ final class ShardTables implements Tables {
 
     private final ShardClient shards;
     private final Cache<TableId, TableLayout> layouts = Caffeine.newBuilder()
+            .executor(Runnable::run)
             .maximumWeight(LAYOUT_CACHE_BYTES)
             .<TableId, TableLayout>weigher((table, layout) -> layout.estimatedBytes())
             .build();

@@ -48,7 +48,7 @@ final class CommitJson {
 
     /** A digest takes as long as its table is wide, and a schema lasts for many commits. */
     private static final LoadingCache<Schema, Long> NUMBERINGS =
-            Caffeine.newBuilder().weakKeys().build(Numbering::of);
+            Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(Numbering::of);
 
     /** The cause of a refusal that the same commit would not get with other receipts. */
     private static final class BadReceipt extends Exception {

@@ -59,7 +59,7 @@ final class Absences {
 
     /** MicroRaft's own rule counts learners too, and can be neither changed nor turned off. This one includes it. */
     boolean leavesNoMajority() {
-        long timeoutTicks = context.leaderTimeout().dividedBy(RaftTimers.TICK);
+        long timeoutTicks = context.leaderTimeout().toNanos() / RaftTimers.TICK.toNanos();
         long absent = state.remoteVotingMembers().stream()
                 .filter(voter -> voter.equals(RaftModels.NOBODY)
                         || (absences.containsKey(voter) && absences.get(voter).ticks() >= timeoutTicks))
