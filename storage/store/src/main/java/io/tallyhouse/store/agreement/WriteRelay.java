@@ -30,6 +30,9 @@ public final class WriteRelay {
     /** Even a busy node sends a single write now and then. */
     private static final int SINGLES_OF_LONE_WRITER = 3;
 
+    private static final Response NO_PROMISE =
+            Response.newBuilder().addGranted(false).build();
+
     private final Peers peers;
     private final long gapNanos;
     private final ScheduledExecutorService timers;
@@ -73,10 +76,10 @@ public final class WriteRelay {
                                 .setEpoch(holders.epoch())
                                 .setPrepare(prepare)
                                 .build())
-                .handle((promise, _) -> promise != null && isForNewKey(promise, holders)
+                .exceptionally(_ -> NO_PROMISE)
+                .thenCompose(promise -> isForNewKey(promise, holders)
                         ? enqueue(holders, offer, promise.getFloor())
-                        : CompletableFuture.completedFuture(Outcome.DECLINED))
-                .thenCompose(outcome -> outcome);
+                        : CompletableFuture.completedFuture(Outcome.DECLINED));
     }
 
     private static boolean isForNewKey(Response promise, Holders holders) {
