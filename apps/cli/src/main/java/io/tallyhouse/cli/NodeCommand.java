@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Run one node in the foreground, until SIGTERM, Ctrl-C or its removal.")
 final class NodeCommand implements Subcommand {
-    private static final Duration STOP_LIMIT = Duration.ofSeconds(20);
+    private static final Duration STOP_LIMIT = Duration.ofSeconds(28);
 
     @Option(names = "--config", required = true, paramLabel = "F", description = "See docs/reference/operations.md.")
     Path configFile;
