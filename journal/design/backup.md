@@ -71,6 +71,13 @@ Pruning rewrites every pack that is partly dead, however little, because it is h
 
 ## What it costs
 
-The target is half of the disk's speed, with commit p99 within 1.25 times. Neither has been shown. The only measurement so far ran three nodes and the command on four cores that a build and other tests also used.
-Three backups of 481 MB in four files copied at 36, 50 and 38 MiB a second, where `dd` with a sync wrote 155. Each took about 21 CPU-seconds in the command, start of the JVM included and half of it in the kernel,
-and 12 to 20 in the nodes. So that run was bound by the CPU. A part is copied several times between the socket and the file, always into fresh memory, which is the first thing to look at. Commit latency was not measured.
+The target is half of the disk's speed, with commit p99 within 1.25 times. Commit latency has not been measured. The only runs so far had three nodes and the command on four cores that other work also used,
+where `dd` with a sync wrote 155 MiB a second. Rates are those of the copying phase, and CPU times include the start of the JVM.
+
+| files are written with | backup | MiB a second | the command's CPU-seconds, user + kernel |
+|---|---|---|---|
+| `Files.write` and `SYNC` | 481 MB in 4 objects | 36, 50, 38 | 10.7 + 10.1 |
+| one `force` at the end | about 495 MB in 3,004 to 4,004 objects, under SQL writes | 64, 105, 112 | 9.1 + 4.2 |
+
+The first guess for the kernel's time was that each part is copied into fresh memory several times. But the helper that wrote the files was made for small ones, and `Files.write` writes 8 KiB at a time, so with `SYNC` a part waited for the disk 1,024 times.
+The copies in memory remain, and the nodes spent 12 to 20 CPU-seconds on each of the first three runs.

@@ -1,10 +1,10 @@
 package io.tallyhouse.membership;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +18,11 @@ public final class DurableFiles {
     public static void replace(Path file, byte[] content) throws IOException {
         Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
         Path draft = Files.createTempFile(Files.createDirectories(directory), ".", ".draft");
-        Files.write(draft, content, WRITE, SYNC);
+        // Files.write with SYNC would wait for the disk after every 8 KiB.
+        try (FileChannel out = FileChannel.open(draft, WRITE)) {
+            Channels.newOutputStream(out).write(content);
+            out.force(true);
+        }
         Files.move(draft, file, ATOMIC_MOVE);
         try (FileChannel entries = FileChannel.open(directory)) {
             entries.force(true);
