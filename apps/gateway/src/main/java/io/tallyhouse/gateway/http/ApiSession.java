@@ -6,6 +6,7 @@ import io.tallyhouse.http.HttpSession;
 import io.tallyhouse.http.ServerExchange;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** Takes each request of one connection through admission to its handler, and sends the reply. */
@@ -52,7 +53,11 @@ public final class ApiSession implements HttpSession {
     /** From any thread. */
     private void reply(ServerExchange wire, Response response, long holdNanos, Runnable onceSent) {
         if (holdNanos > 0 || !wire.loop().inEventLoop()) {
-            var _ = wire.loop().schedule(() -> reply(wire, response, 0, onceSent), holdNanos, TimeUnit.NANOSECONDS);
+            try {
+                var _ = wire.loop().schedule(() -> reply(wire, response, 0, onceSent), holdNanos, TimeUnit.NANOSECONDS);
+            } catch (RejectedExecutionException serverHasStopped) {
+                onceSent.run();
+            }
             return;
         }
         dispatcher.label(response, wire.head(), account.caller());
