@@ -95,6 +95,8 @@ leader must first apply.
 
 ## Small uploads
 
+The wait that this section describes was [later removed](loops-and-ticks.md#the-uploads-waits).
+
 The store's calls for small writes now have a connection of their own, which is used both ways, so one write takes a node's calls and its replies.
 Beside other open calls, a frame waits up to `transport.gathering-us`. Waiting from the first frame on batches better than keeping a gap, at
 1 / (g + 1 / r) writes a second, and the commit's wait does not include it. We counted two nodes that call each other with 1,300 bytes and answer after 2 ms:

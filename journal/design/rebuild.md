@@ -88,3 +88,9 @@ Nothing finds the objects of a table whose creation was lost. Files that were co
 had just recovered. A stopped root alone leaves `/health` at 200, since no request needs it and a balancer would drop nodes that serve.
 Parts with one reason share a paragraph. A confirmation names each part with the last write that the operator was
 shown, so it can neither rebuild a part that stopped since nor accept a worse copy.
+
+## A rebuild soon after restarts
+
+`LastCopyTest#aNodeThatReturnsAfterARebuildKeepsWhatOnlyItHasAndDeletesNothing` failed once: a returning node's tombstone outranked an object that the rebuild had kept. By the code, each restart
+moves a node's ballots two seconds ahead of its clock, and the test restarts three nodes just before. The order's ballot came only from the nodes that answered, so it could be lower. It is now
+ten seconds further ahead. We inferred this cause, and did not reproduce it.
