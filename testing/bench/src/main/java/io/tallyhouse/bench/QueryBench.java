@@ -4,11 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.tallyhouse.bench.load.Latency;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.bench.load.Workload;
 import io.tallyhouse.bench.load.WriterReport;
+import io.tallyhouse.bench.query.DataSet;
 import io.tallyhouse.bench.query.PlainDuck;
+import io.tallyhouse.bench.query.ProductEvents;
 import io.tallyhouse.bench.query.Race;
 import io.tallyhouse.bench.query.SmallQueries;
 import io.tallyhouse.bench.query.Tpch;
@@ -18,12 +19,20 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -31,7 +40,8 @@ import picocli.CommandLine.Option;
         name = "query",
         sortOptions = false,
         description = {
-            "Run TPC-H through the query routes, and in plain DuckDB on the same Parquet files; then time a small query.",
+            "Run SQL through the query routes, and in plain DuckDB on the same Parquet files.",
+            "For tables larger than the cache, give it a small one, as in --set sql.cache-bytes=16000000.",
             "Scale 10 takes about 20 GB of disk."
         },
         footerHeading = "%nExample:%n",
@@ -39,6 +49,35 @@ import picocli.CommandLine.Option;
 final class QueryBench extends Benchmark {
     /** About 100 MB a file, as compaction would leave them. */
     private static final double LINE_ITEM_FILES_PER_SCALE = 1.6;
+
+    private static final int MODELS = 12;
+    private static final int CLIENTS = 8;
+    private static final Duration CROWD_TIME = Duration.ofSeconds(10);
+
+    enum Case {
+        TPCH,
+        EVENTS,
+        SMALL,
+        TENANTS,
+        MODELS
+    }
+
+    @Option(
+            names = "--cases",
+            paramLabel = "CASE",
+            split = ",",
+            description =
+                    "Some of: TPCH; EVENTS, which is product analytics; SMALL queries; the same from many TENANTS at once; and the same beside twelve long MODELS (default: all).")
+    Set<Case> cases = EnumSet.allOf(Case.class);
+
+    @Option(
+            names = "--events",
+            paramLabel = "N",
+            description = "Rows, of about 45 bytes each (default: ${DEFAULT-VALUE}).")
+    long events = 30_000_000;
+
+    @Option(names = "--tenants", paramLabel = "N", description = "(default: ${DEFAULT-VALUE})")
+    int tenants = 50;
 
     @Option(names = "--scale", paramLabel = "N", description = "TPC-H's scale factor (default: ${DEFAULT-VALUE}).")
     double scale = 10;
@@ -55,55 +94,86 @@ final class QueryBench extends Benchmark {
     @Option(names = "--small-queries", paramLabel = "N", description = "(default: ${DEFAULT-VALUE})")
     int smallQueries = 500;
 
-    record QueryReport(double scale, int threads, long parquetBytes, List<Race.Times> queries, SmallQueries.Times small)
-            implements Report {
-        @Override
-        public boolean passed() {
-            return queries.stream().allMatch(Race.Times::sameAnswer) && small.sameAnswers();
-        }
-
-        @Override
-        public void print(PrintWriter out) {
+    record Raced(long parquetBytes, List<Race.Times> queries) {
+        void print(PrintWriter out, String name) {
             double plainMs = total(Race.Times::plainMs);
-            WriterReport.line(
+            line(out, name, "%,d MB", parquetBytes / 1_000_000);
+            line(out, "plain", "%,.0f ms", plainMs);
+            line(
                     out,
-                    "TPC-H",
-                    String.format(
-                            Locale.ROOT, "scale %s, %,d MB, %d threads", scale, parquetBytes / 1_000_000, threads));
-            WriterReport.line(out, "plain", String.format(Locale.ROOT, "%,.0f ms", plainMs));
-            WriterReport.line(out, "warm", beside(total(Race.Times::warmMs), plainMs));
-            WriterReport.line(
+                    "warm",
+                    "%,.0f ms, %.2f times plain",
+                    total(Race.Times::warmMs),
+                    total(Race.Times::warmMs) / plainMs);
+            line(
                     out,
                     "cold",
-                    beside(total(Race.Times::coldMs), plainMs)
-                            + String.format(
-                                    Locale.ROOT,
-                                    "; its first query %,.0f ms",
-                                    queries.getFirst().coldMs()));
+                    "%,.0f ms, %.2f times plain; its first query %,.0f ms",
+                    total(Race.Times::coldMs),
+                    total(Race.Times::coldMs) / plainMs,
+                    queries.getFirst().coldMs());
             WriterReport.line(
                     out,
                     "warm/plain",
                     queries.stream()
                             .map(each -> String.format(Locale.ROOT, "%.0f/%.0f", each.warmMs(), each.plainMs()))
                             .collect(Collectors.joining(" ")));
-            Latency warm = small.warm();
-            WriterReport.line(out, "small", warm);
-            WriterReport.line(out, "its first", String.format(Locale.ROOT, "%.0f ms", small.firstMs()));
-            WriterReport.line(out, "check", passed() ? "every answer is plain DuckDB's" : "FAILED: an answer differs");
         }
 
         private double total(ToDoubleFunction<Race.Times> time) {
             return queries.stream().mapToDouble(time).sum();
         }
+    }
 
-        private static String beside(double ms, double plainMs) {
-            return String.format(Locale.ROOT, "%,.0f ms, %.2f times plain", ms, ms / plainMs);
+    /** A case that was not run is null. */
+    record QueryReport(
+            double scale,
+            int threads,
+            @Nullable Raced tpch,
+            @Nullable Raced events,
+            SmallQueries.@Nullable Times small,
+            SmallQueries.@Nullable Crowd crowd,
+            SmallQueries.@Nullable Times besideModels)
+            implements Report {
+        @Override
+        public boolean passed() {
+            return Stream.of(tpch, events)
+                            .filter(Objects::nonNull)
+                            .flatMap(raced -> raced.queries().stream())
+                            .allMatch(Race.Times::sameAnswer)
+                    && Stream.of(small, besideModels).filter(Objects::nonNull).allMatch(SmallQueries.Times::sameAnswers)
+                    && (crowd == null || crowd.sameAnswers());
+        }
+
+        @Override
+        public void print(PrintWriter out) {
+            if (tpch != null) {
+                tpch.print(out, "TPC-H");
+            }
+            if (events != null) {
+                events.print(out, "events");
+            }
+            if (small != null) {
+                WriterReport.line(out, "small", small.warm());
+                line(out, "its first", "%.0f ms", small.firstMs());
+            }
+            if (crowd != null) {
+                line(out, "tenants", "%d, with %.1f queries a second", crowd.tenants(), crowd.perSecond());
+                WriterReport.line(out, "each", crowd.warm());
+                WriterReport.line(out, "their first", crowd.first());
+            }
+            if (besideModels != null) {
+                WriterReport.line(out, "by models", besideModels.warm());
+            }
+            WriterReport.line(out, "check", passed() ? "every answer is plain DuckDB's" : "FAILED: an answer differs");
         }
     }
 
     @Override
     Workload workload() {
-        checkArgument(scale > 0 && threads > 0 && rounds > 0 && smallQueries > 0, "each number must be above zero");
+        checkArgument(
+                scale > 0 && threads > 0 && rounds > 0 && smallQueries > 0 && events > 0 && tenants > 0,
+                "each number must be above zero");
         return new Workload(1, rounds, 0, 1, 1, 0, 16, 16, 1, 0, 1, 0, 86_400, 0);
     }
 
@@ -117,7 +187,7 @@ final class QueryBench extends Benchmark {
         try (PlainDuck plain = new PlainDuck(threads)) {
             Path files = Files.createTempDirectory(scratch, "tpch-");
             try {
-                return run(target, plain, new Tpch(files, scale, (int) Math.ceil(scale * LINE_ITEM_FILES_PER_SCALE)));
+                return run(target, plain, files);
             } finally {
                 MoreFiles.deleteRecursively(files, RecursiveDeleteOption.ALLOW_INSECURE);
             }
@@ -126,16 +196,38 @@ final class QueryBench extends Benchmark {
         }
     }
 
-    private Report run(Target target, PlainDuck plain, Tpch tpch) {
-        target.progress().println("Generating and loading the tables");
-        tpch.generate();
-        Tenant tenant = target.createTenant();
-        Namespace namespace = Namespace.of("tpch");
-        tenant.createNamespace(namespace);
-        long bytes = tpch.load(tenant, namespace);
-        tpch.localViews().forEach(plain::run);
-        List<Race.Times> queries = new Race(tenant.queries().in("tpch"), plain, target.progress()).run(rounds);
+    private Report run(Target target, PlainDuck plain, Path files) {
+        SmallQueries small = new SmallQueries(plain);
+        IntFunction<List<Tenant>> newTenants =
+                count -> Stream.generate(target::createTenant).limit(count).toList();
         return new QueryReport(
-                scale, threads, bytes, queries, SmallQueries.run(target.createTenant(), plain, smallQueries));
+                scale,
+                threads,
+                cases.contains(Case.TPCH)
+                        ? race(target, plain, new Tpch(files, scale, (int)
+                                Math.ceil(scale * LINE_ITEM_FILES_PER_SCALE)))
+                        : null,
+                cases.contains(Case.EVENTS) ? race(target, plain, new ProductEvents(files, events)) : null,
+                cases.contains(Case.SMALL) ? small.alone(target.createTenant(), smallQueries) : null,
+                cases.contains(Case.TENANTS) ? small.inACrowd(newTenants.apply(tenants), CLIENTS, CROWD_TIME) : null,
+                cases.contains(Case.MODELS)
+                        ? small.besideModels(target.createTenant(), newTenants.apply(MODELS), smallQueries)
+                        : null);
+    }
+
+    private Raced race(Target target, PlainDuck plain, DataSet data) {
+        target.progress().println("Generating and loading the tables");
+        data.generate();
+        Tenant tenant = target.createTenant();
+        Namespace namespace = Namespace.of("bench");
+        tenant.createNamespace(namespace);
+        long bytes = data.load(tenant, namespace);
+        data.localViews().forEach(plain::run);
+        return new Raced(
+                bytes, new Race(tenant.queries().in("bench"), plain, target.progress()).run(data.questions(), rounds));
+    }
+
+    private static void line(PrintWriter out, String name, String format, Object... values) {
+        WriterReport.line(out, name, new Formatter(Locale.ROOT).format(format, values));
     }
 }

@@ -1,51 +1,126 @@
 package io.tallyhouse.bench.query;
 
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.load.Latency;
 import io.tallyhouse.bench.query.Race.Timed;
 import io.tallyhouse.client.Queries;
+import io.tallyhouse.client.Query;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.types.Types;
 
-/** One query after another, each with another filter, over a table of 10,000 rows in 10 files. */
+/** Queries that each have another filter, over a table of 10,000 rows in 10 files. */
 public final class SmallQueries {
     private static final int FILES = 10;
     private static final int ROWS_PER_FILE = 1_000;
     private static final int WARM_UP_QUERIES = 50;
+    private static final int FILTERS = 600;
+    /** It keeps one core busy. */
+    private static final String MODEL = "SELECT max(hash(range)) FROM range(1000000000000000)";
+
+    private static final Duration MODELS_HEAD_START = Duration.ofSeconds(15);
 
     /** @param firstMs the tenant's very first query, for which no process is warm and no file is cached */
     public record Times(double firstMs, Latency warm, boolean sameAnswers) {}
 
-    private SmallQueries() {}
+    /** @param first each tenant's first query, half a second after the last tenant's */
+    public record Crowd(int tenants, Latency first, double perSecond, Latency warm, boolean sameAnswers) {}
 
-    public static Times run(Tenant tenant, PlainDuck plain, int count) {
-        fill(tenant);
-        plain.run("CREATE TABLE events AS SELECT range AS id, 'kind' || range % 5 AS kind FROM range("
+    private final List<List<String>> answers;
+    private final AtomicBoolean sameAnswers = new AtomicBoolean(true);
+
+    public SmallQueries(PlainDuck plain) {
+        plain.run("CREATE OR REPLACE TABLE events AS SELECT range AS id, 'kind' || range % 5 AS kind FROM range("
                 + FILES * ROWS_PER_FILE + ")");
-        Queries queries = tenant.queries().in("app");
-        List<Double> timesMs = new ArrayList<>();
-        boolean sameAnswers = true;
-        for (int number = 0; number < WARM_UP_QUERIES + count; number++) {
-            String sql = "SELECT kind, count(*), sum(id) FROM events WHERE id >= %d GROUP BY kind"
-                    .formatted(number * 37 % (FILES * ROWS_PER_FILE));
-            Timed ours = Timed.of(() -> Race.rows(queries, sql));
-            timesMs.add(ours.ms());
-            sameAnswers &= ours.rows().equals(Timed.of(() -> plain.rows(sql)).rows());
-        }
-        return new Times(
-                timesMs.getFirst(),
-                Latency.of(timesMs.stream().skip(WARM_UP_QUERIES).mapToLong(ms -> (long) (ms * 1e6))),
-                sameAnswers);
+        answers = IntStream.range(0, FILTERS)
+                .mapToObj(filter -> Timed.of(() -> plain.rows(sql(filter))).rows())
+                .toList();
     }
 
-    private static void fill(Tenant tenant) {
+    /** One after another. */
+    public Times alone(Tenant tenant, int count) {
+        Queries queries = fill(tenant);
+        double firstMs = nanosOf(queries, 0) / 1e6;
+        IntStream.range(1, WARM_UP_QUERIES).forEach(number -> nanosOf(queries, number));
+        Latency warm = Latency.of(IntStream.range(0, count).mapToLong(number -> nanosOf(queries, number)));
+        return new Times(firstMs, warm, sameAnswers.get());
+    }
+
+    /** The same, while each of the others runs a query that does not end. */
+    public Times besideModels(Tenant tenant, List<Tenant> others, int count) {
+        List<Query> models =
+                others.stream().map(other -> other.queries().submit(MODEL)).toList();
+        try {
+            Uninterruptibles.sleepUninterruptibly(MODELS_HEAD_START);
+            return alone(tenant, count);
+        } finally {
+            models.forEach(Query::cancel);
+        }
+    }
+
+    /** Each client sends one query after another, each for another tenant, and a few tenants get most of them. */
+    public Crowd inACrowd(List<Tenant> tenants, int clients, Duration length) {
+        List<Queries> all = tenants.parallelStream().map(SmallQueries::fill).toList();
+        RateLimiter arrivals = RateLimiter.create(2);
+        Latency first = Latency.of(all.stream().mapToLong(queries -> {
+            arrivals.acquire();
+            return nanosOf(queries, 0);
+        }));
+        var _ = together(all, clients, length);
+        long[] nanos = together(all, clients, length);
+        return new Crowd(
+                tenants.size(),
+                first,
+                (double) nanos.length / length.toSeconds(),
+                Latency.of(Arrays.stream(nanos)),
+                sameAnswers.get());
+    }
+
+    private long[] together(List<Queries> tenants, int clients, Duration length) {
+        long endNanos = System.nanoTime() + length.toNanos();
+        Supplier<long[]> client = () -> new Random()
+                .doubles()
+                .takeWhile(_ -> System.nanoTime() - endNanos < 0)
+                .mapToLong(draw ->
+                        nanosOf(tenants.get((int) (draw * draw * tenants.size())), (int) (draw * Integer.MAX_VALUE)))
+                .toArray();
+        return Stream.generate(() -> CompletableFuture.supplyAsync(client, Thread::startVirtualThread))
+                .limit(clients)
+                .toList()
+                .stream()
+                .flatMapToLong(each -> Arrays.stream(each.join()))
+                .toArray();
+    }
+
+    private long nanosOf(Queries queries, int number) {
+        Timed ours = Timed.of(() -> Race.rows(queries, sql(number % FILTERS)));
+        if (!ours.rows().equals(answers.get(number % FILTERS))) {
+            sameAnswers.set(false);
+        }
+        return (long) (ours.ms() * 1e6);
+    }
+
+    private static String sql(int filter) {
+        return "SELECT kind, count(*), sum(id) FROM events WHERE id >= %d GROUP BY kind"
+                .formatted(filter * 37 % (FILES * ROWS_PER_FILE));
+    }
+
+    private static Queries fill(Tenant tenant) {
         tenant.createNamespace(Namespace.of("app"));
         Table table = tenant.createTable(
                 TableIdentifier.of("app", "events"),
@@ -58,5 +133,6 @@ public final class SmallQueries {
                     .mapToObj(id -> blank.copy("id", id, "kind", "kind" + id % 5))
                     .toList());
         }
+        return tenant.queries().in("app");
     }
 }

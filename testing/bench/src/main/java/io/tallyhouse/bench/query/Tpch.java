@@ -39,7 +39,7 @@ import org.duckdb.DuckDBConnection;
  *
  * @param lineItemFiles the other tables have fewer, in proportion to their size
  */
-public record Tpch(Path directory, double scale, int lineItemFiles) {
+public record Tpch(Path directory, double scale, int lineItemFiles) implements DataSet {
     public static final int QUERIES = 22;
 
     private static final Map<String, Double> SHARES =
@@ -57,12 +57,21 @@ public record Tpch(Path directory, double scale, int lineItemFiles) {
         }
     }
 
+    @Override
+    public List<Question> questions() {
+        return IntStream.rangeClosed(1, QUERIES)
+                .mapToObj(number -> new Question("q" + number, statements(number)))
+                .toList();
+    }
+
+    @Override
     public void generate() {
         TpchTable.getTables().stream().flatMap(table -> parts(table).stream()).toList().parallelStream()
                 .forEach(part -> write(part.table(), part));
     }
 
     /** Statements that give plain DuckDB the tables. */
+    @Override
     public List<String> localViews() {
         return TpchTable.getTables().stream()
                 .map(table -> "CREATE VIEW %s AS FROM read_parquet('%s/%s-*.parquet')"
@@ -71,6 +80,7 @@ public record Tpch(Path directory, double scale, int lineItemFiles) {
     }
 
     /** Returns the size of all files. */
+    @Override
     public long load(Tenant tenant, Namespace namespace) {
         long bytes = 0;
         for (TpchTable<?> source : TpchTable.getTables()) {
@@ -158,7 +168,7 @@ public record Tpch(Path directory, double scale, int lineItemFiles) {
         return new Schema(columns);
     }
 
-    private static DataFile upload(Table table, Path file) {
+    static DataFile upload(Table table, Path file) {
         String location = table.location() + "/data/" + file.getFileName();
         try {
             table.storage().put(location, file);
