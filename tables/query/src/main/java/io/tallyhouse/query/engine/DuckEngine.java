@@ -33,7 +33,7 @@ public final class DuckEngine implements SqlEngine {
     private final Duration maxTime;
     private final Ticker sweeper;
 
-    private DuckEngine(Settings settings, Path directory, InstantSource clock) throws IOException {
+    private DuckEngine(Settings settings, Path directory, InstantSource clock, MeterRegistry metrics) throws IOException {
         Duration cacheLife = settings.get(EngineSettings.CACHE_LIFE);
         ScratchDisk disk = new ScratchDisk(directory, settings.get(EngineSettings.RESERVED_BYTES));
         Limits limits = new Limits(
@@ -45,7 +45,7 @@ public final class DuckEngine implements SqlEngine {
                 disk,
                 settings.get(EngineSettings.CONFINE));
         this.cache = new FileCache(
-                directory.resolve("cache"), settings.get(EngineSettings.CACHE_BYTES), disk, cacheLife, clock);
+                directory.resolve("cache"), settings.get(EngineSettings.CACHE_BYTES), disk, cacheLife, clock, metrics.counter("tallyhouse.sql.fetched.bytes"));
         this.sandboxes = new Sandboxes(
                 directory.resolve("children"), limits, settings.get(EngineSettings.IDLE_PROCESSES), cacheLife, clock);
         this.prunes = settings.get(EngineSettings.PRUNE);
@@ -60,7 +60,7 @@ public final class DuckEngine implements SqlEngine {
     public static DuckEngine start(Settings settings, Path directory, MeterRegistry metrics) {
         List.of("cache", "children").forEach(part -> ChildUsage.delete(directory.resolve(part)));
         try {
-            DuckEngine engine = new DuckEngine(settings, directory, InstantSource.system());
+            DuckEngine engine = new DuckEngine(settings, directory, InstantSource.system(), metrics);
             Gauge.builder("tallyhouse.sql.cache.bytes", engine.cache, FileCache::totalBytes)
                     .register(metrics);
             Gauge.builder("tallyhouse.sql.processes", engine.sandboxes, Sandboxes::count)

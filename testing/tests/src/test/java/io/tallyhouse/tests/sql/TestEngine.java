@@ -1,5 +1,6 @@
 package io.tallyhouse.tests.sql;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -122,13 +123,14 @@ final class TestEngine implements AutoCloseable {
     }
 
     private final Path directory;
-    private final DuckEngine engine;
+    private final MeterRegistry metrics = new SimpleMeterRegistry();
+private final DuckEngine engine;
 
     TestEngine(Path parent, Map<String, Object> settings) {
         Map<String, String> given = new HashMap<>(Map.of("sql.threads", "4", "sql.memory-bytes", "1000000000"));
         settings.forEach((key, value) -> given.put(key, value.toString()));
         directory = parent.resolve("engine-" + UUID.randomUUID());
-        engine = DuckEngine.start(new Settings(given), directory, new SimpleMeterRegistry());
+        engine = DuckEngine.start(new Settings(given), directory, metrics);
     }
 
     Query query(Tenant tenant, String sql) {
@@ -145,7 +147,9 @@ final class TestEngine implements AutoCloseable {
         return query.rows();
     }
 
-    /** Files come and go meanwhile, and one that has gone counts as empty. */
+    long fetchedBytes() { return (long) metrics.counter("tallyhouse.sql.fetched.bytes").count(); }
+
+/** Files come and go meanwhile, and one that has gone counts as empty. */
     List<Path> files(String part) {
         try (Stream<Path> all = Files.walk(directory.resolve(part))) {
             return all.filter(Files::isRegularFile).toList();

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.child;
 
+import com.google.protobuf.CodedInputStream;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 
 import com.google.protobuf.ByteString;
@@ -50,16 +51,18 @@ public final class ChildMain {
         });
         CApi.load(Path.of(arguments[0]));
         ChildMain child = new ChildMain();
-        for (Order order = Order.parseDelimitedFrom(System.in); order != null; ) {
-            child.accept(order);
-            order = Order.parseDelimitedFrom(System.in);
-        }
-        Runtime.getRuntime().halt(0);
+        if (SparseInput.IS_SUPPORTED) { DemandReads.install(Path.of(arguments[0]), child.worker); }
+for (int first = System.in.read(); first >= 0; first = System.in.read()) {
+ // Parsing from the stream would copy a range in pieces of 4 KB.
+ byte[] order = new byte[CodedInputStream.readRawVarint32(first, System.in)];
+ if (System.in.readNBytes(order, 0, order.length) == order.length) { child.accept(Order.parseFrom(order)); }
+}
+Runtime.getRuntime().halt(0);
     }
 
     private void accept(Order order) {
         switch (order.getKindCase()) {
-            case BATCH -> worker.answered(order.getId(), order.getBatch());
+            case BATCH, RANGE -> worker.answered(order);
             case PROGRESS -> obey(order);
             case RUN_ASIDE -> aside.execute(() -> obey(order));
             default -> inTurn.execute(() -> obey(order));

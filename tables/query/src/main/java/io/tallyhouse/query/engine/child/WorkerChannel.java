@@ -17,24 +17,18 @@ final class WorkerChannel {
     record Lent(long id, String sql) {}
 
     private final OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
-    private final Map<Long, CompletableFuture<String>> questions = new ConcurrentHashMap<>();
+    private final Map<Long, CompletableFuture<Order>> questions = new ConcurrentHashMap<>();
     private final AtomicLong lastQuestion = new AtomicLong();
 
     void reply(long orderId, Reply reply) {
         send(Report.newBuilder().setId(orderId).setReply(reply));
     }
 
-    Lent nextBatch(Pass pass) {
-        long id = lastQuestion.incrementAndGet();
-        CompletableFuture<String> answer = new CompletableFuture<>();
-        questions.put(id, answer);
-        send(Report.newBuilder().setId(id).setWanted(pass));
-        return new Lent(id, answer.join());
-    }
+    Lent nextBatch(Pass pass) { Order answer = ask(Report.newBuilder().setWanted(pass)); return new Lent(answer.getId(), answer.getBatch()); }
 
-    void answered(long id, String sql) {
-        Objects.requireNonNull(questions.remove(id)).complete(sql);
-    }
+Reply fetch(InputRange missing) { return ask(Report.newBuilder().setMissing(missing)).getRange(); }
+
+void answered(Order answer) { Objects.requireNonNull(questions.remove(answer.getId())).complete(answer); }
 
     void giveBack(long batchId) {
         send(Report.newBuilder().setId(batchId).setFinished(true));
@@ -44,7 +38,15 @@ final class WorkerChannel {
         send(Report.newBuilder().setEnded(pass));
     }
 
-    private synchronized void send(Report.Builder report) {
+    private Order ask(Report.Builder question) {
+long id = lastQuestion.incrementAndGet();
+CompletableFuture<Order> answer = new CompletableFuture<>();
+questions.put(id, answer);
+send(question.setId(id));
+return answer.join();
+}
+
+private synchronized void send(Report.Builder report) {
         try {
             report.build().writeDelimitedTo(out);
             out.flush();

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.sandbox;
 
+import com.google.protobuf.CodedOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
@@ -58,8 +59,11 @@ final class Channel {
     void send(Order order) {
         OutputStream out = process.getOutputStream();
         try {
-            synchronized (out) {
-                order.writeDelimitedTo(out);
+            // At once, since the message's own method would write a range in pieces of 4 KB.
+int length = order.getSerializedSize();
+byte[] framed = new byte[CodedOutputStream.computeUInt32SizeNoTag(length) + length];
+CodedOutputStream.newInstance(framed).writeMessageNoTag(order);
+synchronized (out) { out.write(framed);
                 out.flush();
             }
         } catch (IOException gone) {

@@ -51,6 +51,7 @@ public final class Sandbox {
     private final Queue<CompletableFuture<Reply>> posted = new ConcurrentLinkedQueue<>();
     private CompletableFuture<Reply> ready;
     private volatile Consumer<Report> scans = _ -> {};
+private volatile Consumer<Report> ranges = this::refuseRange;
     private volatile Instant forgetBy = Instant.MAX;
     private volatile Duration cpuAtBegin = Duration.ZERO;
     private volatile boolean isLowered;
@@ -60,7 +61,7 @@ public final class Sandbox {
         this.process = process;
         this.home = home;
         this.limits = limits;
-        this.channel = new Channel(process, report -> scans.accept(report));
+        this.channel = new Channel(process, report -> (report.hasMissing() ? ranges : scans).accept(report));
         this.lockedDown = channel.ask(Order.newBuilder().setRun(script(Lockdown.script(limits))));
         // Its code is then loaded before a tenant waits for it.
         var _ = channel.ask(Order.newBuilder().setOpen("SELECT 1, 'a', now(), json_serialize_sql('SELECT 1')"));
@@ -133,7 +134,19 @@ public final class Sandbox {
         channel.send(Order.newBuilder().setId(id).setBatch(batchSql).build());
     }
 
-    /** Negative if DuckDB cannot tell. */
+    /** The same for the ranges that its inputs lack. Each must be answered or refused. */
+public void onMissingRange(Consumer<Report> listener) { ranges = listener; }
+
+/** @param bytes none if the input has them now */
+public void answerRange(Report question, ByteString bytes) { channel.send(Order.newBuilder().setId(question.getId()).setRange(Reply.newBuilder().setValue(bytes)).build()); }
+
+/** For a statement that has ended while DuckDB was reading ahead. It does not block. */
+public void refuseRange(Report question) {
+ Order refusal = Order.newBuilder().setId(question.getId()).setRange(Reply.newBuilder().setError("the statement has ended")).build();
+ Thread.startVirtualThread(() -> channel.send(refusal));
+}
+
+/** Negative if DuckDB cannot tell. */
     public void askProgress(DoubleConsumer listener) {
         var _ = channel.ask(Order.newBuilder().setProgress(true))
                 .thenAccept(reply -> listener.accept(reply.getFraction()));
@@ -195,6 +208,7 @@ public final class Sandbox {
 
     void reset() {
         scans = _ -> {};
+        ranges = this::refuseRange;
         posted.clear();
         clearOutputs();
         // This setting outlasts a connection, and a statement may have failed while it had changed it.

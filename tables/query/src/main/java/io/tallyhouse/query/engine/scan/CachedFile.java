@@ -1,33 +1,33 @@
 package io.tallyhouse.query.engine.scan;
 
-import io.tallyhouse.data.columns.StoredColumn;
-import java.lang.ref.SoftReference;
-import java.nio.file.Path;
-import java.time.Instant;
-import java.util.UUID;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import java.lang.ref.SoftReference;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.time.Instant;
+import io.tallyhouse.data.columns.StoredColumn;
+import java.util.concurrent.locks.Lock;
 
-/** A place in the cache, which whoever first holds it fills. */
+/** A place in the cache. Whoever first holds it fills it with the file, or with the footer of a sparse one. */
 final class CachedFile {
     final UUID id;
     final Path path;
-    final long chargedBytes;
+    final long firstChargeBytes;
     final Lock filling = new ReentrantLock();
-
     volatile boolean isFilled;
     /** Files can each have another, and a footer is soon read again. */
     volatile SoftReference<@Nullable StoredColumn> layout = new SoftReference<>(null);
 
     // The cache's lock guards these.
+    long rangeBytes;
     int holders;
     boolean isPopular;
+    /** A range of it found no room. */
+    boolean hasOverflowed;
     Instant keptUntil = Instant.MIN;
 
-    CachedFile(UUID id, Path path, long chargedBytes) {
-        this.id = id;
-        this.path = path;
-        this.chargedBytes = chargedBytes;
-    }
+    CachedFile(UUID id, Path path, long firstChargeBytes) { this.id = id; this.path = path; this.firstChargeBytes = firstChargeBytes; }
+
+    long chargedBytes() { return firstChargeBytes + rangeBytes; }
 }

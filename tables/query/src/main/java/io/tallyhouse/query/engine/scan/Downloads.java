@@ -1,33 +1,54 @@
 package io.tallyhouse.query.engine.scan;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.tallyhouse.client.storage.Storage;
-import io.tallyhouse.model.Failure;
+import java.nio.file.Path;
 import io.tallyhouse.runtime.OutageRetries;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.nio.file.Files;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import io.tallyhouse.model.Failure;
+import java.nio.file.attribute.FileTime;
+import java.io.IOException;
 import java.util.stream.LongStream;
+import java.nio.channels.FileChannel;
+import io.tallyhouse.query.engine.child.SparseInput;
+import java.util.concurrent.Semaphore;
+import io.micrometer.core.instrument.Counter;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 /**
  * Copies one statement's files from the store into the cache, in ranges, of which it has only so many in memory. A
  * range may wait out its tenant's limit, so statements share no permits.
  */
 final class Downloads {
-    private static final int RANGE_BYTES = 4 << 20;
-    private static final int RANGES_AT_ONCE = 8;
-    private static final int RANGES_OF_A_FILE = 4;
+    interface Sink { void accept(byte[] range) throws IOException; }
 
+    private static final int RANGES_AT_ONCE = 16;
+    private static final int RANGES_OF_A_FILE = 4;
     /** DuckDB remembers a file's footer only if the file has not changed lately. */
     private static final FileTime LONG_AGO = FileTime.fromMillis(86_400_000);
 
     private final Semaphore memory = new Semaphore(RANGES_AT_ONCE, true);
+    private final Counter fetchedBytes;
+
+    Downloads(Counter fetchedBytes) { this.fetchedBytes = fetchedBytes; }
+
+    static void delete(CachedFile cached) throws IOException {
+        Files.deleteIfExists(cached.path);
+        Files.deleteIfExists(SparseInput.mapOf(cached.path));
+    }
+
+    /** Writes whole blocks, or up to the file's end. The map follows the bytes, since a child may be reading both. */
+    static void store(TableFile file, Path path, long offset, byte[] range) throws IOException {
+        write(path, offset, range);
+        Files.setLastModifiedTime(path, LONG_AGO);
+        if (file.isSparse()) {
+            byte[] present = new byte[Math.ceilDiv(range.length, SparseInput.BLOCK_BYTES)];
+            Arrays.fill(present, (byte) 1);
+            write(SparseInput.mapOf(path), offset / SparseInput.BLOCK_BYTES, present);
+        }
+    }
 
     /** If another statement is at it, this waits, and takes over should that one stop. */
     void fill(CachedFile cached, TableFile file, Storage storage) throws IOException, InterruptedException {
@@ -42,32 +63,37 @@ final class Downloads {
         }
     }
 
-    private void download(CachedFile cached, TableFile file, Storage storage) throws IOException {
-        List<Long> offsets = LongStream.iterate(0, offset -> offset < file.sizeBytes(), offset -> offset + RANGE_BYTES)
-                .boxed()
-                .toList();
-        try (FileChannel local = FileChannel.open(cached.path, CREATE, WRITE)) {
-            ParallelSteps.map(
-                    offsets, RANGES_OF_A_FILE, offset -> OutageRetries.run(() -> copy(file, offset, storage, local)));
-        }
-        Files.setLastModifiedTime(cached.path, LONG_AGO);
+    /** The range is cut off at the file's end. */
+    void fetch(TableFile file, long offset, int maxLength, Storage storage, Sink sink) throws IOException, InterruptedException {
+        int length = (int) Math.min(maxLength, file.sizeBytes() - offset);
+        OutageRetries.run(() -> {
+            memory.acquire();
+            try {
+                byte[] range = storage.read(file.location(), offset, length);
+                if (range.length != length) { throw Failure.UNAVAILABLE.because("the store gave only part of " + file.location()); }
+                fetchedBytes.increment(length);
+                sink.accept(range);
+                return length;
+            } finally {
+                memory.release();
+            }
+        });
     }
 
-    private int copy(TableFile file, long offset, Storage storage, FileChannel local)
-            throws IOException, InterruptedException {
-        int length = (int) Math.min(RANGE_BYTES, file.sizeBytes() - offset);
-        memory.acquire();
-        try {
-            ByteBuffer range = ByteBuffer.wrap(storage.read(file.location(), offset, length));
-            if (range.remaining() != length) {
-                throw Failure.UNAVAILABLE.because("the store gave only part of " + file.location());
-            }
-            while (range.hasRemaining()) {
-                local.write(range, offset + range.position());
-            }
-            return length;
-        } finally {
-            memory.release();
+    private void download(CachedFile cached, TableFile file, Storage storage) throws IOException {
+        delete(cached);
+        Files.createFile(cached.path);
+        if (file.isSparse()) { Files.createFile(SparseInput.mapOf(cached.path)); }
+        List<Long> offsets = LongStream.iterate(file.sizeBytes() - file.eagerBytes(), offset -> offset < file.sizeBytes(), offset -> offset + SparseInput.MAX_RANGE_BYTES).boxed().toList();
+        ParallelSteps.map(offsets, RANGES_OF_A_FILE, offset -> {
+            fetch(file, offset, SparseInput.MAX_RANGE_BYTES, storage, range -> store(file, cached.path, offset, range));
+            return offset;
+        });
+    }
+
+    private static void write(Path path, long offset, byte[] bytes) throws IOException {
+        try (FileChannel local = FileChannel.open(path, WRITE)) {
+            for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) { local.write(rest, offset + rest.position()); }
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.scan;
 
+import io.micrometer.core.instrument.Counter;
 import com.google.common.collect.Comparators;
 import io.tallyhouse.query.engine.sandbox.ScratchDisk;
 import java.io.IOException;
@@ -29,20 +30,20 @@ public final class FileCache {
     private final long capacityBytes;
     private final ScratchDisk disk;
     private final Duration life;
-    private final InstantSource clock;
+    private final InstantSource clock; private final Counter fetchedBytes;
 
     private final Map<UUID, CachedFile> files = new HashMap<>();
     private final SequencedSet<CachedFile> idleInOrderOfEviction = new LinkedHashSet<>();
     private long heldBytes;
     private long totalBytes;
 
-    public FileCache(Path directory, long capacityBytes, ScratchDisk disk, Duration life, InstantSource clock)
+    public FileCache(Path directory, long capacityBytes, ScratchDisk disk, Duration life, InstantSource clock, Counter fetchedBytes)
             throws IOException {
         this.directory = Files.createDirectories(directory);
         this.capacityBytes = capacityBytes;
         this.disk = disk;
         this.life = life;
-        this.clock = clock;
+        this.clock = clock; this.fetchedBytes = fetchedBytes;
     }
 
     public synchronized long totalBytes() {
@@ -58,7 +59,9 @@ public final class FileCache {
         makeRoom();
     }
 
-    long capacityBytes() {
+    Counter fetchedBytes() { return fetchedBytes; }
+
+long capacityBytes() {
         return capacityBytes;
     }
 
@@ -67,14 +70,36 @@ public final class FileCache {
         return clock.instant().plus(Comparators.min(life, table.longestLease()));
     }
 
-    /** Holds all of them if held files then take at most three quarters of the cache, which leaves room for streams. */
-    synchronized Optional<List<CachedFile>> tryHold(List<TableFile> wanted) {
-        long moreBytes = wanted.stream()
-                .filter(file -> !files.containsKey(file.id()) || idleInOrderOfEviction.contains(files.get(file.id())))
-                .mapToLong(this::charge)
-                .sum();
-        return heldBytes + moreBytes <= roomBytes() / 4 * 3 ? Optional.of(hold(wanted)) : Optional.empty();
-    }
+    /**
+ * Holds all of them if held files then take at most seven eighths of the cache, which leaves room for streams.
+ *
+ * @param shareBytes how much they may take. Beyond it, the ranges that earlier statements fetched are dropped
+ */
+synchronized Optional<List<CachedFile>> tryHold(List<TableFile> wanted, long shareBytes) {
+ List<TableFile> unheld = wanted.stream().filter(file -> !files.containsKey(file.id()) || idleInOrderOfEviction.contains(files.get(file.id()))).toList();
+ long leftBytes = Math.min(shareBytes, roomBytes() / 8 * 7 - heldBytes) - unheld.stream().mapToLong(this::charge).sum();
+ if (leftBytes < 0 && !unheld.isEmpty()) { return Optional.empty(); }
+ for (TableFile each : unheld) {
+  CachedFile file = files.get(each.id());
+  if (file != null && file.rangeBytes > leftBytes) { evict(file); } else if (file != null) { leftBytes -= file.rangeBytes; }
+ }
+ return Optional.of(hold(wanted));
+}
+
+/** Charges a held file for a range, if that is within the share and held files then take at most three quarters. */
+synchronized boolean tryGrow(CachedFile file, long bytes, long shareBytes) {
+ if (file.holders == 0 || bytes > shareBytes || heldBytes + bytes > roomBytes() / 4 * 3) {
+  file.hasOverflowed = true;
+  return false;
+ }
+ file.rangeBytes += bytes;
+ heldBytes += bytes;
+ totalBytes += bytes;
+ makeRoom();
+ return true;
+}
+
+synchronized long chargedBytes(List<CachedFile> held) { return held.stream().mapToLong(CachedFile::chargedBytes).sum(); }
 
     /** It never waits for room, since the room may be held by a part of the same query that waits for this one. */
     synchronized List<CachedFile> hold(List<TableFile> wanted) {
@@ -91,12 +116,15 @@ public final class FileCache {
             if (--file.holders > 0) {
                 continue;
             }
-            heldBytes -= file.chargedBytes;
-            if (file.isPopular) {
+            heldBytes -= file.chargedBytes();
+            if (file.hasOverflowed && file.rangeBytes > file.firstChargeBytes) {
+// Or the columns that were read first would keep all others out for as long as the table is in use.
+evict(file);
+} else if (file.isPopular) {
                 idleInOrderOfEviction.addLast(file);
             } else {
-                idleInOrderOfEviction.addFirst(file);
-            }
+                idleInOrderOfEviction.addFirst(file); }
+file.hasOverflowed = false;
         }
         makeRoom();
     }
@@ -104,17 +132,17 @@ public final class FileCache {
     private CachedFile hold(TableFile wanted) {
         CachedFile file = files.computeIfAbsent(wanted.id(), id -> {
             totalBytes += charge(wanted);
-            return new CachedFile(id, directory.resolve(id.toString()), charge(wanted));
+            return new CachedFile(id, directory.resolve(wanted.name()), charge(wanted));
         });
         if (file.holders++ == 0) {
-            heldBytes += file.chargedBytes;
+            heldBytes += file.chargedBytes();
             idleInOrderOfEviction.remove(file);
         }
         return file;
     }
 
     private long charge(TableFile file) {
-        return Math.max(file.sizeBytes(), capacityBytes / MAX_FILES);
+        return Math.max(file.eagerBytes(), capacityBytes / MAX_FILES);
     }
 
     /** On a disk that is nearly full, the cache has only what it has taken and what is spare. */
@@ -125,7 +153,7 @@ public final class FileCache {
         }
         long takenBytes = files.values().stream()
                 .filter(file -> file.isFilled)
-                .mapToLong(file -> file.chargedBytes)
+                .mapToLong(file -> file.chargedBytes())
                 .sum();
         return Math.min(capacityBytes, takenBytes + spareBytes);
     }
@@ -140,9 +168,9 @@ public final class FileCache {
     private void evict(CachedFile file) {
         idleInOrderOfEviction.remove(file);
         files.remove(file.id);
-        totalBytes -= file.chargedBytes;
+        totalBytes -= file.chargedBytes();
         try {
-            Files.deleteIfExists(file.path);
+            Downloads.delete(file);
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }

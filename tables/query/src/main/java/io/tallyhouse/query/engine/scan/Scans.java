@@ -20,7 +20,7 @@ import org.apache.iceberg.expressions.Expressions;
 
 /**
  * Gives one statement its tables. Each starts as a stream of all its files, which is enough to plan with and always
- * right. The plan then narrows it, and one that fits the cache becomes a plain reading of local files.
+ * right. The plan then narrows it, and one whose footers and small files fit the cache becomes a plain reading of local files.
  */
 public final class Scans implements AutoCloseable {
     /** What is listed stays on the node's heap, so one table has a limit, and all of them together another. */
@@ -31,7 +31,7 @@ public final class Scans implements AutoCloseable {
     private static final int LISTINGS_AT_ONCE = 8;
 
     /** A query that stops at its first rows does not fetch more than this up front. */
-    private static final long WORTH_STREAMING_BYTES = 64 << 20;
+    private static final long WORTH_STREAMING_BYTES = 16 << 20;
 
     /** These would turn a long IN list into a join, or only take time. */
     private static final String FOR_PRUNING =
@@ -39,26 +39,25 @@ public final class Scans implements AutoCloseable {
 
     /** @param isWhole whether there are no more tasks than these */
     private record Listed(Scan scan, List<ScanTask> tasks, boolean isWhole, boolean stopsEarly) {
-        long sizeBytes() {
-            return tasks.stream().mapToLong(task -> task.data().sizeBytes()).sum();
+        long eagerBytes() { return tasks.stream().mapToLong(task -> task.data().eagerBytes()).sum();
         }
     }
 
     private final Sandbox sandbox;
     private final Inputs inputs;
-    private final StreamedScans streams;
+    private final StreamedScans streams; private final MissingRanges ranges;
     private final ListedFiles listedFiles = new ListedFiles();
     private final boolean prunes;
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
     private final AtomicInteger listableFiles = new AtomicInteger(3 * MAX_HELD_FILES);
-    private long holdableBytes;
+    
 
     public Scans(Sandbox sandbox, FileCache cache, boolean prunes) {
         this.sandbox = sandbox;
         this.inputs = new Inputs(cache, sandbox);
         this.streams = new StreamedScans(sandbox, inputs, listedFiles, scans::get, cache.capacityBytes() / 8);
         this.prunes = prunes;
-        this.holdableBytes = cache.capacityBytes() / 2;
+        this.ranges = new MissingRanges(sandbox, inputs);
     }
 
     /** @param withPlaces whether the view also has {@link ReadQuery#FILE} and {@link ReadQuery#ROW} */
@@ -130,7 +129,7 @@ public final class Scans implements AutoCloseable {
 
     @Override
     public void close() {
-        streams.close();
+        streams.close(); ranges.close();
         inputs.close();
     }
 
@@ -182,7 +181,7 @@ public final class Scans implements AutoCloseable {
     private void load(List<Listed> listings) {
         List<Map.Entry<Listed, Inputs.Hold>> held = new ArrayList<>();
         for (Listed listed : listings.stream()
-                .sorted(Comparator.comparingLong(Listed::sizeBytes))
+                .sorted(Comparator.comparingLong(Listed::eagerBytes))
                 .toList()) {
             tryHold(listed).ifPresentOrElse(hold -> held.add(Map.entry(listed, hold)), () -> stream(listed));
         }
@@ -196,14 +195,8 @@ public final class Scans implements AutoCloseable {
     }
 
     private Optional<Inputs.Hold> tryHold(Listed listed) {
-        long bytes = listed.sizeBytes();
-        if (!listed.isWhole() || bytes > holdableBytes || (listed.stopsEarly() && bytes > WORTH_STREAMING_BYTES)) {
-            return Optional.empty();
-        }
-        Optional<Inputs.Hold> hold = inputs.tryHold(listed.scan().table(), ScanTask.files(listed.tasks()));
-        holdableBytes -= hold.isPresent() ? bytes : 0;
-        return hold;
-    }
+        if (!listed.isWhole() || (listed.stopsEarly() && listed.eagerBytes() > WORTH_STREAMING_BYTES)) { return Optional.empty(); }
+return inputs.tryHold(listed.scan().table(), ScanTask.files(listed.tasks())); }
 
     private void stream(Listed listed) {
         List<TableFile> files = listed.tasks().stream().map(ScanTask::data).toList();
@@ -217,7 +210,7 @@ public final class Scans implements AutoCloseable {
                 .setId(listed.scan().id())
                 .setEstimatedRows(rows * guessedMultiple)
                 .setMaxThreads(streams.threadsFor(
-                        files.stream().mapToLong(TableFile::sizeBytes).max().orElse(0)))
+                        files.stream().mapToLong(TableFile::eagerBytes).max().orElse(0)))
                 .build());
     }
 }
