@@ -1176,6 +1176,7 @@ paths:
                 time-zone: {type: string, description: A name such as Europe/Berlin. The default is UTC.}
                 namespace: {type: string, description: Where tables named without one are looked for}
                 describe-only: {type: boolean, description: Give the result's columns and run nothing}
+                timeout-ms: {type: integer, minimum: 1, description: The query fails with 410 unless it has finished or begun to commit this long after its submission}
       responses:
         '200':
           description: The query

@@ -1,5 +1,6 @@
 package io.tallyhouse.client;
 
+import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
@@ -17,7 +18,10 @@ public final class Queries {
     private static final Pattern SETS =
             Pattern.compile("(?is)(?:\\s++|--[^\\n\\r]*+|/\\*.*?\\*/)*+(?:SET|RESET|USE)\\b");
 
-    private final Rest rest;
+    /** A submission that is answered only after this time saves most queries a request. */
+private static final Duration SHORT_QUERY = Duration.ofMillis(200);
+
+private final Rest rest;
     private final RoutePath route;
     private final String namespace;
     private final String timeZone;
@@ -60,12 +64,12 @@ public final class Queries {
 
     /** @param parameters for {@code ?} or {@code $1}: nulls, booleans, numbers, strings, lists, or maps of a {@code type} and a {@code value} */
     public Query submit(String sql, List<?> parameters) {
-        return submit(sql, parameters, false);
+        return submit(sql, parameters, false, Duration.ZERO);
     }
 
     /** Submits a statement, and waits until it has finished. */
     public Query run(String sql) {
-        Query query = submit(sql);
+        Query query = submit(sql, List.of(), false, SHORT_QUERY);
         query.await();
         return query;
     }
@@ -76,7 +80,7 @@ public final class Queries {
     }
 
     public Query describe(String sql, List<?> parameters) {
-        return submit(sql, parameters, true);
+        return submit(sql, parameters, true, SHORT_QUERY);
     }
 
     public Query byId(String id) {
@@ -92,7 +96,7 @@ public final class Queries {
         return rest.items(route, "queries").map(json -> RestJson.as(QueryStatus.class, json));
     }
 
-    private Query submit(String sql, List<?> parameters, boolean describeOnly) {
+    private Query submit(String sql, List<?> parameters, boolean describeOnly, Duration wait) {
         Map<String, Object> body =
                 new TreeMap<>(Map.of("sql", sql, "namespace", namespace, "describe-only", describeOnly));
         if (!parameters.isEmpty()) {
@@ -101,7 +105,8 @@ public final class Queries {
         if (!timeZone.isEmpty()) {
             body.put("time-zone", timeZone);
         }
-        return new Query(rest, route, rest.send("POST", route, body, Resend.WITH_KEY));
+        RoutePath waiting = wait.isZero() ? route : route.with("wait-ms", wait.toMillis());
+return new Query(rest, route, rest.allowing(wait).send("POST", waiting, body, Resend.WITH_KEY));
     }
 
     /** As a JSON number, a decimal would be read as a double. */

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.queries;
 
+import java.math.BigDecimal;
 import com.google.common.collect.Lists;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
@@ -145,8 +146,7 @@ final class QueryAttempts {
         boolean late = !query.getCommitting() && edits.now().logTimeMs() >= query.getDeadlineMs();
         if (late) {
             edits.put(QueryStates.ended(query, Query.State.FAILED, edits.now())
-                    .setProblem(QueryStates.problem(Failure.EXPIRED.because("the query did not finish within %d seconds"
-                            .formatted(query.getLifetimes().getRunMs() / 1000)))));
+                    .setProblem(QueryStates.problem(Failure.EXPIRED.because("the query did not finish within %s seconds".formatted(BigDecimal.valueOf(query.getLifetimes().getRunMs(), 3).stripTrailingZeros().toPlainString())))));
         }
         return late;
     }

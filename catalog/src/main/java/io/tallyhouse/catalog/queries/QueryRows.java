@@ -85,7 +85,8 @@ record QueryRows(Rows rows, LogPosition now) {
 
     /** The oldest query of the tenant that has the fewest running, or of several such the one that has waited longest. */
     Optional<Query> next(Room room, Set<QueryId> passedOver) {
-        byte[] end = switch (room) {
+        if (room == Room.FOR_A_TRIAL) { return indexed(Kind.UNTRIED.start(), Kind.UNTRIED.end(), 1).stream().findFirst(); }
+byte[] end = switch (room) {
             case FOR_ANYONE -> Kind.TURN.end();
             case FOR_NEWCOMERS -> Kind.TURN.of(1);
             default -> Kind.TURN.of(0);
@@ -106,7 +107,7 @@ record QueryRows(Rows rows, LogPosition now) {
         take(Kind.TURN.start(), Kind.TURN.end(), 1, QueryId.parser())
                 .forEach(
                         next -> backlog.setFewestRunning(share(next.getTenant()).getRunning()));
-        return backlog;
+        return backlog.setHasUntried(backlog.hasFewestRunning() && hasAny(Kind.UNTRIED.start(), Kind.UNTRIED.end()));
     }
 
     Backlog.Builder backlog() {
@@ -133,7 +134,9 @@ record QueryRows(Rows rows, LogPosition now) {
         return record.build();
     }
 
-    private boolean isDue(Kind kind) {
+    
+
+private boolean isDue(Kind kind) {
         return hasAny(kind.start(), kind.of(now.logTimeMs() + 1));
     }
 

@@ -48,6 +48,7 @@ public final class QueryStates {
         if (query.hasProblem()) {
             erased.getProblemBuilder().setMessage("the error's text has expired");
         }
-        return erased;
+        if (query.hasResult()) { erased.getResultBuilder().clearInlinePage(); }
+return erased;
     }
 }

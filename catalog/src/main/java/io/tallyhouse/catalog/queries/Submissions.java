@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.queries;
 
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
@@ -34,7 +35,9 @@ final class Submissions {
         }
         long deadlineMs = now.logTimeMs() + submit.getLifetimes().getRunMs();
         edits.putJob(submit.getId(), submit.getJob());
-        return edits.put(Query.newBuilder()
+        Query.Builder query = Query.newBuilder();
+if (submit.getOnlyReads() && command.getRules() >= CommandRules.RELEASE_0_4) { query.setQueuedBefore(share.getQueued()); }
+return edits.put(query
                 .setId(submit.getId())
                 .setSubmitter(submit.getSubmitter())
                 .setLifetimes(submit.getLifetimes())

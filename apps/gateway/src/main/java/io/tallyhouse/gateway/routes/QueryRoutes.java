@@ -1,5 +1,6 @@
 package io.tallyhouse.gateway.routes;
 
+import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -69,8 +70,8 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     }
 
     private Response submit(Request request) {
-        Job job = job(new Fields(request.json())
-                .allowing(Set.of("sql", "parameters", "namespace", "time-zone", "describe-only")));
+        Fields body = new Fields(request.json()).allowing(Set.of("sql", "parameters", "namespace", "time-zone", "describe-only", "timeout-ms"));
+Job job = job(body);
         var _ = waitMs(request);
         TenantAccount tenant = request.tenant();
         String uuid = newId().toString();
@@ -79,7 +80,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                 .setSubmitter(QuerySubmitters.of(request.client()))
                 .setJob(job)
                 .setOnlyReads(queries.surelyOnlyReads(job.getSql()))
-                .setLifetimes(queries.lifetimes())
+                .setLifetimes(lifetimes(body))
                 .setKey(request.requestKey()
                         .orElseGet(() -> RequestKey.newBuilder().setKey(uuid).build()))
                 .setMaxOpen(backend.admission().allowed(tenant.id(), Limit.OPEN_QUERIES)));
@@ -95,7 +96,14 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                 random.getLeastSignificantBits());
     }
 
-    private Job job(Fields body) {
+    private Lifetimes lifetimes(Fields body) {
+Lifetimes longest = queries.lifetimes();
+long timeoutMs = body.optionalCount("timeout-ms").orElse(longest.getRunMs());
+if (timeoutMs <= 0) { throw Failure.INVALID.because("the field timeout-ms must be above zero"); }
+return longest.toBuilder().setRunMs(Math.min(timeoutMs, longest.getRunMs())).build();
+}
+
+private Job job(Fields body) {
         String sql = body.text("sql");
         String timeZone = body.optionalText("time-zone").orElse("");
         String namespace = body.optionalText("namespace").orElse("");

@@ -21,7 +21,10 @@ public interface Attempt {
     /** The write has landed. Only its result is left to give, which may still fail. */
     void landed(StatementOutcome outcome);
 
-    /** From 0 to 1, about once a second. It must not block. */
+    /** The statement has its process, so the time from now on is its own. */
+default void started() {}
+
+/** From 0 to 1, about once a second. It must not block. */
     void progress(double fraction);
 
     /** Takes the result as one Arrow IPC stream. A write's result is one row with its count. It is left open. */

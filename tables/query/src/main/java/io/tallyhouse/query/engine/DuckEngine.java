@@ -101,7 +101,8 @@ public final class DuckEngine implements SqlEngine {
         Sandbox sandbox = sandboxes.borrow(statement.tenantId());
         try (Scans scans = new Scans(sandbox, cache, prunes);
                 Watch _ = new Watch(sandbox, scans, maxTime, attempt::progress)) {
-            return work.run(sandbox, scans);
+            attempt.started();
+return work.run(sandbox, scans);
         } finally {
             sandboxes.giveBack(statement.tenantId(), sandbox);
         }

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.service;
 
+import java.util.OptionalLong;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
@@ -60,7 +61,8 @@ final class QueryRun {
     private final Job job;
     private final Workshop workshop;
     private final AtomicBoolean abandoned = new AtomicBoolean();
-    private volatile double progress;
+    private volatile OptionalLong startedNanos = OptionalLong.empty();
+private volatile double progress;
     private volatile boolean committing;
     private volatile ByteString checkpoint;
     /** Whether an earlier try may have sent the change that the checkpoint holds. */
@@ -116,7 +118,11 @@ final class QueryRun {
         return backlogAtEnd;
     }
 
-    QueryId id() {
+    boolean hasRunFor(Duration time) { OptionalLong since = startedNanos; return since.isPresent() && System.nanoTime() - since.getAsLong() >= time.toNanos(); }
+
+int homeShard() { return query.getSubmitter().getHomeShard(); }
+
+QueryId id() {
         return query.getId();
     }
 
@@ -320,8 +326,9 @@ final class QueryRun {
             }
         }
 
-        @Override
-        public void progress(double fraction) {
+        @Override public void started() { if (startedNanos.isEmpty()) { startedNanos = OptionalLong.of(System.nanoTime()); } }
+
+@Override public void progress(double fraction) {
             progress = Double.isNaN(fraction) ? 0 : Math.clamp(fraction, 0, 1);
         }
 

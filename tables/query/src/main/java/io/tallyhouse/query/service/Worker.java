@@ -71,7 +71,8 @@ final class Worker implements AutoCloseable {
         }
     }
 
-    private record Turn(Line line, int fewestRunning, long servedNanos) {}
+    private record Turn(Line line, Backlog waiting, long servedNanos) {
+static final Comparator<Turn> ORDER = Comparator.<Turn>comparingInt(turn -> turn.waiting.getFewestRunning()).thenComparingLong(Turn::servedNanos); }
 
     private final String node;
     private final Workshop workshop;
@@ -81,8 +82,8 @@ final class Worker implements AutoCloseable {
     private final WorkerSlots slots;
     private final Duration lease;
     private final Map<Integer, Line> lines = new ConcurrentHashMap<>();
-    /** The shards where queries are thought to wait, each with the count of its next tenant's running ones. */
-    private final Map<Line, Integer> offered = new ConcurrentHashMap<>();
+    /** The shards where queries are thought to wait. */
+    private final Map<Line, Backlog> offered = new ConcurrentHashMap<>();
 
     private final Semaphore wakeUps = new Semaphore(0);
     private final Thread thread = Thread.ofVirtual().name("query-worker").unstarted(this::serve);
@@ -141,8 +142,8 @@ final class Worker implements AutoCloseable {
      */
     QueryRecord submit(QueryCommand.Submit.Builder submit, Offers others) {
         Line line = line(submit.getSubmitter().getHomeShard());
-        Optional<WorkerSlots.Claim> claim =
-                slots.isHalfFull() || !offered.isEmpty() ? Optional.empty() : claim(line, 0);
+        Optional<WorkerSlots.Slot> claim =
+                slots.isHalfFull() || !offered.isEmpty() ? Optional.empty() : claim(line, Backlog.newBuilder().setShard(line.ledger.shard()).build());
         claim.ifPresent(_ -> submit.setThenBeat(beat(line, claim)));
         QueryReply reply = exchange(line, claim, () -> line.ledger.submit(submit));
         noteWaiting(reply.getBacklog());
@@ -187,7 +188,7 @@ final class Worker implements AutoCloseable {
 
     private void noteWaiting(Backlog backlog) {
         if (backlog.hasFewestRunning()) {
-            offered.put(line(backlog.getShard()), backlog.getFewestRunning());
+            offered.put(line(backlog.getShard()), backlog);
         }
     }
 
@@ -214,11 +215,12 @@ final class Worker implements AutoCloseable {
                     .forEach(
                             line -> line.runs.keySet().forEach(run -> Thread.startVirtualThread(run::cancelIfRevoked)));
         }
-        offered.entrySet().stream()
+        slots.failedTrials().forEach(this::requeue);
+offered.entrySet().stream()
                 .map(offer -> new Turn(offer.getKey(), offer.getValue(), offer.getKey().servedNanos))
                 .filter(turn -> !turn.line().isBeating)
-                .sorted(Comparator.comparingInt(Turn::fewestRunning).thenComparingLong(Turn::servedNanos))
-                .forEachOrdered(turn -> claim(turn.line(), turn.fewestRunning()).ifPresent(claim -> {
+                .sorted(Turn.ORDER)
+                .forEachOrdered(turn -> claim(turn.line(), turn.waiting()).ifPresent(claim -> {
                     offered.remove(turn.line());
                     startBeat(turn.line(), Optional.of(claim));
                 }));
@@ -227,8 +229,14 @@ final class Worker implements AutoCloseable {
                 .forEach(line -> startBeat(line, Optional.empty()));
     }
 
-    private Optional<WorkerSlots.Claim> claim(Line line, int fewestRunning) {
-        Optional<WorkerSlots.Claim> claim = slots.claim(line.ledger.shard(), fewestRunning);
+    private void requeue(QueryRun run) {
+ Line line = line(run.homeShard());
+ Thread running = line.runs.get(run);
+ if (running != null && run.abandon()) { running.interrupt(); line.handOn(run, Duration.ZERO); }
+}
+
+private Optional<WorkerSlots.Slot> claim(Line line, Backlog waiting) {
+        Optional<WorkerSlots.Slot> claim = slots.claim(waiting);
         if (claim.isPresent()
                 && (isClosed
                         || disk.isBad()
@@ -240,16 +248,16 @@ final class Worker implements AutoCloseable {
         return claim;
     }
 
-    private QueryCommand.Beat.Builder beat(Line line, Optional<WorkerSlots.Claim> claim) {
+    private QueryCommand.Beat.Builder beat(Line line, Optional<WorkerSlots.Slot> claim) {
         return emptyBeat()
                 .addAllHeld(line.runs.keySet().stream().map(QueryRun::held).toList())
                 .addAllGivenUp(List.copyOf(line.handedOnUntilNanos.keySet()))
                 .setWorker(node)
                 .setLeaseMs(lease.toMillis())
-                .setRoom(claim.map(WorkerSlots.Claim::room).orElse(Room.FOR_NOBODY));
+                .setRoom(claim.map(WorkerSlots.Slot::room).orElse(Room.FOR_NOBODY));
     }
 
-    private void startBeat(Line line, Optional<WorkerSlots.Claim> claim) {
+    private void startBeat(Line line, Optional<WorkerSlots.Slot> claim) {
         line.isBeating = true;
         line.isTimerDue = false;
         line.nextBeatNanos = System.nanoTime() + BEAT.toNanos();
@@ -284,23 +292,18 @@ final class Worker implements AutoCloseable {
     }
 
     /** Sends a command, and starts the query that it brings, if any. */
-    private QueryReply exchange(Line line, Optional<WorkerSlots.Claim> claim, Supplier<QueryReply> command) {
-        try {
-            QueryReply reply = command.get();
-            reply.getRecordsList().forEach(taken -> start(line, new QueryRun(taken, workshop), claim.orElseThrow()));
-            return reply;
-        } finally {
-            claim.ifPresent(WorkerSlots.Claim::close);
-        }
+    private QueryReply exchange(Line line, Optional<WorkerSlots.Slot> claim, Supplier<QueryReply> command) {
+        boolean isFilled = false;
+try { QueryReply reply = command.get();
+isFilled = reply.getRecordsCount() > 0 && start(line, new QueryRun(reply.getRecords(0), workshop), claim.orElseThrow());
+return reply; } finally { if (!isFilled) { claim.ifPresent(WorkerSlots.Slot::close); } }
     }
 
-    private synchronized void start(Line line, QueryRun run, WorkerSlots.Claim claim) {
-        if (isClosed || !claim.fill()) {
+    private synchronized boolean start(Line line, QueryRun run, WorkerSlots.Slot claim) {
+        if (isClosed || !claim.fill(run)) {
             line.handOn(run, Duration.ZERO);
             if (isClosed) {
-                handBack(line);
-            }
-            return;
+                handBack(line); } return false;
         }
         line.servedNanos = System.nanoTime();
         if (line.runs.isEmpty() && line.handedOnUntilNanos.isEmpty()) {
@@ -315,12 +318,12 @@ final class Worker implements AutoCloseable {
                 run.handOnFor().ifPresent(pause -> line.handOn(run, pause));
                 line.runs.remove(run);
                 noteWaiting(run.backlogAtEnd());
-                slots.free();
+                claim.close();
                 wakeUps.release();
             }
         });
         line.runs.put(run, running);
-        running.start();
+        running.start(); return true;
     }
 
     private static void stop(QueryRun run, Thread running) {

@@ -1,93 +1,99 @@
 package io.tallyhouse.query.service;
 
-import io.tallyhouse.catalog.queries.proto.Room;
-import java.time.Duration;
-import java.util.HashSet;
 import java.util.Optional;
+import io.tallyhouse.catalog.queries.proto.Backlog;
+import io.tallyhouse.catalog.queries.proto.Room;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.HashSet;
+import java.util.List;
+import java.util.ArrayList;
 
-/** Counts one worker's queries, and the slots that it has set aside for commands that may bring it another. */
+/**
+ * One worker's room for queries. While long ones hold the regular slots, a few more give waiting reads a trial, since only
+ * running a query shows that it is short.
+ */
 final class WorkerSlots {
+    /** A query that has run for this time is long. */
+    private static final Duration TRIAL = Duration.ofSeconds(2);
+
+    private static final int TRIAL_SLOTS = 2;
     /** A shard that takes longer to answer keeps no slot from the others. */
     private static final Duration PATIENCE = Duration.ofMillis(500);
 
-    /** A slot that is set aside until it is closed. */
-    final class Claim implements AutoCloseable {
+    /** It is set aside for a command that may bring a query, and is free again once it is closed. */
+    final class Slot implements AutoCloseable {
         private final int shard;
-        private final Room room;
         private final long sinceNanos = System.nanoTime();
+        private volatile Room room;
+        private @Nullable QueryRun run;
 
-        private Claim(int shard, Room room) {
-            this.shard = shard;
-            this.room = room;
-        }
+        private Slot(int shard, Room room) { this.shard = shard; this.room = room; }
 
-        Room room() {
-            return room;
-        }
+        Room room() { return room; }
 
-        /** Keeps the slot until {@link #free}. It is false if the shard answered so late that the slot has gone. */
-        boolean fill() {
+        /** It is false if the shard answered so late that the slot has gone to another. */
+        boolean fill(QueryRun taken) {
             synchronized (WorkerSlots.this) {
-                claims.remove(this);
-                boolean isFree = filled < total;
-                filled += isFree ? 1 : 0;
-                return isFree;
+                if (count(other -> other.run != null && other.isTrial() == isTrial()) < (isTrial() ? TRIAL_SLOTS : regular)) { run = taken; }
+                return run != null;
             }
         }
 
         @Override
-        public void close() {
-            synchronized (WorkerSlots.this) {
-                claims.remove(this);
-            }
+        public void close() { synchronized (WorkerSlots.this) { open.remove(this); } }
+
+        private boolean isTrial() { return room == Room.FOR_A_TRIAL; }
+
+        private boolean isOverdue() { return run == null && System.nanoTime() - sinceNanos > PATIENCE.toNanos(); }
+
+        private boolean isLong() { return run != null && run.hasRunFor(TRIAL); }
+    }
+
+    private final int regular;
+    /** No query in a regular slot is preempted, so the other slots are kept from tenants that already have one. */
+    private final int forAnyone;
+    private final Set<Slot> open = new HashSet<>();
+
+    WorkerSlots(int regular) { this.regular = regular; this.forAnyone = regular - (regular + 2) / 4; }
+
+    /** For whatever waits in a shard. */
+    synchronized Optional<Slot> claim(Backlog waiting) {
+        Room room = roomFor(waiting);
+        if (room == Room.FOR_NOBODY || count(slot -> slot.shard == waiting.getShard() && slot.isOverdue()) > 0) { return Optional.empty(); }
+        Slot slot = new Slot(waiting.getShard(), room);
+        open.add(slot);
+        return Optional.of(slot);
+    }
+
+    /** Gives those whose trial is over a regular slot if it can, and returns the others. */
+    synchronized List<QueryRun> failedTrials() {
+        List<QueryRun> failed = new ArrayList<>();
+        for (Slot slot : open) {
+            if (slot.isTrial() && slot.isLong() && taken(false) < forAnyone) { slot.room = Room.FOR_ANYONE; }
+            else if (slot.isTrial() && slot.isLong()) { failed.add(Objects.requireNonNull(slot.run)); }
         }
-
-        private boolean isOverdue() {
-            return System.nanoTime() - sinceNanos > PATIENCE.toNanos();
-        }
+        return failed;
     }
 
-    private final int total;
-    private final Set<Claim> claims = new HashSet<>();
-    private int filled;
+    synchronized boolean isHalfFull() { return taken(false) * 2 >= regular; }
 
-    WorkerSlots(int total) {
-        this.total = total;
+    /** Counts those that await a command too, so that a drain never sees none just before a query starts. */
+    synchronized int busy() { return open.size(); }
+
+    private Room roomFor(Backlog waiting) {
+        long taken = taken(false);
+        if (taken < forAnyone) { return Room.FOR_ANYONE; }
+        if (taken < regular && waiting.getFewestRunning() == 0) { return Room.FOR_NEWCOMERS; }
+        // A trial that fails is wasted, so there is none while the regular slots are soon free.
+        boolean isStuck = count(slot -> !slot.isTrial() && slot.isLong()) >= forAnyone;
+        return isStuck && waiting.getHasUntried() && taken(true) < TRIAL_SLOTS ? Room.FOR_A_TRIAL : Room.FOR_NOBODY;
     }
 
-    /**
-     * No query is preempted, so some slots are kept from tenants that already have one.
-     *
-     * @param tenantsRunning how many the tenant whose turn it is has
-     */
-    synchronized Optional<Claim> claim(int shard, int tenantsRunning) {
-        long free = total - taken();
-        Room room = free > (total + 2) / 4 ? Room.FOR_ANYONE : Room.FOR_NEWCOMERS;
-        if (free <= 0
-                || (room == Room.FOR_NEWCOMERS && tenantsRunning > 0)
-                || claims.stream().anyMatch(other -> other.shard == shard && other.isOverdue())) {
-            return Optional.empty();
-        }
-        Claim claim = new Claim(shard, room);
-        claims.add(claim);
-        return Optional.of(claim);
-    }
+    private long taken(boolean trials) { return count(slot -> slot.isTrial() == trials && !slot.isOverdue()); }
 
-    synchronized void free() {
-        filled--;
-    }
-
-    synchronized boolean isHalfFull() {
-        return taken() * 2 >= total;
-    }
-
-    /** Counts every claim too, so that a drain never sees none just before one starts. */
-    synchronized int busy() {
-        return filled + claims.size();
-    }
-
-    private long taken() {
-        return filled + claims.stream().filter(claim -> !claim.isOverdue()).count();
-    }
+    private long count(Predicate<Slot> which) { return open.stream().filter(which).count(); }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.child;
 
+import java.util.HashMap;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BOOLEAN;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
@@ -27,9 +28,10 @@ import java.util.Objects;
  */
 @SuppressWarnings("restricted")
 enum CApi {
-    OPEN("I PP"),
+    CREATE_CONFIG("I P"), SET_CONFIG("I PPP"), OPEN_EXT("I PPPP"),
     CONNECT("I PP"),
     DISCONNECT("V P"),
+    QUERY("I PPP"),
     PREPARE("I PPP"),
     PREPARE_ERROR("P P"),
     DESTROY_PREPARE("V P"),
@@ -95,7 +97,9 @@ enum CApi {
 
     static final MemoryLayout RESULT = MemoryLayout.structLayout(MemoryLayout.sequenceLayout(6, JAVA_LONG));
 
-    private static final Map<CApi, MethodHandle> HANDLES = new EnumMap<>(CApi.class);
+    private record Bound(MethodHandle caller, MemorySegment address) {}
+
+private static final Map<CApi, Bound> HANDLES = new EnumMap<>(CApi.class);
 
     private final String signature;
 
@@ -105,21 +109,10 @@ enum CApi {
 
     static void load(Path library) {
         SymbolLookup symbols = SymbolLookup.libraryLookup(library, Arena.global());
-        for (CApi function : values()) {
-            MemoryLayout[] arguments =
-                    function.signature.chars().skip(2).mapToObj(CApi::layout).toArray(MemoryLayout[]::new);
-            MethodHandle handle = Linker.nativeLinker()
-                    .downcallHandle(
-                            symbols.findOrThrow("duckdb_" + function.name().toLowerCase(Locale.ROOT)),
-                            function.signature.startsWith("V")
-                                    ? FunctionDescriptor.ofVoid(arguments)
-                                    : FunctionDescriptor.of(layout(function.signature.charAt(0)), arguments));
-            HANDLES.put(
-                    function,
-                    handle.asType(handle.type().generic())
-                            .asSpreader(Object[].class, handle.type().parameterCount()));
-        }
-    }
+        Map<String, MethodHandle> bySignature = new HashMap<>();
+for (CApi function : values()) {
+ HANDLES.put(function, new Bound(bySignature.computeIfAbsent(function.signature, CApi::caller), symbols.findOrThrow("duckdb_" + function.name().toLowerCase(Locale.ROOT))));
+} }
 
     static String text(MemorySegment pointer) {
         return pointer.reinterpret(Long.MAX_VALUE).getString(0);
@@ -131,7 +124,8 @@ enum CApi {
 
     Object call(Object... arguments) {
         try {
-            return (Object) Objects.requireNonNull(HANDLES.get(this)).invokeExact(arguments);
+            Bound bound = Objects.requireNonNull(HANDLES.get(this));
+return (Object) bound.caller().invokeExact((Object) bound.address(), arguments);
         } catch (Throwable misuse) {
             throw new IllegalStateException("cannot call " + this, misuse);
         }
@@ -152,7 +146,14 @@ enum CApi {
         }
     }
 
-    private static MemoryLayout layout(int code) {
+    /** It takes a function's address and an array of its arguments. Making one takes milliseconds. */
+private static MethodHandle caller(String signature) {
+ MemoryLayout[] arguments = signature.chars().skip(2).mapToObj(CApi::layout).toArray(MemoryLayout[]::new);
+ MethodHandle handle = Linker.nativeLinker().downcallHandle(signature.startsWith("V") ? FunctionDescriptor.ofVoid(arguments) : FunctionDescriptor.of(layout(signature.charAt(0)), arguments));
+ return handle.asType(handle.type().generic()).asSpreader(Object[].class, handle.type().parameterCount() - 1);
+}
+
+private static MemoryLayout layout(int code) {
         return switch (code) {
             case 'P' -> ADDRESS;
             case 'L' -> JAVA_LONG;

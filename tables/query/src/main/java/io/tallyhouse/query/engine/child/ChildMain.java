@@ -33,7 +33,11 @@ public final class ChildMain {
 
     private ChildMain() {
         MemorySegment out = Arena.global().allocate(ADDRESS);
-        if (CApi.OPEN.number(MemorySegment.NULL, out) != 0) {
+        CApi.CREATE_CONFIG.call(out);
+MemorySegment config = out.get(ADDRESS, 0);
+// The worker sets these later. Until then DuckDB would start five threads for each of the machine's cores.
+for (String pool : List.of("threads", "async_threads")) { CApi.SET_CONFIG.call(config, Arena.global().allocateFrom(pool), Arena.global().allocateFrom("1")); }
+if (CApi.OPEN_EXT.number(MemorySegment.NULL, out, config, MemorySegment.NULL) != 0) {
             throw new DuckException("cannot open a database");
         }
         database = out.get(ADDRESS, 0);

@@ -7,7 +7,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
-/** A connection to the child's database. A text is always prepared first, which refuses more than one statement. */
+/** A connection to the child's database. A text that could be several statements is prepared first, which refuses them. */
 final class DuckConnection implements AutoCloseable {
     private final MemorySegment handle;
 
@@ -29,7 +29,7 @@ final class DuckConnection implements AutoCloseable {
     String run(List<String> script) {
         String value = "";
         for (String sql : script) {
-            try (Result result = execute(sql, CApi.EXECUTE_PREPARED)) {
+            try (Result result = sql.contains(";") ? execute(sql, CApi.EXECUTE_PREPARED) : executeAtOnce(sql)) {
                 value = result.firstValue();
             }
         }
@@ -50,6 +50,13 @@ final class DuckConnection implements AutoCloseable {
     @Override
     public void close() {
         CApi.DISCONNECT.destroy(handle);
+    }
+
+    /** It takes half the time, since a prepared statement is bound twice. */
+    private Result executeAtOnce(String sql) {
+        try (Arena arena = Arena.ofConfined()) {
+            return new Result(result -> CApi.QUERY.call(handle, arena.allocateFrom(sql), result));
+        }
     }
 
     private Result execute(String sql, CApi how) {

@@ -182,10 +182,7 @@ public void refuseRange(Report question) {
         return channel.isOpen() && !isLowered && now.isBefore(forgetBy);
     }
 
-    /** Whether it has kept memory that a large statement took. */
-    boolean isBloated() {
-        return ChildUsage.residentBytes(process) > 2 * Limits.HEAP_BYTES;
-    }
+    long residentBytes() { return ChildUsage.residentBytes(process); }
 
     /** Starts a statement. It fails unless the guards are up and the last one has been undone. */
     void begin() {

@@ -1,8 +1,10 @@
 package io.tallyhouse.query.engine.sandbox;
 
+import java.lang.management.ManagementFactory;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.nio.file.Path;
+import com.sun.management.OperatingSystemMXBean;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -17,20 +19,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's children. A new one takes about a second, so a tenant gets back the one that it last used, and from the
- * first statement on there is a spare that has served nobody.
+ * first statement on there are spares that have served nobody: more of them while many are taken.
  */
 public final class Sandboxes implements AutoCloseable {
     private record Idle(String tenantId, Sandbox sandbox, Instant since) {}
 
     private static final Duration LONGEST_BLOAT = Duration.ofSeconds(10);
 
-    private final Launcher launcher;
+    private static final int MAX_SPARES = 8;
+private static final Duration LATELY = Duration.ofSeconds(10);
+private static final long IDLE_MEMORY_BYTES = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 8;
+
+private final Launcher launcher;
     private final InstantSource clock;
     private final int maxIdle;
     private final Duration longestLife;
     private final Deque<Idle> idleNewestFirst = new ArrayDeque<>();
     private final Set<Sandbox> all = new HashSet<>();
-    private @Nullable Sandbox spare;
+    private final Deque<Sandbox> spares = new ArrayDeque<>();
+private final Deque<Instant> sparesTaken = new ArrayDeque<>();
     private boolean closed;
 
     public Sandboxes(Path directory, Limits limits, int maxIdle, Duration longestLife, InstantSource clock) {
@@ -72,13 +79,16 @@ public final class Sandboxes implements AutoCloseable {
         }
     }
 
-    /** Ends the idle ones whose time is up, or that sit on much memory. */
+    /** Ends the idle ones whose time is up, or that have kept the memory that a large statement took, and the oldest of too many. */
     public void sweep() {
         Instant now = clock.instant();
-        removeIdle(each -> !each.sandbox().isUsableAt(now)
-                        || (now.isAfter(each.since().plus(LONGEST_BLOAT))
-                                && each.sandbox().isBloated()))
-                .forEach(each -> discard(each.sandbox()));
+        long keptBytes = 0;
+for (Idle each : idle()) {
+ long bytes = each.sandbox().residentBytes();
+ boolean isBloated = now.isAfter(each.since().plus(LONGEST_BLOAT)) && bytes > 2 * Limits.HEAP_BYTES;
+ if (each.sandbox().isUsableAt(now) && !isBloated && keptBytes < IDLE_MEMORY_BYTES) { keptBytes += Math.min(bytes, 2 * Limits.HEAP_BYTES); }
+ else if (remove(each)) { discard(each.sandbox()); }
+}
     }
 
     public synchronized int count() {
@@ -108,8 +118,11 @@ public final class Sandboxes implements AutoCloseable {
         if (closed) {
             throw Failure.UNAVAILABLE.because("the worker is stopping");
         }
-        Sandbox fresh = spare == null ? start() : spare;
-        spare = start();
+        Sandbox fresh = spares.isEmpty() ? start() : spares.remove();
+Instant now = clock.instant();
+sparesTaken.removeIf(taken -> taken.isBefore(now.minus(LATELY)));
+sparesTaken.add(now);
+while (spares.size() < Math.clamp(sparesTaken.size() / 2, 1, Math.min(MAX_SPARES, maxIdle))) { spares.add(start()); }
         fresh.forgetBy(clock.instant().plus(longestLife));
         return fresh;
     }
@@ -120,11 +133,9 @@ public final class Sandboxes implements AutoCloseable {
         return sandbox;
     }
 
-    private synchronized List<Idle> removeIdle(Predicate<Idle> unwanted) {
-        List<Idle> removed = idleNewestFirst.stream().filter(unwanted).toList();
-        idleNewestFirst.removeAll(removed);
-        return removed;
-    }
+    private synchronized List<Idle> idle() { return List.copyOf(idleNewestFirst); }
+
+private synchronized boolean remove(Idle unwanted) { return idleNewestFirst.remove(unwanted); }
 
     private void discard(Sandbox sandbox) {
         synchronized (this) {
