@@ -1,12 +1,12 @@
 package io.tallyhouse.client;
 
-import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.client.http.RoutePath;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,9 +19,9 @@ public final class Queries {
             Pattern.compile("(?is)(?:\\s++|--[^\\n\\r]*+|/\\*.*?\\*/)*+(?:SET|RESET|USE)\\b");
 
     /** A submission that is answered only after this time saves most queries a request. */
-private static final Duration SHORT_QUERY = Duration.ofMillis(200);
+    private static final Duration SHORT_QUERY = Duration.ofMillis(200);
 
-private final Rest rest;
+    private final Rest rest;
     private final RoutePath route;
     private final String namespace;
     private final String timeZone;
@@ -106,7 +106,7 @@ private final Rest rest;
             body.put("time-zone", timeZone);
         }
         RoutePath waiting = wait.isZero() ? route : route.with("wait-ms", wait.toMillis());
-return new Query(rest, route, rest.allowing(wait).send("POST", waiting, body, Resend.WITH_KEY));
+        return new Query(rest, route, rest.allowing(wait).send("POST", waiting, body, Resend.WITH_KEY));
     }
 
     /** As a JSON number, a decimal would be read as a double. */

@@ -1,10 +1,10 @@
 package io.tallyhouse.gateway;
 
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.QueryLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.catalog.queries.QueryLedger;
+import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,20 +48,24 @@ class QueryRoutesTest {
         assertThat(acme.caller.get(queries).ok().get("queries")).isEmpty();
     }
 
-    @Test void aQueryFailsAtItsOwnTimeout() {
-acme.caller.post(queries, "{'sql':'SELECT 1','timeout-ms':0}").refused(400, "above zero");
-acme.caller.post(queries, "{'sql':'SELECT 1','timeout-ms':1500}").ok();
-submit(acme);
+    @Test
+    void aQueryFailsAtItsOwnTimeout() {
+        acme.caller.post(queries, "{'sql':'SELECT 1','timeout-ms':0}").refused(400, "above zero");
+        acme.caller.post(queries, "{'sql':'SELECT 1','timeout-ms':1500}").ok();
+        submit(acme);
 
-gateway.advance(Duration.ofMillis(1500));
-gateway.groups().ledHere().forEach(shard -> new QueryLedger(gateway.groups(), shard).beat(QueryCommand.Beat.newBuilder()));
+        gateway.advance(Duration.ofMillis(1500));
+        gateway.groups()
+                .ledHere()
+                .forEach(shard -> new QueryLedger(gateway.groups(), shard).beat(QueryCommand.Beat.newBuilder()));
 
-JsonNode both = acme.caller.get(queries).ok();
-assertThat(both.findValuesAsText("state")).containsExactlyInAnyOrder("failed", "queued");
-assertThat(both.findValuesAsText("message")).containsExactly("the query did not finish within 1.5 seconds");
-}
+        JsonNode both = acme.caller.get(queries).ok();
+        assertThat(both.findValuesAsText("state")).containsExactlyInAnyOrder("failed", "queued");
+        assertThat(both.findValuesAsText("message")).containsExactly("the query did not finish within 1.5 seconds");
+    }
 
-@Test void theLimitCountsOnlyATenantsOwnOpenQueries() {
+    @Test
+    void theLimitCountsOnlyATenantsOwnOpenQueries() {
         String first = submit(acme);
         submit(acme);
         submit(acme);

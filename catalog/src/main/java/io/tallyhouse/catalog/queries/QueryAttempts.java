@@ -1,6 +1,5 @@
 package io.tallyhouse.catalog.queries;
 
-import java.math.BigDecimal;
 import com.google.common.collect.Lists;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.QueryKeys.Kind;
@@ -12,6 +11,7 @@ import io.tallyhouse.catalog.queries.proto.QueryReply;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.LogPosition;
+import java.math.BigDecimal;
 import java.util.Optional;
 import java.util.Set;
 
@@ -146,7 +146,10 @@ final class QueryAttempts {
         boolean late = !query.getCommitting() && edits.now().logTimeMs() >= query.getDeadlineMs();
         if (late) {
             edits.put(QueryStates.ended(query, Query.State.FAILED, edits.now())
-                    .setProblem(QueryStates.problem(Failure.EXPIRED.because("the query did not finish within %s seconds".formatted(BigDecimal.valueOf(query.getLifetimes().getRunMs(), 3).stripTrailingZeros().toPlainString())))));
+                    .setProblem(QueryStates.problem(Failure.EXPIRED.because("the query did not finish within %s seconds"
+                            .formatted(BigDecimal.valueOf(query.getLifetimes().getRunMs(), 3)
+                                    .stripTrailingZeros()
+                                    .toPlainString())))));
         }
         return late;
     }

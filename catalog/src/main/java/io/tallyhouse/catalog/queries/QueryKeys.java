@@ -42,8 +42,8 @@ final class QueryKeys {
         PACKED_UP_TO(0xEC),
         /** Home shard, id: a query that the first shard keeps only until that one has it. */
         PACKED(0xED),
-/** The tenant's queries that waited before it, time of submission, id: reads that have never run. */
-UNTRIED(0xEE);
+        /** The tenant's queries that waited before it, time of submission, id: reads that have never run. */
+        UNTRIED(0xEE);
 
         private final byte marker;
 
@@ -100,8 +100,10 @@ UNTRIED(0xEE);
             long place = query.getAttempt() > 0 ? 0 : 1;
             keys.add(withId(Kind.QUEUE.of(id.getTenant(), place, query.getSubmittedAtMs()), id));
         }
-        if (query.getState() == Query.State.QUEUED && query.getAttempt() == 0 && query.hasQueuedBefore()) { keys.add(withId(Kind.UNTRIED.of(query.getQueuedBefore(), query.getSubmittedAtMs()), id)); }
-boolean needsWorker = !QueryStates.isOpen(query) && query.getTidying() != Query.Tidying.FORGET;
+        if (query.getState() == Query.State.QUEUED && query.getAttempt() == 0 && query.hasQueuedBefore()) {
+            keys.add(withId(Kind.UNTRIED.of(query.getQueuedBefore(), query.getSubmittedAtMs()), id));
+        }
+        boolean needsWorker = !QueryStates.isOpen(query) && query.getTidying() != Query.Tidying.FORGET;
         keys.add(withId((needsWorker ? Kind.TIDYING : Kind.TIMER).of(query.getDueMs()), id));
         return keys;
     }

@@ -85,8 +85,10 @@ record QueryRows(Rows rows, LogPosition now) {
 
     /** The oldest query of the tenant that has the fewest running, or of several such the one that has waited longest. */
     Optional<Query> next(Room room, Set<QueryId> passedOver) {
-        if (room == Room.FOR_A_TRIAL) { return indexed(Kind.UNTRIED.start(), Kind.UNTRIED.end(), 1).stream().findFirst(); }
-byte[] end = switch (room) {
+        if (room == Room.FOR_A_TRIAL) {
+            return indexed(Kind.UNTRIED.start(), Kind.UNTRIED.end(), 1).stream().findFirst();
+        }
+        byte[] end = switch (room) {
             case FOR_ANYONE -> Kind.TURN.end();
             case FOR_NEWCOMERS -> Kind.TURN.of(1);
             default -> Kind.TURN.of(0);
@@ -134,9 +136,7 @@ byte[] end = switch (room) {
         return record.build();
     }
 
-    
-
-private boolean isDue(Kind kind) {
+    private boolean isDue(Kind kind) {
         return hasAny(kind.start(), kind.of(now.logTimeMs() + 1));
     }
 

@@ -48,7 +48,9 @@ public final class QueryStates {
         if (query.hasProblem()) {
             erased.getProblemBuilder().setMessage("the error's text has expired");
         }
-        if (query.hasResult()) { erased.getResultBuilder().clearInlinePage(); }
-return erased;
+        if (query.hasResult()) {
+            erased.getResultBuilder().clearInlinePage();
+        }
+        return erased;
     }
 }

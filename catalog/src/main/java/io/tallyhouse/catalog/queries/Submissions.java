@@ -36,9 +36,10 @@ final class Submissions {
         long deadlineMs = now.logTimeMs() + submit.getLifetimes().getRunMs();
         edits.putJob(submit.getId(), submit.getJob());
         Query.Builder query = Query.newBuilder();
-if (submit.getOnlyReads() && command.getRules() >= CommandRules.RELEASE_0_4) { query.setQueuedBefore(share.getQueued()); }
-return edits.put(query
-                .setId(submit.getId())
+        if (submit.getOnlyReads() && command.getRules() >= CommandRules.RELEASE_0_4) {
+            query.setQueuedBefore(share.getQueued());
+        }
+        return edits.put(query.setId(submit.getId())
                 .setSubmitter(submit.getSubmitter())
                 .setLifetimes(submit.getLifetimes())
                 .setRequestKey(key.getKey())

@@ -1,6 +1,5 @@
 package io.tallyhouse.bench;
 
-import io.tallyhouse.tests.random.model.Times;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;

@@ -1,6 +1,5 @@
 package io.tallyhouse.gateway.routes;
 
-import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
@@ -20,6 +19,7 @@ import io.tallyhouse.catalog.queries.QueryService.Place;
 import io.tallyhouse.catalog.queries.QueryStates;
 import io.tallyhouse.catalog.queries.QuerySubmitters;
 import io.tallyhouse.catalog.queries.proto.Job;
+import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
@@ -70,8 +70,9 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     }
 
     private Response submit(Request request) {
-        Fields body = new Fields(request.json()).allowing(Set.of("sql", "parameters", "namespace", "time-zone", "describe-only", "timeout-ms"));
-Job job = job(body);
+        Fields body = new Fields(request.json())
+                .allowing(Set.of("sql", "parameters", "namespace", "time-zone", "describe-only", "timeout-ms"));
+        Job job = job(body);
         var _ = waitMs(request);
         TenantAccount tenant = request.tenant();
         String uuid = newId().toString();
@@ -97,13 +98,17 @@ Job job = job(body);
     }
 
     private Lifetimes lifetimes(Fields body) {
-Lifetimes longest = queries.lifetimes();
-long timeoutMs = body.optionalCount("timeout-ms").orElse(longest.getRunMs());
-if (timeoutMs <= 0) { throw Failure.INVALID.because("the field timeout-ms must be above zero"); }
-return longest.toBuilder().setRunMs(Math.min(timeoutMs, longest.getRunMs())).build();
-}
+        Lifetimes longest = queries.lifetimes();
+        long timeoutMs = body.optionalCount("timeout-ms").orElse(longest.getRunMs());
+        if (timeoutMs <= 0) {
+            throw Failure.INVALID.because("the field timeout-ms must be above zero");
+        }
+        return longest.toBuilder()
+                .setRunMs(Math.min(timeoutMs, longest.getRunMs()))
+                .build();
+    }
 
-private Job job(Fields body) {
+    private Job job(Fields body) {
         String sql = body.text("sql");
         String timeZone = body.optionalText("time-zone").orElse("");
         String namespace = body.optionalText("namespace").orElse("");

@@ -22,9 +22,9 @@ public interface Attempt {
     void landed(StatementOutcome outcome);
 
     /** The statement has its process, so the time from now on is its own. */
-default void started() {}
+    default void started() {}
 
-/** From 0 to 1, about once a second. It must not block. */
+    /** From 0 to 1, about once a second. It must not block. */
     void progress(double fraction);
 
     /** Takes the result as one Arrow IPC stream. A write's result is one row with its count. It is left open. */

@@ -33,7 +33,8 @@ public final class DuckEngine implements SqlEngine {
     private final Duration maxTime;
     private final Ticker sweeper;
 
-    private DuckEngine(Settings settings, Path directory, InstantSource clock, MeterRegistry metrics) throws IOException {
+    private DuckEngine(Settings settings, Path directory, InstantSource clock, MeterRegistry metrics)
+            throws IOException {
         Duration cacheLife = settings.get(EngineSettings.CACHE_LIFE);
         ScratchDisk disk = new ScratchDisk(directory, settings.get(EngineSettings.RESERVED_BYTES));
         Limits limits = new Limits(
@@ -45,7 +46,12 @@ public final class DuckEngine implements SqlEngine {
                 disk,
                 settings.get(EngineSettings.CONFINE));
         this.cache = new FileCache(
-                directory.resolve("cache"), settings.get(EngineSettings.CACHE_BYTES), disk, cacheLife, clock, metrics.counter("tallyhouse.sql.fetched.bytes"));
+                directory.resolve("cache"),
+                settings.get(EngineSettings.CACHE_BYTES),
+                disk,
+                cacheLife,
+                clock,
+                metrics.counter("tallyhouse.sql.fetched.bytes"));
         this.sandboxes = new Sandboxes(
                 directory.resolve("children"), limits, settings.get(EngineSettings.IDLE_PROCESSES), cacheLife, clock);
         this.prunes = settings.get(EngineSettings.PRUNE);
@@ -102,7 +108,7 @@ public final class DuckEngine implements SqlEngine {
         try (Scans scans = new Scans(sandbox, cache, prunes);
                 Watch _ = new Watch(sandbox, scans, maxTime, attempt::progress)) {
             attempt.started();
-return work.run(sandbox, scans);
+            return work.run(sandbox, scans);
         } finally {
             sandboxes.giveBack(statement.tenantId(), sandbox);
         }

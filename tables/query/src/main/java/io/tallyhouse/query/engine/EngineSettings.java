@@ -20,8 +20,10 @@ public final class EngineSettings {
             Setting.bytes("sql.cache-bytes", 16L << 30, "Disk for tables' files; a larger table is streamed");
     public static final Setting<Duration> CACHE_LIFE = Setting.seconds(
             "sql.cache-seconds", 600, "How long after a query a file may stay cached, or in an idle process's memory");
-    public static final Setting<Integer> IDLE_PROCESSES =
-            Setting.count("sql.idle-processes", 256, "Processes kept warm for the tenants that last ran SQL, in at most an eighth of the memory");
+    public static final Setting<Integer> IDLE_PROCESSES = Setting.count(
+            "sql.idle-processes",
+            256,
+            "Processes kept warm for the tenants that last ran SQL, in at most an eighth of the memory");
     public static final Setting<Boolean> CONFINE = Setting.flag(
             "sql.confine",
             true,

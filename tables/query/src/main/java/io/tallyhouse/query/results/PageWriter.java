@@ -16,9 +16,9 @@ import org.apache.arrow.flatbuf.RecordBatch;
 public final class PageWriter extends OutputStream {
     private static final int PAGE_BYTES = 512 << 10;
     /** A result of this size stays in its query's row, which saves a write, a read, a listing and a delete in the store. */
-private static final int MAX_INLINE_BYTES = 4 << 10;
+    private static final int MAX_INLINE_BYTES = 4 << 10;
 
-private static final int MAX_MESSAGE_BYTES = 32 << 20;
+    private static final int MAX_MESSAGE_BYTES = 32 << 20;
     /** A continuation marker, and the length of the message's metadata, which is zero at the end of the stream. */
     private static final int PREFIX_BYTES = 8;
 
@@ -60,8 +60,11 @@ private static final int MAX_MESSAGE_BYTES = 32 << 20;
         if (page.isEmpty() && result.getPages() == 0) {
             page = schema;
         }
-        if (!page.isEmpty() && result.getPages() == 0 && page.size() <= MAX_INLINE_BYTES) { result.setInlinePage(page.concat(END)).setPages(1).setBytes(page.size()); }
-else if (!page.isEmpty()) { storePage(); }
+        if (!page.isEmpty() && result.getPages() == 0 && page.size() <= MAX_INLINE_BYTES) {
+            result.setInlinePage(page.concat(END)).setPages(1).setBytes(page.size());
+        } else if (!page.isEmpty()) {
+            storePage();
+        }
         return result;
     }
 

@@ -41,8 +41,13 @@ public final class Results {
     }
 
     public <T> T read(Query query, int page, Function<byte[], T> decoder) {
-        if (!query.getResult().getInlinePage().isEmpty()) { return PageMemory.holding(decoders, 1, () -> decoder.apply(query.getResult().getInlinePage().toByteArray())); }
-StoredObject object = store.find(key(query.getId(), query.getResult().getRun(), page))
+        if (!query.getResult().getInlinePage().isEmpty()) {
+            return PageMemory.holding(
+                    decoders,
+                    1,
+                    () -> decoder.apply(query.getResult().getInlinePage().toByteArray()));
+        }
+        StoredObject object = store.find(key(query.getId(), query.getResult().getRun(), page))
                 .orElseThrow(() -> Failure.EXPIRED.because("the result has expired"));
         return memory.holding(query.getId().getTenant(), object.size(), () -> {
             byte[] bytes = bytesOf(object);

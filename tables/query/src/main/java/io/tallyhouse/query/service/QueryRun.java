@@ -1,6 +1,5 @@
 package io.tallyhouse.query.service;
 
-import java.util.OptionalLong;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
@@ -28,6 +27,7 @@ import io.tallyhouse.query.results.PageWriter;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -62,7 +62,7 @@ final class QueryRun {
     private final Workshop workshop;
     private final AtomicBoolean abandoned = new AtomicBoolean();
     private volatile OptionalLong startedNanos = OptionalLong.empty();
-private volatile double progress;
+    private volatile double progress;
     private volatile boolean committing;
     private volatile ByteString checkpoint;
     /** Whether an earlier try may have sent the change that the checkpoint holds. */
@@ -118,11 +118,16 @@ private volatile double progress;
         return backlogAtEnd;
     }
 
-    boolean hasRunFor(Duration time) { OptionalLong since = startedNanos; return since.isPresent() && System.nanoTime() - since.getAsLong() >= time.toNanos(); }
+    boolean hasRunFor(Duration time) {
+        OptionalLong since = startedNanos;
+        return since.isPresent() && System.nanoTime() - since.getAsLong() >= time.toNanos();
+    }
 
-int homeShard() { return query.getSubmitter().getHomeShard(); }
+    int homeShard() {
+        return query.getSubmitter().getHomeShard();
+    }
 
-QueryId id() {
+    QueryId id() {
         return query.getId();
     }
 
@@ -326,9 +331,15 @@ QueryId id() {
             }
         }
 
-        @Override public void started() { if (startedNanos.isEmpty()) { startedNanos = OptionalLong.of(System.nanoTime()); } }
+        @Override
+        public void started() {
+            if (startedNanos.isEmpty()) {
+                startedNanos = OptionalLong.of(System.nanoTime());
+            }
+        }
 
-@Override public void progress(double fraction) {
+        @Override
+        public void progress(double fraction) {
             progress = Double.isNaN(fraction) ? 0 : Math.clamp(fraction, 0, 1);
         }
 

@@ -72,7 +72,9 @@ final class Worker implements AutoCloseable {
     }
 
     private record Turn(Line line, Backlog waiting, long servedNanos) {
-static final Comparator<Turn> ORDER = Comparator.<Turn>comparingInt(turn -> turn.waiting.getFewestRunning()).thenComparingLong(Turn::servedNanos); }
+        static final Comparator<Turn> ORDER = Comparator.<Turn>comparingInt(turn -> turn.waiting.getFewestRunning())
+                .thenComparingLong(Turn::servedNanos);
+    }
 
     private final String node;
     private final Workshop workshop;
@@ -142,8 +144,9 @@ static final Comparator<Turn> ORDER = Comparator.<Turn>comparingInt(turn -> turn
      */
     QueryRecord submit(QueryCommand.Submit.Builder submit, Offers others) {
         Line line = line(submit.getSubmitter().getHomeShard());
-        Optional<WorkerSlots.Slot> claim =
-                slots.isHalfFull() || !offered.isEmpty() ? Optional.empty() : claim(line, Backlog.newBuilder().setShard(line.ledger.shard()).build());
+        Optional<WorkerSlots.Slot> claim = slots.isHalfFull() || !offered.isEmpty()
+                ? Optional.empty()
+                : claim(line, Backlog.newBuilder().setShard(line.ledger.shard()).build());
         claim.ifPresent(_ -> submit.setThenBeat(beat(line, claim)));
         QueryReply reply = exchange(line, claim, () -> line.ledger.submit(submit));
         noteWaiting(reply.getBacklog());
@@ -216,7 +219,7 @@ static final Comparator<Turn> ORDER = Comparator.<Turn>comparingInt(turn -> turn
                             line -> line.runs.keySet().forEach(run -> Thread.startVirtualThread(run::cancelIfRevoked)));
         }
         slots.failedTrials().forEach(this::requeue);
-offered.entrySet().stream()
+        offered.entrySet().stream()
                 .map(offer -> new Turn(offer.getKey(), offer.getValue(), offer.getKey().servedNanos))
                 .filter(turn -> !turn.line().isBeating)
                 .sorted(Turn.ORDER)
@@ -230,12 +233,15 @@ offered.entrySet().stream()
     }
 
     private void requeue(QueryRun run) {
- Line line = line(run.homeShard());
- Thread running = line.runs.get(run);
- if (running != null && run.abandon()) { running.interrupt(); line.handOn(run, Duration.ZERO); }
-}
+        Line line = line(run.homeShard());
+        Thread running = line.runs.get(run);
+        if (running != null && run.abandon()) {
+            running.interrupt();
+            line.handOn(run, Duration.ZERO);
+        }
+    }
 
-private Optional<WorkerSlots.Slot> claim(Line line, Backlog waiting) {
+    private Optional<WorkerSlots.Slot> claim(Line line, Backlog waiting) {
         Optional<WorkerSlots.Slot> claim = slots.claim(waiting);
         if (claim.isPresent()
                 && (isClosed
@@ -294,16 +300,25 @@ private Optional<WorkerSlots.Slot> claim(Line line, Backlog waiting) {
     /** Sends a command, and starts the query that it brings, if any. */
     private QueryReply exchange(Line line, Optional<WorkerSlots.Slot> claim, Supplier<QueryReply> command) {
         boolean isFilled = false;
-try { QueryReply reply = command.get();
-isFilled = reply.getRecordsCount() > 0 && start(line, new QueryRun(reply.getRecords(0), workshop), claim.orElseThrow());
-return reply; } finally { if (!isFilled) { claim.ifPresent(WorkerSlots.Slot::close); } }
+        try {
+            QueryReply reply = command.get();
+            isFilled = reply.getRecordsCount() > 0
+                    && start(line, new QueryRun(reply.getRecords(0), workshop), claim.orElseThrow());
+            return reply;
+        } finally {
+            if (!isFilled) {
+                claim.ifPresent(WorkerSlots.Slot::close);
+            }
+        }
     }
 
     private synchronized boolean start(Line line, QueryRun run, WorkerSlots.Slot claim) {
         if (isClosed || !claim.fill(run)) {
             line.handOn(run, Duration.ZERO);
             if (isClosed) {
-                handBack(line); } return false;
+                handBack(line);
+            }
+            return false;
         }
         line.servedNanos = System.nanoTime();
         if (line.runs.isEmpty() && line.handedOnUntilNanos.isEmpty()) {
@@ -323,7 +338,8 @@ return reply; } finally { if (!isFilled) { claim.ifPresent(WorkerSlots.Slot::clo
             }
         });
         line.runs.put(run, running);
-        running.start(); return true;
+        running.start();
+        return true;
     }
 
     private static void stop(QueryRun run, Thread running) {

@@ -1,16 +1,16 @@
 package io.tallyhouse.query.service;
 
-import java.util.Optional;
 import io.tallyhouse.catalog.queries.proto.Backlog;
 import io.tallyhouse.catalog.queries.proto.Room;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.ArrayList;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's room for queries. While long ones hold the regular slots, a few more give waiting reads a trial, since only
@@ -31,39 +31,63 @@ final class WorkerSlots {
         private volatile Room room;
         private @Nullable QueryRun run;
 
-        private Slot(int shard, Room room) { this.shard = shard; this.room = room; }
+        private Slot(int shard, Room room) {
+            this.shard = shard;
+            this.room = room;
+        }
 
-        Room room() { return room; }
+        Room room() {
+            return room;
+        }
 
         /** It is false if the shard answered so late that the slot has gone to another. */
         boolean fill(QueryRun taken) {
             synchronized (WorkerSlots.this) {
-                if (count(other -> other.run != null && other.isTrial() == isTrial()) < (isTrial() ? TRIAL_SLOTS : regular)) { run = taken; }
+                if (count(other -> other.run != null && other.isTrial() == isTrial())
+                        < (isTrial() ? TRIAL_SLOTS : regular)) {
+                    run = taken;
+                }
                 return run != null;
             }
         }
 
         @Override
-        public void close() { synchronized (WorkerSlots.this) { open.remove(this); } }
+        public void close() {
+            synchronized (WorkerSlots.this) {
+                open.remove(this);
+            }
+        }
 
-        private boolean isTrial() { return room == Room.FOR_A_TRIAL; }
+        private boolean isTrial() {
+            return room == Room.FOR_A_TRIAL;
+        }
 
-        private boolean isOverdue() { return run == null && System.nanoTime() - sinceNanos > PATIENCE.toNanos(); }
+        private boolean isOverdue() {
+            return run == null && System.nanoTime() - sinceNanos > PATIENCE.toNanos();
+        }
 
-        private boolean isLong() { return run != null && run.hasRunFor(TRIAL); }
+        private boolean isLong() {
+            return run != null && run.hasRunFor(TRIAL);
+        }
     }
 
     private final int regular;
     /** No query in a regular slot is preempted, so the other slots are kept from tenants that already have one. */
     private final int forAnyone;
+
     private final Set<Slot> open = new HashSet<>();
 
-    WorkerSlots(int regular) { this.regular = regular; this.forAnyone = regular - (regular + 2) / 4; }
+    WorkerSlots(int regular) {
+        this.regular = regular;
+        this.forAnyone = regular - (regular + 2) / 4;
+    }
 
     /** For whatever waits in a shard. */
     synchronized Optional<Slot> claim(Backlog waiting) {
         Room room = roomFor(waiting);
-        if (room == Room.FOR_NOBODY || count(slot -> slot.shard == waiting.getShard() && slot.isOverdue()) > 0) { return Optional.empty(); }
+        if (room == Room.FOR_NOBODY || count(slot -> slot.shard == waiting.getShard() && slot.isOverdue()) > 0) {
+            return Optional.empty();
+        }
         Slot slot = new Slot(waiting.getShard(), room);
         open.add(slot);
         return Optional.of(slot);
@@ -73,27 +97,42 @@ final class WorkerSlots {
     synchronized List<QueryRun> failedTrials() {
         List<QueryRun> failed = new ArrayList<>();
         for (Slot slot : open) {
-            if (slot.isTrial() && slot.isLong() && taken(false) < forAnyone) { slot.room = Room.FOR_ANYONE; }
-            else if (slot.isTrial() && slot.isLong()) { failed.add(Objects.requireNonNull(slot.run)); }
+            if (slot.isTrial() && slot.isLong() && taken(false) < forAnyone) {
+                slot.room = Room.FOR_ANYONE;
+            } else if (slot.isTrial() && slot.isLong()) {
+                failed.add(Objects.requireNonNull(slot.run));
+            }
         }
         return failed;
     }
 
-    synchronized boolean isHalfFull() { return taken(false) * 2 >= regular; }
+    synchronized boolean isHalfFull() {
+        return taken(false) * 2 >= regular;
+    }
 
     /** Counts those that await a command too, so that a drain never sees none just before a query starts. */
-    synchronized int busy() { return open.size(); }
+    synchronized int busy() {
+        return open.size();
+    }
 
     private Room roomFor(Backlog waiting) {
         long taken = taken(false);
-        if (taken < forAnyone) { return Room.FOR_ANYONE; }
-        if (taken < regular && waiting.getFewestRunning() == 0) { return Room.FOR_NEWCOMERS; }
+        if (taken < forAnyone) {
+            return Room.FOR_ANYONE;
+        }
+        if (taken < regular && waiting.getFewestRunning() == 0) {
+            return Room.FOR_NEWCOMERS;
+        }
         // A trial that fails is wasted, so there is none while the regular slots are soon free.
         boolean isStuck = count(slot -> !slot.isTrial() && slot.isLong()) >= forAnyone;
         return isStuck && waiting.getHasUntried() && taken(true) < TRIAL_SLOTS ? Room.FOR_A_TRIAL : Room.FOR_NOBODY;
     }
 
-    private long taken(boolean trials) { return count(slot -> slot.isTrial() == trials && !slot.isOverdue()); }
+    private long taken(boolean trials) {
+        return count(slot -> slot.isTrial() == trials && !slot.isOverdue());
+    }
 
-    private long count(Predicate<Slot> which) { return open.stream().filter(which).count(); }
+    private long count(Predicate<Slot> which) {
+        return open.stream().filter(which).count();
+    }
 }

@@ -1,7 +1,5 @@
 package io.tallyhouse.query.service;
 
-import io.tallyhouse.query.engine.StatementOutcome;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,6 +10,7 @@ import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.StatementOutcome;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.DiskHealth;
 import java.io.ByteArrayInputStream;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.apache.iceberg.util.UUIDUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -274,24 +274,30 @@ class WorkerTest extends ScriptedWorkers {
                 .matches(page -> page.key().contains(open.getUuid())));
     }
 
-    @Test void aShortReadRunsBesideLongQueriesWhileAWriteAndALongReadWait() {
-AtomicBoolean areShort = new AtomicBoolean();
-startWorker(attempt -> {
- attempt.started();
- Thread.sleep(areShort.get() ? Duration.ZERO : Duration.ofDays(1));
- return new StatementOutcome(true, 0, 0, 0);
-});
-List<QueryId> models = IntStream.range(0, 4).mapToObj(each -> submit("INSERT INTO t FROM u", "model " + each, 9)).toList();
-QueryId longRead = submit("FROM t", "long", 9);
-await().until(() -> ledger.find(longRead).getQuery(), tried -> tried.getAttempt() == 1 && tried.getState() == Query.State.QUEUED);
-areShort.set(true);
+    @Test
+    void aShortReadRunsBesideLongQueriesWhileAWriteAndALongReadWait() {
+        AtomicBoolean areShort = new AtomicBoolean();
+        startWorker(attempt -> {
+            attempt.started();
+            Thread.sleep(areShort.get() ? Duration.ZERO : Duration.ofDays(1));
+            return new StatementOutcome(true, 0, 0, 0);
+        });
+        List<QueryId> models = IntStream.range(0, 4)
+                .mapToObj(each -> submit("INSERT INTO t FROM u", "model " + each, 9))
+                .toList();
+        QueryId longRead = submit("FROM t", "long", 9);
+        await().until(
+                        () -> ledger.find(longRead).getQuery(),
+                        tried -> tried.getAttempt() == 1 && tried.getState() == Query.State.QUEUED);
+        areShort.set(true);
 
-assertThat(ended(submit("FROM t", "short", 9)).getState()).isEqualTo(Query.State.FINISHED);
-assertThat(ledger.find(longRead).getQuery().getAttempt()).isEqualTo(1);
-assertThat(models).map(id -> ledger.find(id).getQuery().getAttempt()).containsExactlyInAnyOrder(1, 1, 1, 0);
-}
+        assertThat(ended(submit("FROM t", "short", 9)).getState()).isEqualTo(Query.State.FINISHED);
+        assertThat(ledger.find(longRead).getQuery().getAttempt()).isEqualTo(1);
+        assertThat(models).map(id -> ledger.find(id).getQuery().getAttempt()).containsExactlyInAnyOrder(1, 1, 1, 0);
+    }
 
-@Test void aWorkerWhoseDiskHangsGivesItsQueryUp() {
+    @Test
+    void aWorkerWhoseDiskHangsGivesItsQueryUp() {
         QueryId id = submit();
         AtomicBoolean stopped = new AtomicBoolean();
         CompletableFuture<DiskHealth.Io> hang = new CompletableFuture<>();

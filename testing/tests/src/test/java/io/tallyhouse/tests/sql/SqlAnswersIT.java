@@ -1,16 +1,16 @@
 package io.tallyhouse.tests.sql;
 
-import com.google.common.primitives.Bytes;
-import io.tallyhouse.query.engine.child.SparseInput;
-import java.util.Collections;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import io.tallyhouse.bench.query.Tpch;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.query.engine.StatementOutcome;
+import io.tallyhouse.query.engine.child.SparseInput;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -214,33 +214,39 @@ class SqlAnswersIT extends SqlTest {
     }
 
     @Test
-void fetchesOnlyTheColumnsFieldsAndRowGroupsThatAQueryReads() {
- both("CREATE TABLE wide AS SELECT n AS id, {'small': n % 7, 'large': md5(n::TEXT)} AS more, md5((-n)::TEXT) AS padding FROM range(1000000) AS t(n) ORDER BY n");
- long tableBytes = table("wide").files().dataFiles().stream().mapToLong(DataFile::fileSizeInBytes).sum();
- Map<String, Integer> percentFetched = Map.of(
-  "SELECT count(*) FROM wide", 1,
-  "SELECT sum(more.small) FROM wide", 3,
-  "SELECT max(padding) FROM wide WHERE id BETWEEN 500000 AND 500100", 15);
+    void fetchesOnlyTheColumnsFieldsAndRowGroupsThatAQueryReads() {
+        both(
+                "CREATE TABLE wide AS SELECT n AS id, {'small': n % 7, 'large': md5(n::TEXT)} AS more, md5((-n)::TEXT) AS padding FROM range(1000000) AS t(n) ORDER BY n");
+        long tableBytes = table("wide").files().dataFiles().stream()
+                .mapToLong(DataFile::fileSizeInBytes)
+                .sum();
+        Map<String, Integer> percentFetched = Map.of(
+                "SELECT count(*) FROM wide", 1,
+                "SELECT sum(more.small) FROM wide", 3,
+                "SELECT max(padding) FROM wide WHERE id BETWEEN 500000 AND 500100", 15);
 
- for (long cacheBytes : List.of(4 * tableBytes, tableBytes / 100)) {
-  try (TestEngine cold = new TestEngine(scratch, Map.of("sql.cache-bytes", cacheBytes))) {
-   percentFetched.forEach((sql, percent) -> {
-    long before = cold.fetchedBytes();
-    assertThat(cold.rows(tenant, sql)).isEqualTo(plain.rows(sql));
-    assertThat(cold.fetchedBytes() - before).as(sql).isLessThan(tableBytes * percent / 100);
-   });
-   String everything = "SELECT sum(hash(id, more, padding)) FROM wide";
-   assertThat(cold.rows(tenant, everything)).isEqualTo(plain.rows(everything));
-   long before = cold.fetchedBytes();
-   assertThat(cold.rows(tenant, everything)).isEqualTo(plain.rows(everything));
-   assertThat(cold.fetchedBytes() == before).as("nothing is fetched again").isEqualTo(cacheBytes > tableBytes);
-  }
- }
- assertSameAsPlain("SELECT count(*) FROM (FROM wide WHERE padding LIKE 'a%' LIMIT 10)");
- assertSameAsPlain("FROM wide ORDER BY id DESC LIMIT 10");
-}
+        for (long cacheBytes : List.of(4 * tableBytes, tableBytes / 100)) {
+            try (TestEngine cold = new TestEngine(scratch, Map.of("sql.cache-bytes", cacheBytes))) {
+                percentFetched.forEach((sql, percent) -> {
+                    long before = cold.fetchedBytes();
+                    assertThat(cold.rows(tenant, sql)).isEqualTo(plain.rows(sql));
+                    assertThat(cold.fetchedBytes() - before).as(sql).isLessThan(tableBytes * percent / 100);
+                });
+                String everything = "SELECT sum(hash(id, more, padding)) FROM wide";
+                assertThat(cold.rows(tenant, everything)).isEqualTo(plain.rows(everything));
+                long before = cold.fetchedBytes();
+                assertThat(cold.rows(tenant, everything)).isEqualTo(plain.rows(everything));
+                assertThat(cold.fetchedBytes() == before)
+                        .as("nothing is fetched again")
+                        .isEqualTo(cacheBytes > tableBytes);
+            }
+        }
+        assertSameAsPlain("SELECT count(*) FROM (FROM wide WHERE padding LIKE 'a%' LIMIT 10)");
+        assertSameAsPlain("FROM wide ORDER BY id DESC LIMIT 10");
+    }
 
-@Test void scansAStreamAgainForEachStepOfARecursion() {
+    @Test
+    void scansAStreamAgainForEachStepOfARecursion() {
         String edges = "SELECT n AS child, n // 2 AS parent, {'tags': [n, NULL]} AS more FROM range(1, 5000) AS t(n)";
         run("CREATE TABLE edges PARTITIONED BY (truncate(2000, child)) AS " + edges);
         plain.run("CREATE TABLE edges AS " + edges);
@@ -255,13 +261,19 @@ void fetchesOnlyTheColumnsFieldsAndRowGroupsThatAQueryReads() {
     }
 
     /** A sparse file takes only the blocks that its map has. One that has gone takes nothing. */
-private static long storedBytes(Path file) {
- if (!file.toString().endsWith(SparseInput.SUFFIX)) { return file.toFile().length(); }
- try { return (long) SparseInput.BLOCK_BYTES * Collections.frequency(Bytes.asList(Files.readAllBytes(SparseInput.mapOf(file))), (byte) 1); }
- catch (IOException gone) { return 0; }
-}
+    private static long storedBytes(Path file) {
+        if (!file.toString().endsWith(SparseInput.SUFFIX)) {
+            return file.toFile().length();
+        }
+        try {
+            return (long) SparseInput.BLOCK_BYTES
+                    * Collections.frequency(Bytes.asList(Files.readAllBytes(SparseInput.mapOf(file))), (byte) 1);
+        } catch (IOException gone) {
+            return 0;
+        }
+    }
 
-private long filesFor(String sql) {
+    private long filesFor(String sql) {
         return run(sql).filesRead();
     }
 }

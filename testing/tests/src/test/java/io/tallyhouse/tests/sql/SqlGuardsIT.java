@@ -29,7 +29,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The guards as a tenant meets them. The two layers beneath them are tested one by one in the query module. */
 class SqlGuardsIT extends SqlTest {
@@ -115,7 +118,7 @@ class SqlGuardsIT extends SqlTest {
             assertFails(TOO_LARGE, "sql.memory-bytes", () -> tight.run(tenant, uncounted));
             assertFails(TOO_LARGE, "needs more memory than", () -> unconfined.run(tenant, uncounted));
             assertFails(TOO_LARGE, "sql.disk-bytes", () -> tight.run(tenant, noise + " ORDER BY 1"));
-            assertFails(TOO_LARGE, "sql.disk-bytes", () -> tight.run(tenant, "CREATE TABLE t AS " + noise));
+
             assertFails(
                     TOO_LARGE,
                     "sql.max-seconds",
@@ -126,6 +129,25 @@ class SqlGuardsIT extends SqlTest {
             assertThat(tight.files("children"))
                     .noneMatch(file -> file.toString().matches(".*/(spill|outputs)/.*"));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, ''", "2, 'PARTITIONED BY (truncate(3000000, id))'"})
+    void writesMoreThanItsDiskHolds(int times, String partitioning) {
+        long diskBytes = 160_000_000 / times;
+        String rows = "SELECT range AS id, CAST(hash(range) >> 1 AS BIGINT) AS noise FROM range(20000000)";
+        String check = "SELECT count(*), sum(hash(id, noise)) FROM (%s)";
+        try (TestEngine tight = new TestEngine(scratch, Map.of("sql.disk-bytes", diskBytes, "sql.threads", 2))) {
+            tight.run(
+                    tenant,
+                    "CREATE TABLE t %s WITH ('compaction.enabled' = 'false') AS %s".formatted(partitioning, rows));
+        }
+
+        assertThat(table("t").files().dataFiles().stream()
+                        .mapToLong(DataFile::fileSizeInBytes)
+                        .sum())
+                .isGreaterThan(times * diskBytes);
+        assertThat(rows(check.formatted("FROM t"))).isEqualTo(plain.rows(check.formatted(rows)));
     }
 
     @Test

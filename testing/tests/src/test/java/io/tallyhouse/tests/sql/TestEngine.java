@@ -1,8 +1,8 @@
 package io.tallyhouse.tests.sql;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.bench.query.ArrowRows;
 import io.tallyhouse.client.Tenant;
@@ -124,7 +124,7 @@ final class TestEngine implements AutoCloseable {
 
     private final Path directory;
     private final MeterRegistry metrics = new SimpleMeterRegistry();
-private final DuckEngine engine;
+    private final DuckEngine engine;
 
     TestEngine(Path parent, Map<String, Object> settings) {
         Map<String, String> given = new HashMap<>(Map.of("sql.threads", "4", "sql.memory-bytes", "1000000000"));
@@ -147,9 +147,11 @@ private final DuckEngine engine;
         return query.rows();
     }
 
-    long fetchedBytes() { return (long) metrics.counter("tallyhouse.sql.fetched.bytes").count(); }
+    long fetchedBytes() {
+        return (long) metrics.counter("tallyhouse.sql.fetched.bytes").count();
+    }
 
-/** Files come and go meanwhile, and one that has gone counts as empty. */
+    /** Files come and go meanwhile, and one that has gone counts as empty. */
     List<Path> files(String part) {
         try (Stream<Path> all = Files.walk(directory.resolve(part))) {
             return all.filter(Files::isRegularFile).toList();

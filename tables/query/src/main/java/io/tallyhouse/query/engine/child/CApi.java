@@ -1,6 +1,5 @@
 package io.tallyhouse.query.engine.child;
 
-import java.util.HashMap;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BOOLEAN;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
@@ -16,6 +15,7 @@ import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +28,9 @@ import java.util.Objects;
  */
 @SuppressWarnings("restricted")
 enum CApi {
-    CREATE_CONFIG("I P"), SET_CONFIG("I PPP"), OPEN_EXT("I PPPP"),
+    CREATE_CONFIG("I P"),
+    SET_CONFIG("I PPP"),
+    OPEN_EXT("I PPPP"),
     CONNECT("I PP"),
     DISCONNECT("V P"),
     QUERY("I PPP"),
@@ -54,6 +56,7 @@ enum CApi {
     DATA_CHUNK_SET_SIZE("V PL"),
     DATA_CHUNK_GET_VECTOR("P PL"),
     VECTOR_SIZE("L "),
+    VECTOR_GET_DATA("P P"),
     VECTOR_REFERENCE_VECTOR("V PP"),
     VECTOR_COPY_SEL("V PPPLLL"),
     CREATE_SELECTION_VECTOR("P L"),
@@ -68,6 +71,7 @@ enum CApi {
     SCALAR_FUNCTION_ADD_PARAMETER("V PP"),
     SCALAR_FUNCTION_SET_RETURN_TYPE("V PP"),
     SCALAR_FUNCTION_SET_FUNCTION("V PP"),
+    SCALAR_FUNCTION_SET_VOLATILE("V P"),
     REGISTER_SCALAR_FUNCTION("I PP"),
     CREATE_TABLE_FUNCTION("P "),
     TABLE_FUNCTION_SET_NAME("V PP"),
@@ -99,7 +103,7 @@ enum CApi {
 
     private record Bound(MethodHandle caller, MemorySegment address) {}
 
-private static final Map<CApi, Bound> HANDLES = new EnumMap<>(CApi.class);
+    private static final Map<CApi, Bound> HANDLES = new EnumMap<>(CApi.class);
 
     private final String signature;
 
@@ -110,9 +114,14 @@ private static final Map<CApi, Bound> HANDLES = new EnumMap<>(CApi.class);
     static void load(Path library) {
         SymbolLookup symbols = SymbolLookup.libraryLookup(library, Arena.global());
         Map<String, MethodHandle> bySignature = new HashMap<>();
-for (CApi function : values()) {
- HANDLES.put(function, new Bound(bySignature.computeIfAbsent(function.signature, CApi::caller), symbols.findOrThrow("duckdb_" + function.name().toLowerCase(Locale.ROOT))));
-} }
+        for (CApi function : values()) {
+            HANDLES.put(
+                    function,
+                    new Bound(
+                            bySignature.computeIfAbsent(function.signature, CApi::caller),
+                            symbols.findOrThrow("duckdb_" + function.name().toLowerCase(Locale.ROOT))));
+        }
+    }
 
     static String text(MemorySegment pointer) {
         return pointer.reinterpret(Long.MAX_VALUE).getString(0);
@@ -125,7 +134,7 @@ for (CApi function : values()) {
     Object call(Object... arguments) {
         try {
             Bound bound = Objects.requireNonNull(HANDLES.get(this));
-return (Object) bound.caller().invokeExact((Object) bound.address(), arguments);
+            return (Object) bound.caller().invokeExact((Object) bound.address(), arguments);
         } catch (Throwable misuse) {
             throw new IllegalStateException("cannot call " + this, misuse);
         }
@@ -147,13 +156,19 @@ return (Object) bound.caller().invokeExact((Object) bound.address(), arguments);
     }
 
     /** It takes a function's address and an array of its arguments. Making one takes milliseconds. */
-private static MethodHandle caller(String signature) {
- MemoryLayout[] arguments = signature.chars().skip(2).mapToObj(CApi::layout).toArray(MemoryLayout[]::new);
- MethodHandle handle = Linker.nativeLinker().downcallHandle(signature.startsWith("V") ? FunctionDescriptor.ofVoid(arguments) : FunctionDescriptor.of(layout(signature.charAt(0)), arguments));
- return handle.asType(handle.type().generic()).asSpreader(Object[].class, handle.type().parameterCount() - 1);
-}
+    private static MethodHandle caller(String signature) {
+        MemoryLayout[] arguments =
+                signature.chars().skip(2).mapToObj(CApi::layout).toArray(MemoryLayout[]::new);
+        MethodHandle handle = Linker.nativeLinker()
+                .downcallHandle(
+                        signature.startsWith("V")
+                                ? FunctionDescriptor.ofVoid(arguments)
+                                : FunctionDescriptor.of(layout(signature.charAt(0)), arguments));
+        return handle.asType(handle.type().generic())
+                .asSpreader(Object[].class, handle.type().parameterCount() - 1);
+    }
 
-private static MemoryLayout layout(int code) {
+    private static MemoryLayout layout(int code) {
         return switch (code) {
             case 'P' -> ADDRESS;
             case 'L' -> JAVA_LONG;

@@ -1,9 +1,9 @@
 package io.tallyhouse.query.engine.child;
 
-import com.google.protobuf.CodedInputStream;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -28,16 +28,20 @@ public final class ChildMain {
     private final Executor aside = Executors.newCachedThreadPool();
     private final MemorySegment database;
     private final ScanFunction scans;
+    private final OutputGate gate = new OutputGate();
     private volatile DuckConnection connection;
     private @Nullable ArrowExport export;
 
     private ChildMain() {
         MemorySegment out = Arena.global().allocate(ADDRESS);
         CApi.CREATE_CONFIG.call(out);
-MemorySegment config = out.get(ADDRESS, 0);
-// The worker sets these later. Until then DuckDB would start five threads for each of the machine's cores.
-for (String pool : List.of("threads", "async_threads")) { CApi.SET_CONFIG.call(config, Arena.global().allocateFrom(pool), Arena.global().allocateFrom("1")); }
-if (CApi.OPEN_EXT.number(MemorySegment.NULL, out, config, MemorySegment.NULL) != 0) {
+        MemorySegment config = out.get(ADDRESS, 0);
+        // The worker sets these later. Until then DuckDB would start five threads for each of the machine's cores.
+        for (String pool : List.of("threads", "async_threads")) {
+            CApi.SET_CONFIG.call(
+                    config, Arena.global().allocateFrom(pool), Arena.global().allocateFrom("1"));
+        }
+        if (CApi.OPEN_EXT.number(MemorySegment.NULL, out, config, MemorySegment.NULL) != 0) {
             throw new DuckException("cannot open a database");
         }
         database = out.get(ADDRESS, 0);
@@ -45,6 +49,7 @@ if (CApi.OPEN_EXT.number(MemorySegment.NULL, out, config, MemorySegment.NULL) !=
         scans = new ScanFunction(database, worker);
         scans.register(connection);
         JsonLabel.register(connection);
+        gate.register(connection);
     }
 
     /** Takes the path of DuckDB's library. It ends with its input, and so with the worker. */
@@ -55,19 +60,23 @@ if (CApi.OPEN_EXT.number(MemorySegment.NULL, out, config, MemorySegment.NULL) !=
         });
         CApi.load(Path.of(arguments[0]));
         ChildMain child = new ChildMain();
-        if (SparseInput.IS_SUPPORTED) { DemandReads.install(Path.of(arguments[0]), child.worker); }
-for (int first = System.in.read(); first >= 0; first = System.in.read()) {
- // Parsing from the stream would copy a range in pieces of 4 KB.
- byte[] order = new byte[CodedInputStream.readRawVarint32(first, System.in)];
- if (System.in.readNBytes(order, 0, order.length) == order.length) { child.accept(Order.parseFrom(order)); }
-}
-Runtime.getRuntime().halt(0);
+        if (SparseInput.IS_SUPPORTED) {
+            DemandReads.install(Path.of(arguments[0]), child.worker);
+        }
+        for (int first = System.in.read(); first >= 0; first = System.in.read()) {
+            // Parsing from the stream would copy a range in pieces of 4 KB.
+            byte[] order = new byte[CodedInputStream.readRawVarint32(first, System.in)];
+            if (System.in.readNBytes(order, 0, order.length) == order.length) {
+                child.accept(Order.parseFrom(order));
+            }
+        }
+        Runtime.getRuntime().halt(0);
     }
 
     private void accept(Order order) {
         switch (order.getKindCase()) {
             case BATCH, RANGE -> worker.answered(order);
-            case PROGRESS -> obey(order);
+            case PROGRESS, HOLD_OUTPUT -> obey(order);
             case RUN_ASIDE -> aside.execute(() -> obey(order));
             default -> inTurn.execute(() -> obey(order));
         }
@@ -103,6 +112,7 @@ Runtime.getRuntime().halt(0);
             }
             case FETCH -> reply.mergeFrom(Objects.requireNonNull(export).next());
             case PROGRESS -> reply.setFraction(progress());
+            case HOLD_OUTPUT -> gate.hold(order.getHoldOutput());
             default -> throw new IllegalArgumentException("no such order");
         }
         return reply.build();

@@ -1,13 +1,14 @@
 package io.tallyhouse.query.engine.child;
 
-import java.nio.file.Path;
-import java.lang.foreign.Arena;
-import java.lang.foreign.Linker;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.MemorySegment;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 
 /** The table through which a loaded 64-bit library calls the functions of others. Changing it affects that library alone. */
 @SuppressWarnings("restricted")
@@ -23,6 +24,7 @@ final class ElfImports {
     private static final int TAG_BYTES = 16;
     /** Of a relocation, and of a symbol. */
     private static final int ENTRY_BYTES = 24;
+
     private static final long READ_AND_WRITE = 3;
 
     private final long base;
@@ -30,7 +32,8 @@ final class ElfImports {
 
     ElfImports(Path library) {
         MemorySegment linkMap = Arena.global().allocate(ADDRESS);
-        long handle = call("dlopen", Arena.global().allocateFrom(library.toString()).address(), RTLD_NOW, 0);
+        long handle =
+                call("dlopen", Arena.global().allocateFrom(library.toString()).address(), RTLD_NOW, 0);
         if (handle == 0 || (int) call("dlinfo", handle, RTLD_DI_LINKMAP, linkMap.address()) != 0) {
             throw new LinkageError("cannot find " + library + " in memory");
         }
@@ -57,21 +60,30 @@ final class ElfImports {
     }
 
     /** The GNU loader has made these absolute, and others leave them relative. */
-    private long address(long tag) { return value(tag) < base ? base + value(tag) : value(tag); }
+    private long address(long tag) {
+        return value(tag) < base ? base + value(tag) : value(tag);
+    }
 
     private long value(long tag) {
         for (long entry = dynamicSection; word(entry) != 0; entry += TAG_BYTES) {
-            if (word(entry) == tag) { return word(entry + Long.BYTES); }
+            if (word(entry) == tag) {
+                return word(entry + Long.BYTES);
+            }
         }
         throw new LinkageError("the library has no dynamic tag " + tag);
     }
 
-    private static long word(long address) { return MEMORY.get(JAVA_LONG, address); }
+    private static long word(long address) {
+        return MEMORY.get(JAVA_LONG, address);
+    }
 
     private static long call(String function, long first, long second, long third) {
         Linker linker = Linker.nativeLinker();
         try {
-            return (long) linker.downcallHandle(linker.defaultLookup().findOrThrow(function), FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG)).invokeExact(first, second, third);
+            return (long) linker.downcallHandle(
+                            linker.defaultLookup().findOrThrow(function),
+                            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG))
+                    .invokeExact(first, second, third);
         } catch (Throwable misuse) {
             throw new LinkageError("cannot call " + function, misuse);
         }

@@ -1,10 +1,10 @@
 package io.tallyhouse.query.engine.child;
 
-import java.util.Optional;
-import java.nio.file.Path;
-import java.io.IOException;
 import com.google.common.primitives.Bytes;
+import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * A table's file of which the worker has fetched only some blocks. A map beside it has a byte for each block, which is set
@@ -20,7 +20,9 @@ public final class SparseInput {
 
     private SparseInput() {}
 
-    public static Path mapOf(Path input) { return Path.of(input + ".map"); }
+    public static Path mapOf(Path input) {
+        return Path.of(input + ".map");
+    }
 
     /** From the first to the last of the blocks that these bytes need and that are not there. */
     public static Optional<InputRange> missing(Path input, long offset, int length) throws IOException {
@@ -31,9 +33,12 @@ public final class SparseInput {
             map.readFully(present);
         }
         int first = Bytes.indexOf(present, (byte) 0);
-        return first < 0 ? Optional.empty() : Optional.of(InputRange.newBuilder()
-            .setInput(input.getFileName().toString())
-            .setOffset((firstBlock + first) * BLOCK_BYTES)
-            .setLength((Bytes.lastIndexOf(present, (byte) 0) + 1 - first) * BLOCK_BYTES).build());
+        return first < 0
+                ? Optional.empty()
+                : Optional.of(InputRange.newBuilder()
+                        .setInput(input.getFileName().toString())
+                        .setOffset((firstBlock + first) * BLOCK_BYTES)
+                        .setLength((Bytes.lastIndexOf(present, (byte) 0) + 1 - first) * BLOCK_BYTES)
+                        .build());
     }
 }

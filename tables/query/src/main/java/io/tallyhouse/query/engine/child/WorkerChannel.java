@@ -24,11 +24,18 @@ final class WorkerChannel {
         send(Report.newBuilder().setId(orderId).setReply(reply));
     }
 
-    Lent nextBatch(Pass pass) { Order answer = ask(Report.newBuilder().setWanted(pass)); return new Lent(answer.getId(), answer.getBatch()); }
+    Lent nextBatch(Pass pass) {
+        Order answer = ask(Report.newBuilder().setWanted(pass));
+        return new Lent(answer.getId(), answer.getBatch());
+    }
 
-Reply fetch(InputRange missing) { return ask(Report.newBuilder().setMissing(missing)).getRange(); }
+    Reply fetch(InputRange missing) {
+        return ask(Report.newBuilder().setMissing(missing)).getRange();
+    }
 
-void answered(Order answer) { Objects.requireNonNull(questions.remove(answer.getId())).complete(answer); }
+    void answered(Order answer) {
+        Objects.requireNonNull(questions.remove(answer.getId())).complete(answer);
+    }
 
     void giveBack(long batchId) {
         send(Report.newBuilder().setId(batchId).setFinished(true));
@@ -39,14 +46,14 @@ void answered(Order answer) { Objects.requireNonNull(questions.remove(answer.get
     }
 
     private Order ask(Report.Builder question) {
-long id = lastQuestion.incrementAndGet();
-CompletableFuture<Order> answer = new CompletableFuture<>();
-questions.put(id, answer);
-send(question.setId(id));
-return answer.join();
-}
+        long id = lastQuestion.incrementAndGet();
+        CompletableFuture<Order> answer = new CompletableFuture<>();
+        questions.put(id, answer);
+        send(question.setId(id));
+        return answer.join();
+    }
 
-private synchronized void send(Report.Builder report) {
+    private synchronized void send(Report.Builder report) {
         try {
             report.build().writeDelimitedTo(out);
             out.flush();

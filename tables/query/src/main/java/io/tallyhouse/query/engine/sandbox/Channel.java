@@ -1,9 +1,9 @@
 package io.tallyhouse.query.engine.sandbox;
 
-import com.google.protobuf.CodedOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -60,10 +60,11 @@ final class Channel {
         OutputStream out = process.getOutputStream();
         try {
             // At once, since the message's own method would write a range in pieces of 4 KB.
-int length = order.getSerializedSize();
-byte[] framed = new byte[CodedOutputStream.computeUInt32SizeNoTag(length) + length];
-CodedOutputStream.newInstance(framed).writeMessageNoTag(order);
-synchronized (out) { out.write(framed);
+            int length = order.getSerializedSize();
+            byte[] framed = new byte[CodedOutputStream.computeUInt32SizeNoTag(length) + length];
+            CodedOutputStream.newInstance(framed).writeMessageNoTag(order);
+            synchronized (out) {
+                out.write(framed);
                 out.flush();
             }
         } catch (IOException gone) {

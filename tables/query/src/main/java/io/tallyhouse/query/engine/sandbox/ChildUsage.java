@@ -6,9 +6,13 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
 
 /** What a child occupies. Its files come and go, and it may end, while they are measured. */
 public final class ChildUsage {
@@ -36,6 +40,25 @@ public final class ChildUsage {
         } catch (IOException ended) {
             return 0;
         }
+    }
+
+    /** The names of the files that it has open. Empty if the system does not say. */
+    static Optional<Set<Path>> openFiles(Process process) {
+        File[] descriptors = new File("/proc/" + process.pid() + "/fd").listFiles();
+        if (descriptors == null) {
+            return Optional.empty();
+        }
+        Set<Path> names = new HashSet<>();
+        for (File descriptor : descriptors) {
+            try {
+                names.add(Files.readSymbolicLink(descriptor.toPath()).getFileName());
+            } catch (NoSuchFileException closed) {
+                // It has been closed since it was listed.
+            } catch (IOException unknown) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(names);
     }
 
     static Duration cpu(Process process) {

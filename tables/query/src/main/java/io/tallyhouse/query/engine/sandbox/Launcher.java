@@ -17,8 +17,9 @@ final class Launcher {
             "-Xms16m",
             "-Xmx" + Limits.HEAP_BYTES,
             "-XX:TieredStopAtLevel=1",
-// Arrow would start the node's logging, which takes a fifth of a child's start.
-"-Dslf4j.provider=org.slf4j.helpers.NOP_FallbackServiceProvider", "-Dslf4j.internal.verbosity=WARN",
+            // Arrow would start the node's logging, which takes a fifth of a child's start.
+            "-Dslf4j.provider=org.slf4j.helpers.NOP_FallbackServiceProvider",
+            "-Dslf4j.internal.verbosity=WARN",
             "-Djava.io.tmpdir=" + Sandbox.SCRATCH,
             "--add-opens=java.base/java.nio=ALL-UNNAMED");
 

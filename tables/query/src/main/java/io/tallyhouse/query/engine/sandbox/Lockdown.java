@@ -27,8 +27,8 @@ final class Lockdown {
                 "SET max_temp_directory_size = '%d bytes'".formatted(limits.diskBytes()),
                 "SET GLOBAL parquet_metadata_cache = true",
                 // Left to itself, DuckDB reads through gaps of megabytes between columns once it finds reads slow.
-"SET GLOBAL parquet_prefetch_column_gap = 16384",
-// The kernel caches the files already.
+                "SET GLOBAL parquet_prefetch_column_gap = 16384",
+                // The kernel caches the files already.
                 "SET GLOBAL enable_external_file_cache = false",
                 // It would read a column as a geometry because of a note in the footer.
                 "SET GLOBAL enable_geoparquet_conversion = false",

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.child.Order;
+import io.tallyhouse.query.engine.child.OutputGate;
 import io.tallyhouse.query.engine.child.Reply;
 import io.tallyhouse.query.engine.child.Report;
 import io.tallyhouse.query.engine.child.Script;
@@ -38,6 +39,7 @@ public final class Sandbox {
     static final String LIBRARY = "libduckdb.so";
 
     private static final Duration READY_WITHIN = Duration.ofMinutes(2);
+    private static final Duration STEP_INTERVAL = Duration.ofMillis(25);
     private static final long HARMLESS_DISK_BYTES = 16 << 20;
 
     /** A statement that has used so much gives way to the node. A short one must not, or it starves on a busy machine. */
@@ -51,7 +53,7 @@ public final class Sandbox {
     private final Queue<CompletableFuture<Reply>> posted = new ConcurrentLinkedQueue<>();
     private CompletableFuture<Reply> ready;
     private volatile Consumer<Report> scans = _ -> {};
-private volatile Consumer<Report> ranges = this::refuseRange;
+    private volatile Consumer<Report> ranges = this::refuseRange;
     private volatile Instant forgetBy = Instant.MAX;
     private volatile Duration cpuAtBegin = Duration.ZERO;
     private volatile boolean isLowered;
@@ -82,6 +84,41 @@ private volatile Consumer<Report> ranges = this::refuseRange;
         return call(Order.newBuilder().setRun(script(List.of(script))))
                 .getValue()
                 .toStringUtf8();
+    }
+
+    /** As {@link #run}, and repeats a step for as long as the script runs. If the step fails, the process is ended. */
+    public String runBeside(Runnable step, String sql) {
+        CompletableFuture<Reply> reply = ask(Order.newBuilder().setRun(script(List.of(sql))));
+        Reply notYet = Reply.newBuilder().setFraction(-1).build();
+        while (await(reply.copy().completeOnTimeout(notYet, STEP_INTERVAL.toMillis(), TimeUnit.MILLISECONDS))
+                .equals(notYet)) {
+            try {
+                step.run();
+            } catch (RuntimeException failed) {
+                // DuckDB deletes the files of a write that fails, and its error is then the one to report.
+                try {
+                    await(reply.copy().completeOnTimeout(notYet, 1, TimeUnit.SECONDS));
+                } finally {
+                    kill(Failure.UNAVAILABLE.because("the statement's files were not taken"));
+                }
+                throw failed;
+            }
+        }
+        return await(reply).getValue().toStringUtf8();
+    }
+
+    /** Holds a write back at its {@link OutputGate}, or lets it go on. */
+    public void holdOutput(boolean isHeld) {
+        call(Order.newBuilder().setHoldOutput(isHeld));
+    }
+
+    /** Those of its files that it certainly has closed. Their names must differ. */
+    public List<String> closed(List<String> paths) {
+        return ChildUsage.openFiles(process)
+                .map(open -> paths.stream()
+                        .filter(path -> !open.contains(Path.of(path).getFileName()))
+                        .toList())
+                .orElse(List.of());
     }
 
     /** Does not wait. If it fails, the next call fails with its error. */
@@ -135,18 +172,28 @@ private volatile Consumer<Report> ranges = this::refuseRange;
     }
 
     /** The same for the ranges that its inputs lack. Each must be answered or refused. */
-public void onMissingRange(Consumer<Report> listener) { ranges = listener; }
+    public void onMissingRange(Consumer<Report> listener) {
+        ranges = listener;
+    }
 
-/** @param bytes none if the input has them now */
-public void answerRange(Report question, ByteString bytes) { channel.send(Order.newBuilder().setId(question.getId()).setRange(Reply.newBuilder().setValue(bytes)).build()); }
+    /** @param bytes none if the input has them now */
+    public void answerRange(Report question, ByteString bytes) {
+        channel.send(Order.newBuilder()
+                .setId(question.getId())
+                .setRange(Reply.newBuilder().setValue(bytes))
+                .build());
+    }
 
-/** For a statement that has ended while DuckDB was reading ahead. It does not block. */
-public void refuseRange(Report question) {
- Order refusal = Order.newBuilder().setId(question.getId()).setRange(Reply.newBuilder().setError("the statement has ended")).build();
- Thread.startVirtualThread(() -> channel.send(refusal));
-}
+    /** For a statement that has ended while DuckDB was reading ahead. It does not block. */
+    public void refuseRange(Report question) {
+        Order refusal = Order.newBuilder()
+                .setId(question.getId())
+                .setRange(Reply.newBuilder().setError("the statement has ended"))
+                .build();
+        Thread.startVirtualThread(() -> channel.send(refusal));
+    }
 
-/** Negative if DuckDB cannot tell. */
+    /** Negative if DuckDB cannot tell. */
     public void askProgress(DoubleConsumer listener) {
         var _ = channel.ask(Order.newBuilder().setProgress(true))
                 .thenAccept(reply -> listener.accept(reply.getFraction()));
@@ -157,13 +204,17 @@ public void refuseRange(Report question) {
         forgetBy = Comparators.min(forgetBy, time);
     }
 
+    public long scratchBytes() {
+        return ChildUsage.diskBytes(resolve(SCRATCH));
+    }
+
     /** Slows or ends the process if it has taken more than it may. */
     public void enforceLimits() {
         if (ChildUsage.cpu(process).minus(cpuAtBegin).compareTo(PROMPT_CPU) > 0) {
             isLowered = true;
             Restraints.lowerPriority(process);
         }
-        long diskBytes = ChildUsage.diskBytes(resolve(SCRATCH));
+        long diskBytes = scratchBytes();
         if (ChildUsage.residentBytes(process) > limits.residentBytes()) {
             kill(Failure.TOO_LARGE.because("the statement needs more memory than sql.memory-bytes allows"));
         } else if (diskBytes > limits.diskBytes()) {
@@ -182,7 +233,9 @@ public void refuseRange(Report question) {
         return channel.isOpen() && !isLowered && now.isBefore(forgetBy);
     }
 
-    long residentBytes() { return ChildUsage.residentBytes(process); }
+    long residentBytes() {
+        return ChildUsage.residentBytes(process);
+    }
 
     /** Starts a statement. It fails unless the guards are up and the last one has been undone. */
     void begin() {
@@ -222,11 +275,15 @@ public void refuseRange(Report question) {
     }
 
     private Reply call(Order.Builder order) {
+        return await(ask(order));
+    }
+
+    private CompletableFuture<Reply> ask(Order.Builder order) {
         CompletableFuture<Reply> reply = channel.ask(order);
         for (CompletableFuture<Reply> earlier = posted.poll(); earlier != null; earlier = posted.poll()) {
             await(earlier);
         }
-        return await(reply);
+        return reply;
     }
 
     private Reply await(CompletableFuture<Reply> pending) {

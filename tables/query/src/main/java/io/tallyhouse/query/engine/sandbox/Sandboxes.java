@@ -1,10 +1,10 @@
 package io.tallyhouse.query.engine.sandbox;
 
-import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import com.sun.management.OperatingSystemMXBean;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -14,8 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's children. A new one takes about a second, so a tenant gets back the one that it last used, and from the
@@ -27,17 +25,18 @@ public final class Sandboxes implements AutoCloseable {
     private static final Duration LONGEST_BLOAT = Duration.ofSeconds(10);
 
     private static final int MAX_SPARES = 8;
-private static final Duration LATELY = Duration.ofSeconds(10);
-private static final long IDLE_MEMORY_BYTES = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 8;
+    private static final Duration LATELY = Duration.ofSeconds(10);
+    private static final long IDLE_MEMORY_BYTES =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 8;
 
-private final Launcher launcher;
+    private final Launcher launcher;
     private final InstantSource clock;
     private final int maxIdle;
     private final Duration longestLife;
     private final Deque<Idle> idleNewestFirst = new ArrayDeque<>();
     private final Set<Sandbox> all = new HashSet<>();
     private final Deque<Sandbox> spares = new ArrayDeque<>();
-private final Deque<Instant> sparesTaken = new ArrayDeque<>();
+    private final Deque<Instant> sparesTaken = new ArrayDeque<>();
     private boolean closed;
 
     public Sandboxes(Path directory, Limits limits, int maxIdle, Duration longestLife, InstantSource clock) {
@@ -83,12 +82,15 @@ private final Deque<Instant> sparesTaken = new ArrayDeque<>();
     public void sweep() {
         Instant now = clock.instant();
         long keptBytes = 0;
-for (Idle each : idle()) {
- long bytes = each.sandbox().residentBytes();
- boolean isBloated = now.isAfter(each.since().plus(LONGEST_BLOAT)) && bytes > 2 * Limits.HEAP_BYTES;
- if (each.sandbox().isUsableAt(now) && !isBloated && keptBytes < IDLE_MEMORY_BYTES) { keptBytes += Math.min(bytes, 2 * Limits.HEAP_BYTES); }
- else if (remove(each)) { discard(each.sandbox()); }
-}
+        for (Idle each : idle()) {
+            long bytes = each.sandbox().residentBytes();
+            boolean isBloated = now.isAfter(each.since().plus(LONGEST_BLOAT)) && bytes > 2 * Limits.HEAP_BYTES;
+            if (each.sandbox().isUsableAt(now) && !isBloated && keptBytes < IDLE_MEMORY_BYTES) {
+                keptBytes += Math.min(bytes, 2 * Limits.HEAP_BYTES);
+            } else if (remove(each)) {
+                discard(each.sandbox());
+            }
+        }
     }
 
     public synchronized int count() {
@@ -119,10 +121,12 @@ for (Idle each : idle()) {
             throw Failure.UNAVAILABLE.because("the worker is stopping");
         }
         Sandbox fresh = spares.isEmpty() ? start() : spares.remove();
-Instant now = clock.instant();
-sparesTaken.removeIf(taken -> taken.isBefore(now.minus(LATELY)));
-sparesTaken.add(now);
-while (spares.size() < Math.clamp(sparesTaken.size() / 2, 1, Math.min(MAX_SPARES, maxIdle))) { spares.add(start()); }
+        Instant now = clock.instant();
+        sparesTaken.removeIf(taken -> taken.isBefore(now.minus(LATELY)));
+        sparesTaken.add(now);
+        while (spares.size() < Math.clamp(sparesTaken.size() / 2, 1, Math.min(MAX_SPARES, maxIdle))) {
+            spares.add(start());
+        }
         fresh.forgetBy(clock.instant().plus(longestLife));
         return fresh;
     }
@@ -133,9 +137,13 @@ while (spares.size() < Math.clamp(sparesTaken.size() / 2, 1, Math.min(MAX_SPARES
         return sandbox;
     }
 
-    private synchronized List<Idle> idle() { return List.copyOf(idleNewestFirst); }
+    private synchronized List<Idle> idle() {
+        return List.copyOf(idleNewestFirst);
+    }
 
-private synchronized boolean remove(Idle unwanted) { return idleNewestFirst.remove(unwanted); }
+    private synchronized boolean remove(Idle unwanted) {
+        return idleNewestFirst.remove(unwanted);
+    }
 
     private void discard(Sandbox sandbox) {
         synchronized (this) {

@@ -1,13 +1,13 @@
 package io.tallyhouse.query.engine.scan;
 
-import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
+import io.tallyhouse.data.columns.StoredColumn;
 import java.lang.ref.SoftReference;
 import java.nio.file.Path;
-import java.util.UUID;
 import java.time.Instant;
-import io.tallyhouse.data.columns.StoredColumn;
+import java.util.UUID;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /** A place in the cache. Whoever first holds it fills it with the file, or with the footer of a sparse one. */
 final class CachedFile {
@@ -25,9 +25,16 @@ final class CachedFile {
     boolean isPopular;
     /** A range of it found no room. */
     boolean hasOverflowed;
+
     Instant keptUntil = Instant.MIN;
 
-    CachedFile(UUID id, Path path, long firstChargeBytes) { this.id = id; this.path = path; this.firstChargeBytes = firstChargeBytes; }
+    CachedFile(UUID id, Path path, long firstChargeBytes) {
+        this.id = id;
+        this.path = path;
+        this.firstChargeBytes = firstChargeBytes;
+    }
 
-    long chargedBytes() { return firstChargeBytes + rangeBytes; }
+    long chargedBytes() {
+        return firstChargeBytes + rangeBytes;
+    }
 }

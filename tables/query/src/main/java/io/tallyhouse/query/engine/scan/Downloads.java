@@ -1,28 +1,31 @@
 package io.tallyhouse.query.engine.scan;
 
-import io.tallyhouse.client.storage.Storage;
-import java.nio.file.Path;
-import io.tallyhouse.runtime.OutageRetries;
-import java.util.List;
-import java.nio.file.Files;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import io.tallyhouse.model.Failure;
-import java.nio.file.attribute.FileTime;
-import java.io.IOException;
-import java.util.stream.LongStream;
-import java.nio.channels.FileChannel;
-import io.tallyhouse.query.engine.child.SparseInput;
-import java.util.concurrent.Semaphore;
-import io.micrometer.core.instrument.Counter;
 import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.micrometer.core.instrument.Counter;
+import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.child.SparseInput;
+import io.tallyhouse.runtime.OutageRetries;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.stream.LongStream;
 
 /**
  * Copies one statement's files from the store into the cache, in ranges, of which it has only so many in memory. A
  * range may wait out its tenant's limit, so statements share no permits.
  */
 final class Downloads {
-    interface Sink { void accept(byte[] range) throws IOException; }
+    interface Sink {
+        void accept(byte[] range) throws IOException;
+    }
 
     private static final int RANGES_AT_ONCE = 16;
     private static final int RANGES_OF_A_FILE = 4;
@@ -32,7 +35,9 @@ final class Downloads {
     private final Semaphore memory = new Semaphore(RANGES_AT_ONCE, true);
     private final Counter fetchedBytes;
 
-    Downloads(Counter fetchedBytes) { this.fetchedBytes = fetchedBytes; }
+    Downloads(Counter fetchedBytes) {
+        this.fetchedBytes = fetchedBytes;
+    }
 
     static void delete(CachedFile cached) throws IOException {
         Files.deleteIfExists(cached.path);
@@ -64,13 +69,16 @@ final class Downloads {
     }
 
     /** The range is cut off at the file's end. */
-    void fetch(TableFile file, long offset, int maxLength, Storage storage, Sink sink) throws IOException, InterruptedException {
+    void fetch(TableFile file, long offset, int maxLength, Storage storage, Sink sink)
+            throws IOException, InterruptedException {
         int length = (int) Math.min(maxLength, file.sizeBytes() - offset);
         OutageRetries.run(() -> {
             memory.acquire();
             try {
                 byte[] range = storage.read(file.location(), offset, length);
-                if (range.length != length) { throw Failure.UNAVAILABLE.because("the store gave only part of " + file.location()); }
+                if (range.length != length) {
+                    throw Failure.UNAVAILABLE.because("the store gave only part of " + file.location());
+                }
                 fetchedBytes.increment(length);
                 sink.accept(range);
                 return length;
@@ -83,8 +91,15 @@ final class Downloads {
     private void download(CachedFile cached, TableFile file, Storage storage) throws IOException {
         delete(cached);
         Files.createFile(cached.path);
-        if (file.isSparse()) { Files.createFile(SparseInput.mapOf(cached.path)); }
-        List<Long> offsets = LongStream.iterate(file.sizeBytes() - file.eagerBytes(), offset -> offset < file.sizeBytes(), offset -> offset + SparseInput.MAX_RANGE_BYTES).boxed().toList();
+        if (file.isSparse()) {
+            Files.createFile(SparseInput.mapOf(cached.path));
+        }
+        List<Long> offsets = LongStream.iterate(
+                        file.sizeBytes() - file.eagerBytes(),
+                        offset -> offset < file.sizeBytes(),
+                        offset -> offset + SparseInput.MAX_RANGE_BYTES)
+                .boxed()
+                .toList();
         ParallelSteps.map(offsets, RANGES_OF_A_FILE, offset -> {
             fetch(file, offset, SparseInput.MAX_RANGE_BYTES, storage, range -> store(file, cached.path, offset, range));
             return offset;
@@ -93,7 +108,9 @@ final class Downloads {
 
     private static void write(Path path, long offset, byte[] bytes) throws IOException {
         try (FileChannel local = FileChannel.open(path, WRITE)) {
-            for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) { local.write(rest, offset + rest.position()); }
+            for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
+                local.write(rest, offset + rest.position());
+            }
         }
     }
 }

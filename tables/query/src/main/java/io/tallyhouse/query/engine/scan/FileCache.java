@@ -1,7 +1,7 @@
 package io.tallyhouse.query.engine.scan;
 
-import io.micrometer.core.instrument.Counter;
 import com.google.common.collect.Comparators;
+import io.micrometer.core.instrument.Counter;
 import io.tallyhouse.query.engine.sandbox.ScratchDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,20 +30,28 @@ public final class FileCache {
     private final long capacityBytes;
     private final ScratchDisk disk;
     private final Duration life;
-    private final InstantSource clock; private final Counter fetchedBytes;
+    private final InstantSource clock;
+    private final Counter fetchedBytes;
 
     private final Map<UUID, CachedFile> files = new HashMap<>();
     private final SequencedSet<CachedFile> idleInOrderOfEviction = new LinkedHashSet<>();
     private long heldBytes;
     private long totalBytes;
 
-    public FileCache(Path directory, long capacityBytes, ScratchDisk disk, Duration life, InstantSource clock, Counter fetchedBytes)
+    public FileCache(
+            Path directory,
+            long capacityBytes,
+            ScratchDisk disk,
+            Duration life,
+            InstantSource clock,
+            Counter fetchedBytes)
             throws IOException {
         this.directory = Files.createDirectories(directory);
         this.capacityBytes = capacityBytes;
         this.disk = disk;
         this.life = life;
-        this.clock = clock; this.fetchedBytes = fetchedBytes;
+        this.clock = clock;
+        this.fetchedBytes = fetchedBytes;
     }
 
     public synchronized long totalBytes() {
@@ -59,9 +67,11 @@ public final class FileCache {
         makeRoom();
     }
 
-    Counter fetchedBytes() { return fetchedBytes; }
+    Counter fetchedBytes() {
+        return fetchedBytes;
+    }
 
-long capacityBytes() {
+    long capacityBytes() {
         return capacityBytes;
     }
 
@@ -71,35 +81,46 @@ long capacityBytes() {
     }
 
     /**
- * Holds all of them if held files then take at most seven eighths of the cache, which leaves room for streams.
- *
- * @param shareBytes how much they may take. Beyond it, the ranges that earlier statements fetched are dropped
- */
-synchronized Optional<List<CachedFile>> tryHold(List<TableFile> wanted, long shareBytes) {
- List<TableFile> unheld = wanted.stream().filter(file -> !files.containsKey(file.id()) || idleInOrderOfEviction.contains(files.get(file.id()))).toList();
- long leftBytes = Math.min(shareBytes, roomBytes() / 8 * 7 - heldBytes) - unheld.stream().mapToLong(this::charge).sum();
- if (leftBytes < 0 && !unheld.isEmpty()) { return Optional.empty(); }
- for (TableFile each : unheld) {
-  CachedFile file = files.get(each.id());
-  if (file != null && file.rangeBytes > leftBytes) { evict(file); } else if (file != null) { leftBytes -= file.rangeBytes; }
- }
- return Optional.of(hold(wanted));
-}
+     * Holds all of them if held files then take at most seven eighths of the cache, which leaves room for streams.
+     *
+     * @param shareBytes how much they may take. Beyond it, the ranges that earlier statements fetched are dropped
+     */
+    synchronized Optional<List<CachedFile>> tryHold(List<TableFile> wanted, long shareBytes) {
+        List<TableFile> unheld = wanted.stream()
+                .filter(file -> !files.containsKey(file.id()) || idleInOrderOfEviction.contains(files.get(file.id())))
+                .toList();
+        long leftBytes = Math.min(shareBytes, roomBytes() / 8 * 7 - heldBytes)
+                - unheld.stream().mapToLong(this::charge).sum();
+        if (leftBytes < 0 && !unheld.isEmpty()) {
+            return Optional.empty();
+        }
+        for (TableFile each : unheld) {
+            CachedFile file = files.get(each.id());
+            if (file != null && file.rangeBytes > leftBytes) {
+                evict(file);
+            } else if (file != null) {
+                leftBytes -= file.rangeBytes;
+            }
+        }
+        return Optional.of(hold(wanted));
+    }
 
-/** Charges a held file for a range, if that is within the share and held files then take at most three quarters. */
-synchronized boolean tryGrow(CachedFile file, long bytes, long shareBytes) {
- if (file.holders == 0 || bytes > shareBytes || heldBytes + bytes > roomBytes() / 4 * 3) {
-  file.hasOverflowed = true;
-  return false;
- }
- file.rangeBytes += bytes;
- heldBytes += bytes;
- totalBytes += bytes;
- makeRoom();
- return true;
-}
+    /** Charges a held file for a range, if that is within the share and held files then take at most three quarters. */
+    synchronized boolean tryGrow(CachedFile file, long bytes, long shareBytes) {
+        if (file.holders == 0 || bytes > shareBytes || heldBytes + bytes > roomBytes() / 4 * 3) {
+            file.hasOverflowed = true;
+            return false;
+        }
+        file.rangeBytes += bytes;
+        heldBytes += bytes;
+        totalBytes += bytes;
+        makeRoom();
+        return true;
+    }
 
-synchronized long chargedBytes(List<CachedFile> held) { return held.stream().mapToLong(CachedFile::chargedBytes).sum(); }
+    synchronized long chargedBytes(List<CachedFile> held) {
+        return held.stream().mapToLong(CachedFile::chargedBytes).sum();
+    }
 
     /** It never waits for room, since the room may be held by a part of the same query that waits for this one. */
     synchronized List<CachedFile> hold(List<TableFile> wanted) {
@@ -118,13 +139,14 @@ synchronized long chargedBytes(List<CachedFile> held) { return held.stream().map
             }
             heldBytes -= file.chargedBytes();
             if (file.hasOverflowed && file.rangeBytes > file.firstChargeBytes) {
-// Or the columns that were read first would keep all others out for as long as the table is in use.
-evict(file);
-} else if (file.isPopular) {
+                // Or the columns that were read first would keep all others out for as long as the table is in use.
+                evict(file);
+            } else if (file.isPopular) {
                 idleInOrderOfEviction.addLast(file);
             } else {
-                idleInOrderOfEviction.addFirst(file); }
-file.hasOverflowed = false;
+                idleInOrderOfEviction.addFirst(file);
+            }
+            file.hasOverflowed = false;
         }
         makeRoom();
     }

@@ -1,23 +1,22 @@
 package io.tallyhouse.query.engine.scan;
 
-import io.tallyhouse.client.storage.Storage;
-import java.nio.file.Path;
-import io.tallyhouse.query.engine.child.InputRange;
-import io.tallyhouse.model.RequestException;
-import org.jspecify.annotations.Nullable;
-import com.google.protobuf.ByteString;
-import io.tallyhouse.query.engine.child.SparseInput;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.child.InputRange;
+import io.tallyhouse.query.engine.child.SparseInput;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.SoftReference;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,19 +33,28 @@ import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The files that one statement's child can see: links to those that it holds in the cache, and no others. */
 final class Inputs implements AutoCloseable {
     private static final int FILES_AT_ONCE = 16;
     private static final int FOOTERS_AT_ONCE = 256;
-    private static final Pattern INPUT = Pattern.compile(Sandbox.INPUTS + "/[-0-9a-f]{36}(" + Pattern.quote(SparseInput.SUFFIX) + ")?");
+    private static final Pattern INPUT =
+            Pattern.compile(Sandbox.INPUTS + "/[-0-9a-f]{36}(" + Pattern.quote(SparseInput.SUFFIX) + ")?");
 
     /** A file in the child's directory. The lock of the inputs guards its count. */
-private static final class Link {
- final TableFile file; final CachedFile cached; final Storage storage; int holds;
+    private static final class Link {
+        final TableFile file;
+        final CachedFile cached;
+        final Storage storage;
+        int holds;
 
- Link(TableFile file, CachedFile cached, Storage storage) { this.file = file; this.cached = cached; this.storage = storage; }
-}
+        Link(TableFile file, CachedFile cached, Storage storage) {
+            this.file = file;
+            this.cached = cached;
+            this.storage = storage;
+        }
+    }
 
     /** Files of one table that are held together. */
     final class Hold {
@@ -128,9 +136,11 @@ private static final class Link {
             return layouts;
         }
 
-        private long eagerBytes() { return files.stream().mapToLong(TableFile::eagerBytes).sum(); }
+        private long eagerBytes() {
+            return files.stream().mapToLong(TableFile::eagerBytes).sum();
+        }
 
-private long sizeBytes() {
+        private long sizeBytes() {
             return files.stream().mapToLong(TableFile::sizeBytes).sum();
         }
     }
@@ -142,20 +152,25 @@ private long sizeBytes() {
     private final Set<Hold> holds = new HashSet<>();
     private final Map<String, Link> links = new HashMap<>();
     /** How much more of the cache the statement may take, so that one large scan does not push all else out. */
-private long shareBytes;
+    private long shareBytes;
 
-private long passingBytes;
+    private long passingBytes;
     private long filesRead;
     private long bytesRead;
 
     Inputs(FileCache cache, Sandbox sandbox) {
         this.cache = cache;
-        this.sandbox = sandbox; this.downloads = new Downloads(cache.fetchedBytes()); this.shareBytes = cache.capacityBytes() / 2;
+        this.sandbox = sandbox;
+        this.downloads = new Downloads(cache.fetchedBytes());
+        this.shareBytes = cache.capacityBytes() / 2;
     }
 
     /** For the rest of the statement, if the cache has room. */
     synchronized Optional<Hold> tryHold(PinnedTable table, List<TableFile> files) {
-        return cache.tryHold(files, shareBytes).map(cached -> { shareBytes -= cache.chargedBytes(cached); return add(new Hold(table, files, cached, false)); });
+        return cache.tryHold(files, shareBytes).map(cached -> {
+            shareBytes -= cache.chargedBytes(cached);
+            return add(new Hold(table, files, cached, false));
+        });
     }
 
     /** For one batch of a stream. What the cache has no room for counts as the statement's own disk. */
@@ -176,8 +191,11 @@ private long passingBytes;
         try {
             for (TableFile file : hold.linked) {
                 if (--Objects.requireNonNull(links.get(file.input())).holds == 0) {
-links.remove(file.input());
-for (Path path : withMap(file, sandbox.resolve(file.input()))) { Files.deleteIfExists(path); } }
+                    links.remove(file.input());
+                    for (Path path : withMap(file, sandbox.resolve(file.input()))) {
+                        Files.deleteIfExists(path);
+                    }
+                }
             }
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
@@ -187,31 +205,39 @@ for (Path path : withMap(file, sandbox.resolve(file.input()))) { Files.deleteIfE
     }
 
     /**
- * Fetches a range into its input, and then gives the child no bytes; or gives it the bytes, if the cache has no room.
- * It gives nothing for a range that is no part of a file that the statement holds.
- */
-void supply(InputRange range, Consumer<ByteString> child) throws IOException, InterruptedException {
- Link link = linkOf(range);
- if (link == null) { return; }
- // By the child's own link, since the cache may have had to make the file anew.
- Path input = sandbox.resolve(link.file.input());
- downloads.fetch(link.file, range.getOffset(), range.getLength(), link.storage, bytes -> {
-  boolean isStored;
-  link.cached.filling.lock();
-  try {
-   Optional<InputRange> missing = SparseInput.missing(input, range.getOffset(), bytes.length);
-   isStored = missing.isEmpty() || tryGrow(link.cached, missing.get().getLength());
-   if (isStored && missing.isPresent()) { Downloads.store(link.file, input, range.getOffset(), bytes); }
-  } finally { link.cached.filling.unlock(); }
-  child.accept(isStored ? ByteString.empty() : UnsafeByteOperations.unsafeWrap(bytes));
- });
-}
+     * Fetches a range into its input, and then gives the child no bytes; or gives it the bytes, if the cache has no room.
+     * It gives nothing for a range that is no part of a file that the statement holds.
+     */
+    void supply(InputRange range, Consumer<ByteString> child) throws IOException, InterruptedException {
+        Link link = linkOf(range);
+        if (link == null) {
+            return;
+        }
+        // By the child's own link, since the cache may have had to make the file anew.
+        Path input = sandbox.resolve(link.file.input());
+        downloads.fetch(link.file, range.getOffset(), range.getLength(), link.storage, bytes -> {
+            boolean isStored;
+            link.cached.filling.lock();
+            try {
+                Optional<InputRange> missing = SparseInput.missing(input, range.getOffset(), bytes.length);
+                isStored =
+                        missing.isEmpty() || tryGrow(link.cached, missing.get().getLength());
+                if (isStored && missing.isPresent()) {
+                    Downloads.store(link.file, input, range.getOffset(), bytes);
+                }
+            } finally {
+                link.cached.filling.unlock();
+            }
+            child.accept(isStored ? ByteString.empty() : UnsafeByteOperations.unsafeWrap(bytes));
+        });
+    }
 
-/** DuckDB names a file that it cannot read by the link. */
+    /** DuckDB names a file that it cannot read by the link. */
     synchronized String withLocations(String message) {
         return INPUT.matcher(message)
-                .replaceAll(input -> Matcher.quoteReplacement(
-                        Optional.ofNullable(links.get(input.group())).map(link -> link.file.location()).orElse(input.group())));
+                .replaceAll(input -> Matcher.quoteReplacement(Optional.ofNullable(links.get(input.group()))
+                        .map(link -> link.file.location())
+                        .orElse(input.group())));
     }
 
     synchronized long filesRead() {
@@ -228,24 +254,32 @@ void supply(InputRange range, Consumer<ByteString> child) throws IOException, In
     }
 
     private synchronized @Nullable Link linkOf(InputRange range) {
- Link link = links.get(Sandbox.INPUTS + "/" + range.getInput());
- boolean isSound = link != null && link.file.isSparse() && range.getOffset() >= 0 && range.getOffset() < link.file.sizeBytes()
-  && range.getLength() > 0 && range.getLength() <= SparseInput.MAX_RANGE_BYTES
-  && range.getOffset() % SparseInput.BLOCK_BYTES == 0 && range.getLength() % SparseInput.BLOCK_BYTES == 0;
- return isSound ? link : null;
-}
+        Link link = links.get(Sandbox.INPUTS + "/" + range.getInput());
+        boolean isSound = link != null
+                && link.file.isSparse()
+                && range.getOffset() >= 0
+                && range.getOffset() < link.file.sizeBytes()
+                && range.getLength() > 0
+                && range.getLength() <= SparseInput.MAX_RANGE_BYTES
+                && range.getOffset() % SparseInput.BLOCK_BYTES == 0
+                && range.getLength() % SparseInput.BLOCK_BYTES == 0;
+        return isSound ? link : null;
+    }
 
-private synchronized boolean tryGrow(CachedFile cached, int bytes) {
- boolean hasGrown = cache.tryGrow(cached, bytes, shareBytes);
- shareBytes -= hasGrown ? bytes : 0;
- return hasGrown;
-}
+    private synchronized boolean tryGrow(CachedFile cached, int bytes) {
+        boolean hasGrown = cache.tryGrow(cached, bytes, shareBytes);
+        shareBytes -= hasGrown ? bytes : 0;
+        return hasGrown;
+    }
 
-private static List<Path> withMap(TableFile file, Path path) { return file.isSparse() ? List.of(path, SparseInput.mapOf(path)) : List.of(path); }
+    private static List<Path> withMap(TableFile file, Path path) {
+        return file.isSparse() ? List.of(path, SparseInput.mapOf(path)) : List.of(path);
+    }
 
-private synchronized void withdraw(Hold hold) {
+    private synchronized void withdraw(Hold hold) {
         filesRead -= hold.files.size();
-        bytesRead -= hold.sizeBytes(); shareBytes += hold.inPassing ? 0 : cache.chargedBytes(hold.cached);
+        bytesRead -= hold.sizeBytes();
+        shareBytes += hold.inPassing ? 0 : cache.chargedBytes(hold.cached);
         release(hold);
     }
 
@@ -261,15 +295,17 @@ private synchronized void withdraw(Hold hold) {
         try {
             if (!links.containsKey(file.input())) {
                 for (Path path : withMap(file, cached.path)) {
-Path input = sandbox.resolve(Sandbox.INPUTS).resolve(path.getFileName());
-Files.createLink(input, path); }
+                    Path input = sandbox.resolve(Sandbox.INPUTS).resolve(path.getFileName());
+                    Files.createLink(input, path);
+                }
             }
         } catch (IOException problem) {
             // Someone may have cleared the cache's directory.
             cached.isFilled = false;
-RequestException failure = Failure.UNAVAILABLE.because("the worker cannot use its cache: " + problem, problem);
-sandbox.kill(failure); // It may have a file without its map.
-throw failure;
+            RequestException failure =
+                    Failure.UNAVAILABLE.because("the worker cannot use its cache: " + problem, problem);
+            sandbox.kill(failure); // It may have a file without its map.
+            throw failure;
         }
         links.computeIfAbsent(file.input(), _ -> new Link(file, cached, hold.table.storage())).holds++;
         hold.linked.add(file);

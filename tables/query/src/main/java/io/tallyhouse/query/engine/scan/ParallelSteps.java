@@ -1,10 +1,10 @@
 package io.tallyhouse.query.engine.scan;
 
-import java.util.Collections;
 import com.google.common.base.Throwables;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionService;
@@ -24,23 +24,34 @@ public final class ParallelSteps {
 
     public static <T, R> List<R> map(List<T> items, int width, Step<T, R> step) {
         try {
- return items.size() == 1 ? Collections.singletonList(step.apply(items.getFirst())) : sideBySide(items, width, step);
-} catch (InterruptedException stopped) {
- Thread.currentThread().interrupt();
- throw Failure.UNAVAILABLE.because("the statement was stopped");
-} catch (IOException | ExecutionException failed) {
- Throwable cause = failed instanceof IOException ? failed : Objects.requireNonNull(failed.getCause());
- Throwables.throwIfUnchecked(cause);
- throw Failure.UNAVAILABLE.because("the worker cannot use its disk: " + cause, cause);
-} }
+            return items.size() == 1
+                    ? Collections.singletonList(step.apply(items.getFirst()))
+                    : sideBySide(items, width, step);
+        } catch (InterruptedException stopped) {
+            Thread.currentThread().interrupt();
+            throw Failure.UNAVAILABLE.because("the statement was stopped");
+        } catch (IOException | ExecutionException failed) {
+            Throwable cause = failed instanceof IOException ? failed : Objects.requireNonNull(failed.getCause());
+            Throwables.throwIfUnchecked(cause);
+            throw Failure.UNAVAILABLE.because("the worker cannot use its disk: " + cause, cause);
+        }
+    }
 
-private static <T, R> List<R> sideBySide(List<T> items, int width, Step<T, R> step) throws InterruptedException, ExecutionException {
- ExecutorService threads = Executors.newFixedThreadPool(width, Thread.ofVirtual().factory());
- try {
-  CompletionService<R> done = new ExecutorCompletionService<>(threads);
-  List<Future<R>> results = new ArrayList<>();
-  items.forEach(item -> results.add(done.submit(() -> step.apply(item))));
-  for (int left = items.size(); left > 0; left--) { done.take().get(); }
-  return results.stream().map(Future::resultNow).toList();
- } finally { threads.shutdownNow(); threads.close(); } }
+    private static <T, R> List<R> sideBySide(List<T> items, int width, Step<T, R> step)
+            throws InterruptedException, ExecutionException {
+        ExecutorService threads =
+                Executors.newFixedThreadPool(width, Thread.ofVirtual().factory());
+        try {
+            CompletionService<R> done = new ExecutorCompletionService<>(threads);
+            List<Future<R>> results = new ArrayList<>();
+            items.forEach(item -> results.add(done.submit(() -> step.apply(item))));
+            for (int left = items.size(); left > 0; left--) {
+                done.take().get();
+            }
+            return results.stream().map(Future::resultNow).toList();
+        } finally {
+            threads.shutdownNow();
+            threads.close();
+        }
+    }
 }

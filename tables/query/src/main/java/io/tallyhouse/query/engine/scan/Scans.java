@@ -39,18 +39,19 @@ public final class Scans implements AutoCloseable {
 
     /** @param isWhole whether there are no more tasks than these */
     private record Listed(Scan scan, List<ScanTask> tasks, boolean isWhole, boolean stopsEarly) {
-        long eagerBytes() { return tasks.stream().mapToLong(task -> task.data().eagerBytes()).sum();
+        long eagerBytes() {
+            return tasks.stream().mapToLong(task -> task.data().eagerBytes()).sum();
         }
     }
 
     private final Sandbox sandbox;
     private final Inputs inputs;
-    private final StreamedScans streams; private final MissingRanges ranges;
+    private final StreamedScans streams;
+    private final MissingRanges ranges;
     private final ListedFiles listedFiles = new ListedFiles();
     private final boolean prunes;
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
     private final AtomicInteger listableFiles = new AtomicInteger(3 * MAX_HELD_FILES);
-    
 
     public Scans(Sandbox sandbox, FileCache cache, boolean prunes) {
         this.sandbox = sandbox;
@@ -129,7 +130,8 @@ public final class Scans implements AutoCloseable {
 
     @Override
     public void close() {
-        streams.close(); ranges.close();
+        streams.close();
+        ranges.close();
         inputs.close();
     }
 
@@ -195,8 +197,11 @@ public final class Scans implements AutoCloseable {
     }
 
     private Optional<Inputs.Hold> tryHold(Listed listed) {
-        if (!listed.isWhole() || (listed.stopsEarly() && listed.eagerBytes() > WORTH_STREAMING_BYTES)) { return Optional.empty(); }
-return inputs.tryHold(listed.scan().table(), ScanTask.files(listed.tasks())); }
+        if (!listed.isWhole() || (listed.stopsEarly() && listed.eagerBytes() > WORTH_STREAMING_BYTES)) {
+            return Optional.empty();
+        }
+        return inputs.tryHold(listed.scan().table(), ScanTask.files(listed.tasks()));
+    }
 
     private void stream(Listed listed) {
         List<TableFile> files = listed.tasks().stream().map(ScanTask::data).toList();

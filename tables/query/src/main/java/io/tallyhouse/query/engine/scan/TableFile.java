@@ -1,14 +1,14 @@
 package io.tallyhouse.query.engine.scan;
 
-import com.google.common.math.LongMath;
-import io.tallyhouse.query.engine.child.SparseInput;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.math.LongMath;
 import io.tallyhouse.client.ListedFile;
 import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.PartitionId;
+import io.tallyhouse.query.engine.child.SparseInput;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import java.nio.ByteBuffer;
 import java.util.UUID;
@@ -22,8 +22,8 @@ import org.apache.iceberg.FileFormat;
  */
 public record TableFile(ListedFile listed, UUID id) {
     private static final int USUAL_ENTRY_BYTES = 512;
-/** A second request would cost more than these bytes do. */
-private static final int MAX_WHOLE_BYTES = 256 << 10;
+    /** A second request would cost more than these bytes do. */
+    private static final int MAX_WHOLE_BYTES = 256 << 10;
 
     static TableFile of(ListedFile listed) {
         ContentFile<?> file = listed.file();
@@ -64,17 +64,25 @@ private static final int MAX_WHOLE_BYTES = 256 << 10;
     }
 
     /** Whether only the parts that are read are fetched. */
-boolean isSparse() { return SparseInput.IS_SUPPORTED && sizeBytes() > MAX_WHOLE_BYTES; }
+    boolean isSparse() {
+        return SparseInput.IS_SUPPORTED && sizeBytes() > MAX_WHOLE_BYTES;
+    }
 
-/** How much of its end is fetched before any is read. For a sparse one, it is where DuckDB first looks for the footer. */
-long eagerBytes() {
- if (!isSparse()) { return sizeBytes(); }
- long footerBytes = LongMath.ceilingPowerOfTwo(Math.clamp(sizeBytes() / 1000, 16 << 10, 256 << 10));
- return footerBytes + (sizeBytes() - footerBytes) % SparseInput.BLOCK_BYTES;
-}
+    /** How much of its end is fetched before any is read. For a sparse one, it is where DuckDB first looks for the footer. */
+    long eagerBytes() {
+        if (!isSparse()) {
+            return sizeBytes();
+        }
+        long footerBytes = LongMath.ceilingPowerOfTwo(Math.clamp(sizeBytes() / 1000, 16 << 10, 256 << 10));
+        return footerBytes + (sizeBytes() - footerBytes) % SparseInput.BLOCK_BYTES;
+    }
 
-String name() { return id + (isSparse() ? SparseInput.SUFFIX : ""); }
+    String name() {
+        return id + (isSparse() ? SparseInput.SUFFIX : "");
+    }
 
-/** Where the child finds it. */
-String input() { return Sandbox.INPUTS + "/" + name(); }
+    /** Where the child finds it. */
+    String input() {
+        return Sandbox.INPUTS + "/" + name();
+    }
 }

@@ -54,8 +54,8 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
     }
 
     public List<DataFile> write(String query, Destination destination) {
-        return new Outputs(sandbox, destination)
-                .write(query, StatementCommits.storage(tenant, destination.tableUuid()));
+        return new Outputs(sandbox, destination, StatementCommits.storage(tenant, destination.tableUuid()))
+                .write(query);
     }
 
     public Supplier<Change> append(PinnedTable table, String query) {
