@@ -40,7 +40,7 @@ Long polls have their own admission queue. In the queue for reads they would hav
 ## Results
 
 Results are Arrow in the object store, cut between messages without decoding, so any node serves any page. A small result could
-go in the query's row and save a write, but would then stay in the replicated log for no stated time. Each run writes under its own
+go in the query's row and save a write, but would then have stayed in the replicated log for no stated time. It [goes there now](small-queries.md) that the log is erased on time. Each run writes under its own
 name; a sweep removes what a paused worker writes after the rest has been deleted.
 
 ## Flight SQL is a client

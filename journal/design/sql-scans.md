@@ -5,6 +5,8 @@ to bring the rows to it, pruned, with deletes applied, and for tables larger tha
 
 ## Local files or a stream
 
+We have since come to [fetch only what DuckDB reads](sql-demand-reads.md), so size alone no longer makes a table a stream.
+
 Earlier throwaway measurements had found three ways in. These were reasoned through, and only the last was built:
 
 | way | for | against |

@@ -11,13 +11,13 @@ public final class EngineSettings {
     public static final Setting<Integer> THREADS =
             Setting.count("sql.threads", 8, "Threads for one statement; never more than the machine has cores");
     public static final Setting<Long> DISK_BYTES =
-            Setting.bytes("sql.disk-bytes", 32L << 30, "Disk for what one statement spills and writes");
+            Setting.bytes("sql.disk-bytes", 32L << 30, "Disk for a statement's spills and unsent files");
     public static final Setting<Long> RESERVED_BYTES =
             Setting.bytes("sql.reserved-bytes", 2L << 30, "Free disk space that SQL's cache and spills leave alone");
     public static final Setting<Duration> MAX_TIME =
             Setting.seconds("sql.max-seconds", 86_400, "How long one attempt at a statement may run");
     public static final Setting<Long> CACHE_BYTES =
-            Setting.bytes("sql.cache-bytes", 16L << 30, "Disk for tables' files; a larger table is streamed");
+            Setting.bytes("sql.cache-bytes", 16L << 30, "Disk for the parts of files that queries have read");
     public static final Setting<Duration> CACHE_LIFE = Setting.seconds(
             "sql.cache-seconds", 600, "How long after a query a file may stay cached, or in an idle process's memory");
     public static final Setting<Integer> IDLE_PROCESSES = Setting.count(

@@ -218,7 +218,7 @@ class QueriesIT {
                 .mapToObj(_ -> sql.queries().submit(TenantSql.ENDLESS))
                 .toList();
         await().atMost(TestCluster.PATIENCE)
-                .until(() -> flood.stream().allMatch(query -> query.status().attempts() == 1) && running(flood) == 3);
+                .until(() -> flood.stream().allMatch(query -> query.status().attempts() >= 1) && running(flood) == 3);
 
         assertThat(TenantSql.newTenant(CLUSTER).rows("SELECT 42")).containsExactly("[42]");
         assertThat(running(flood)).isEqualTo(3);

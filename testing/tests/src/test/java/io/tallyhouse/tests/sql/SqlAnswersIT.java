@@ -207,7 +207,8 @@ class SqlAnswersIT extends SqlTest {
                                 .sum());
             }
 
-            assertThat(running.join().bytesRead()).isGreaterThanOrEqualTo(8 * cacheBytes);
+            running.join();
+            assertThat(small.fetchedBytes()).isGreaterThanOrEqualTo(6 * cacheBytes);
             assertThat(query.rows()).isEqualTo(plain.rows(join));
             assertThat(peakBytes).isBetween(cacheBytes / 4, cacheBytes);
         }

@@ -124,7 +124,7 @@ public final class Sandboxes implements AutoCloseable {
         Instant now = clock.instant();
         sparesTaken.removeIf(taken -> taken.isBefore(now.minus(LATELY)));
         sparesTaken.add(now);
-        while (spares.size() < Math.clamp(sparesTaken.size() / 2, 1, Math.min(MAX_SPARES, maxIdle))) {
+        while (spares.size() < Math.clamp(sparesTaken.size() / 2, 1, Math.clamp(maxIdle, 1, MAX_SPARES))) {
             spares.add(start());
         }
         fresh.forgetBy(clock.instant().plus(longestLife));
