@@ -50,3 +50,14 @@ An empty table has no file for two replacements to conflict on, and both would l
 DuckDB groups the rows by our SQL for each transform, and Java computes each file's partition from its first row.
 Buckets need Murmur3, which DuckDB lacks. It is a set of macros rather than a callback for each row. A test checks every row's
 partition against Iceberg's for each transform. That was the wrong reference at the edges: see [pruning](pruning.md).
+
+## Writes larger than the disk
+
+All of a statement's files were written before any was uploaded, so a write failed at `sql.disk-bytes`. Now the worker uploads and deletes the finished ones whenever an eighth of that is in use.
+
+- A file is finished when the child no longer has it open. Its last four bytes would not do, since a column can hold Parquet files. The rows of all files must add up to DuckDB's count.
+- The write must wait during an upload, which can be slower. Stopping the process by a signal would leave it stopped for ever if the worker died. So the statement calls a function of ours for each chunk, and that waits.
+- DuckDB 2.0 can limit the size of partitioned files, so we no longer split those afterwards.
+
+A write of ten times a 16 MB limit lands. The same rows in seven partitions did not: DuckDB gathers a million rows for each partition behind our function, and writes them in a burst. They land with 80 MB.
+With fewer rows for each partition it gathers them all, and what it spills must still fit. We tested nothing near the default of 32 GiB.
