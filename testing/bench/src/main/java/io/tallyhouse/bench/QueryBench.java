@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.bench.load.Workload;
 import io.tallyhouse.bench.load.WriterReport;
@@ -227,7 +229,8 @@ final class QueryBench extends Benchmark {
                 bytes, new Race(tenant.queries().in("bench"), plain, target.progress()).run(data.questions(), rounds));
     }
 
-    private static void line(PrintWriter out, String name, String format, Object... values) {
+    @FormatMethod
+    private static void line(PrintWriter out, String name, @FormatString String format, Object... values) {
         WriterReport.line(out, name, new Formatter(Locale.ROOT).format(format, values));
     }
 }

@@ -26,20 +26,11 @@ public record ProductEvents(Path directory, long rows) implements DataSet {
             Types.NestedField.optional(4, "page", Types.StringType.get()),
             Types.NestedField.optional(5, "properties", Types.StringType.get()));
 
-    private static final String DAY = """
-            COPY (SELECT TIMESTAMPTZ '2027-01-01 00:00:00+00' + to_microseconds(n * (86400000000 // %1$d)) AS ts,
-                CAST(pow(hash(n, 1) %% 1000000 / 1e6, 3) * %1$d AS BIGINT) AS user_id,
-                ['view', 'view', 'view', 'click', 'click', 'sign_up', 'buy'][CAST(hash(n, 2) %% 7 AS INT) + 1] AS event,
-                '/page/' || hash(n, 3) %% 499 AS page,
-                '{"plan":"plan' || hash(n, 4) %% 11 || '","trace":"' || md5(n::TEXT) || md5((-n)::TEXT) || '"}' AS properties
-            FROM range(%2$d, %2$d + %1$d) AS t(n))
-            TO '%3$s' (COMPRESSION zstd, FIELD_IDS {ts: 1, user_id: 2, event: 3, page: 4, properties: 5})""";
-
     @Override
     public void generate() {
         IntStream.range(0, DAYS).parallel().forEach(day -> {
             try (PlainDuck duck = new PlainDuck(1)) {
-                duck.run(String.format(Locale.ROOT, DAY, rows / DAYS, day * (rows / DAYS), path(day)));
+                duck.run(copy(day));
             } catch (SQLException failed) {
                 throw new IllegalStateException("cannot write " + path(day), failed);
             }
@@ -92,6 +83,17 @@ public record ProductEvents(Path directory, long rows) implements DataSet {
 
     private static Question question(String name, String sql) {
         return new Question(name, List.of(sql));
+    }
+
+    private String copy(int day) {
+        return String.format(Locale.ROOT, """
+            COPY (SELECT TIMESTAMPTZ '2027-01-01 00:00:00+00' + to_microseconds(n * (86400000000 // %1$d)) AS ts,
+                CAST(pow(hash(n, 1) %% 1000000 / 1e6, 3) * %1$d AS BIGINT) AS user_id,
+                ['view', 'view', 'view', 'click', 'click', 'sign_up', 'buy'][CAST(hash(n, 2) %% 7 AS INT) + 1] AS event,
+                '/page/' || hash(n, 3) %% 499 AS page,
+                '{"plan":"plan' || hash(n, 4) %% 11 || '","trace":"' || md5(n::TEXT) || md5((-n)::TEXT) || '"}' AS properties
+            FROM range(%2$d, %2$d + %1$d) AS t(n))
+            TO '%3$s' (COMPRESSION zstd, FIELD_IDS {ts: 1, user_id: 2, event: 3, page: 4, properties: 5})""", rows / DAYS, day * (rows / DAYS), path(day));
     }
 
     private Path path(int day) {
