@@ -39,3 +39,6 @@ We tried the JDK's ahead-of-time cache for the child. Its two JVMs then started 
 
 There are trials only while long queries hold the regular slots, or a crowd of short queries on a slow machine would have its processes killed again and again. The two seconds begin once the
 query has its process. Reads are tried in the order of how many their tenant already had waiting, so one tenant's hundred long reads do not delay another's short one. Writes get no trial, since one that had begun to commit could not be taken back.
+
+We have no time for this case. Our one run of `bench query --cases MODELS`, with twelve slots on four cores that tests shared, had not ended after 170 s, and we did not find out why.
+A read has only one trial, so if overload stretches a short one past two seconds, it waits for a regular slot as it did before. That may be what happened.

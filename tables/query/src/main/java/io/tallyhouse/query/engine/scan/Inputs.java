@@ -102,7 +102,13 @@ final class Inputs implements AutoCloseable {
                 return index;
             });
             for (int index = 0; index < files.size(); index++) {
-                link(this, files.get(index), cached.get(index));
+                // Or a file that is being made anew could be linked with its successor's map.
+                cached.get(index).filling.lock();
+                try {
+                    link(this, files.get(index), cached.get(index));
+                } finally {
+                    cached.get(index).filling.unlock();
+                }
             }
         }
 
