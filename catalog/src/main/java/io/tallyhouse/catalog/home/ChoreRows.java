@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.home;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.ChoreId;
@@ -22,6 +23,9 @@ public final class ChoreRows {
 
     private static final int MAX_CLAIMED = 128;
 
+    /** Each chore that was taken back leaves a tombstone. Once a look has this long a stretch to cross, a claim moves its start. */
+    private static final long LONGEST_LOOK_MS = 60_000;
+
     private ChoreRows() {}
 
     public static ChoreId id(long delayMs, LogPosition position) {
@@ -41,12 +45,20 @@ public final class ChoreRows {
     }
 
     static HomeReply anyDue(LogPosition position, Rows rows) {
-        return HomeReply.newBuilder().setMore(!due(1, position, rows).isEmpty()).build();
+        long lookMs = position.logTimeMs() - noChoreBeforeMs(rows);
+        return HomeReply.newBuilder()
+                .setMore(lookMs > LONGEST_LOOK_MS
+                        || (lookMs >= 0 && !dueBy(position.logTimeMs(), 1, rows).isEmpty()))
+                .build();
     }
 
     /** Does the due chores that need no other shard, and leases out the rest. */
     static HomeReply claim(long keyLifetimeMs, LogPosition position, WritableRows rows) {
-        List<Chore> due = due(MAX_CLAIMED, position, rows);
+        List<Chore> due = dueBy(position.logTimeMs(), MAX_CLAIMED, rows);
+        long nextMs = due.size() == MAX_CLAIMED
+                ? due.getLast().getId().getDueMs()
+                : firstDueAfter(position.logTimeMs(), rows);
+        rows.put(HomeKeys.noChoreBefore(), Longs.toByteArray(nextMs));
         HomeReply.Builder reply = HomeReply.newBuilder().setMore(due.size() == MAX_CLAIMED);
         for (Chore chore : due) {
             finish(chore.getId(), rows);
@@ -89,9 +101,22 @@ public final class ChoreRows {
         return later;
     }
 
-    private static List<Chore> due(int limit, LogPosition position, Rows rows) {
+    private static long noChoreBeforeMs(Rows rows) {
+        byte[] stored = rows.get(HomeKeys.noChoreBefore());
+        return stored == null ? 0 : Longs.fromByteArray(stored);
+    }
+
+    private static long firstDueAfter(long timeMs, Rows rows) {
+        try (Rows.Cursor later = rows.scan(HomeKeys.chore(timeMs + 1, 0), HomeKeys.chore(Long.MAX_VALUE, 0))) {
+            return later.valid()
+                    ? HomeRows.parse(Chore.parser(), later.value()).getId().getDueMs()
+                    : Long.MAX_VALUE;
+        }
+    }
+
+    private static List<Chore> dueBy(long timeMs, int limit, Rows rows) {
         List<Chore> due = new ArrayList<>();
-        try (Rows.Cursor cursor = rows.scan(HomeKeys.chore(0, 0), HomeKeys.chore(position.logTimeMs() + 1, 0))) {
+        try (Rows.Cursor cursor = rows.scan(HomeKeys.chore(noChoreBeforeMs(rows), 0), HomeKeys.chore(timeMs + 1, 0))) {
             for (; cursor.valid() && due.size() < limit; cursor.next()) {
                 due.add(HomeRows.parse(Chore.parser(), cursor.value()));
             }
@@ -101,5 +126,8 @@ public final class ChoreRows {
 
     private static void put(Chore chore, WritableRows rows) {
         rows.put(HomeKeys.chore(chore.getId()), chore.toByteArray());
+        if (chore.getId().getDueMs() < noChoreBeforeMs(rows)) {
+            rows.put(HomeKeys.noChoreBefore(), Longs.toByteArray(chore.getId().getDueMs()));
+        }
     }
 }

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.catalog.names.Names.Kind;
 import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.MemoryRows;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,19 @@ final class ChoresTest {
         }
 
         doomed.forEach(name -> assertFails(Failure.NOT_FOUND, () -> tenants.retention(name)));
+    }
+
+    @Test
+    void anIdleShardIsNotSearchedForChoresThatWereTakenBack() {
+        cluster.names.create(cluster.tenant, Kind.TABLE, MemoryHome.name("t"), _ -> MemoryHome.definition(1), NO_KEY);
+        cluster.sweepAfter(Duration.ofMinutes(2));
+        MemoryRows rows = cluster.groups.rows(cluster.tenant.homeShard());
+        rows.resetCost();
+
+        assertThat(ChoreRows.anyDue(new LogPosition(1, Duration.ofHours(1).toMillis(), 0), rows)
+                        .getMore())
+                .isFalse();
+        assertThat(rows.cost().seeks()).isZero();
     }
 
     @Test
