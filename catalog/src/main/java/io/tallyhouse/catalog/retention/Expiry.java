@@ -76,9 +76,20 @@ public final class Expiry {
     /** Deletes expired snapshots' rows, each with its request keys once those have lasted long enough. */
     static void purge(TableEdit table, StepBudget budget) {
         long floor = table.head().getFloor();
-        if (Math.max(1, table.row.getPurgedBelow()) >= floor) {
-            return;
+        // Getting a few blocks is cheaper than one seek.
+        while (Math.max(1, table.row.getPurgedBelow()) < floor) {
+            SnapshotBlocks.Stretch block = SnapshotBlocks.findPacked(table, Math.max(1, table.row.getPurgedBelow()));
+            if (block == null) {
+                purgeByScanning(table, floor, budget);
+                return;
+            }
+            if (!purge(table, block, budget)) {
+                return;
+            }
         }
+    }
+
+    private static void purgeByScanning(TableEdit table, long floor, StepBudget budget) {
         try (Rows.Cursor rows =
                 SnapshotBlocks.scan(table, table.row.getPurgedBelow(), SnapshotBlocks.blockEnd(floor - 1))) {
             while (rows.valid() && purge(table, SnapshotBlocks.at(rows), budget)) {

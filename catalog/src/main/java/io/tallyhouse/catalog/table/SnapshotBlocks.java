@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How snapshots are stored. A row is one {@code SnapshotRow}, or a {@code SnapshotBlock} of those that end with the id in its
@@ -66,11 +67,21 @@ public final class SnapshotBlocks {
     }
 
     static SnapshotRow require(TableView table, long snapshotId) {
-        byte[] own = table.get(key(table, snapshotId));
-        long rowId = own != null ? snapshotId : blockEnd(snapshotId);
-        byte[] value = own != null ? own : table.get(key(table, rowId));
-        return stretch(rowId, Objects.requireNonNull(value, () -> "table " + table.id + " lacks a snapshot"))
-                .parse(snapshotId);
+        Stretch block = findPacked(table, snapshotId);
+        if (block == null) {
+            byte[] own = table.get(key(table, snapshotId));
+            block = stretch(snapshotId, Objects.requireNonNull(own, () -> "table " + table.id + " lacks a snapshot"));
+        }
+        return block.parse(snapshotId);
+    }
+
+    /** The row that ends this snapshot's block, if it holds the snapshot. */
+    public static @Nullable Stretch findPacked(TableView table, long snapshotId) {
+        long end = blockEnd(snapshotId);
+        byte[] value =
+                (end > table.head().getSnapshotId() || table.openChunk.covers(end)) ? null : table.get(key(table, end));
+        Stretch block = value == null ? null : stretch(end, value);
+        return (block != null && block.firstId() <= snapshotId) ? block : null;
     }
 
     /** Makes the row of the stretch's last snapshot hold just the stretch. */

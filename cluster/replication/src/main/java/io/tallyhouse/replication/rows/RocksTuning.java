@@ -175,6 +175,8 @@ public final class RocksTuning implements Databases {
         return new BlockBasedTableConfig()
                 .setBlockCache(cache)
                 .setBlockSize(8 << 10)
+                // A large row gets a block of its own, so that reading the small one before it stays cheap.
+                .setBlockSizeDeviation(99)
                 .setFilterPolicy(filter)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
