@@ -2,7 +2,6 @@ package io.tallyhouse.catalog.home;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.ChoreId;
@@ -23,9 +22,6 @@ public final class ChoreRows {
 
     private static final int MAX_CLAIMED = 128;
 
-    /** Each chore that was taken back leaves a tombstone. Once a look has this long a stretch to cross, a claim moves its start. */
-    private static final long LONGEST_LOOK_MS = 60_000;
-
     private ChoreRows() {}
 
     public static ChoreId id(long delayMs, LogPosition position) {
@@ -44,21 +40,11 @@ public final class ChoreRows {
         finish(identified(chore, added).getId(), rows);
     }
 
-    static HomeReply anyDue(LogPosition position, Rows rows) {
-        long lookMs = position.logTimeMs() - noChoreBeforeMs(rows);
-        return HomeReply.newBuilder()
-                .setMore(lookMs > LONGEST_LOOK_MS
-                        || (lookMs >= 0 && !dueBy(position.logTimeMs(), 1, rows).isEmpty()))
-                .build();
-    }
+    
 
     /** Does the due chores that need no other shard, and leases out the rest. */
     static HomeReply claim(long keyLifetimeMs, LogPosition position, WritableRows rows) {
-        List<Chore> due = dueBy(position.logTimeMs(), MAX_CLAIMED, rows);
-        long nextMs = due.size() == MAX_CLAIMED
-                ? due.getLast().getId().getDueMs()
-                : firstDueAfter(position.logTimeMs(), rows);
-        rows.put(HomeKeys.noChoreBefore(), Longs.toByteArray(nextMs));
+        List<Chore> due = due(0, MAX_CLAIMED, position, rows);
         HomeReply.Builder reply = HomeReply.newBuilder().setMore(due.size() == MAX_CLAIMED);
         for (Chore chore : due) {
             finish(chore.getId(), rows);
@@ -101,22 +87,9 @@ public final class ChoreRows {
         return later;
     }
 
-    private static long noChoreBeforeMs(Rows rows) {
-        byte[] stored = rows.get(HomeKeys.noChoreBefore());
-        return stored == null ? 0 : Longs.fromByteArray(stored);
-    }
-
-    private static long firstDueAfter(long timeMs, Rows rows) {
-        try (Rows.Cursor later = rows.scan(HomeKeys.chore(timeMs + 1, 0), HomeKeys.chore(Long.MAX_VALUE, 0))) {
-            return later.valid()
-                    ? HomeRows.parse(Chore.parser(), later.value()).getId().getDueMs()
-                    : Long.MAX_VALUE;
-        }
-    }
-
-    private static List<Chore> dueBy(long timeMs, int limit, Rows rows) {
+    static List<Chore> due(long fromMs, int limit, LogPosition position, Rows rows) {
         List<Chore> due = new ArrayList<>();
-        try (Rows.Cursor cursor = rows.scan(HomeKeys.chore(noChoreBeforeMs(rows), 0), HomeKeys.chore(timeMs + 1, 0))) {
+        try (Rows.Cursor cursor = rows.scan(HomeKeys.chore(fromMs, 0), HomeKeys.chore(position.logTimeMs() + 1, 0))) {
             for (; cursor.valid() && due.size() < limit; cursor.next()) {
                 due.add(HomeRows.parse(Chore.parser(), cursor.value()));
             }
@@ -126,8 +99,5 @@ public final class ChoreRows {
 
     private static void put(Chore chore, WritableRows rows) {
         rows.put(HomeKeys.chore(chore.getId()), chore.toByteArray());
-        if (chore.getId().getDueMs() < noChoreBeforeMs(rows)) {
-            rows.put(HomeKeys.noChoreBefore(), Longs.toByteArray(chore.getId().getDueMs()));
-        }
     }
 }

@@ -36,7 +36,6 @@ public final class HomeKeys {
     private static final int LIMITS_VERSION = 0xC4;
     private static final int ID_FLOOR = 0xC5;
     private static final int REVIEW_WANTED = 0xC6;
-    private static final int NO_CHORE_BEFORE = 0xC7;
 
     private HomeKeys() {}
 
@@ -123,10 +122,6 @@ public final class HomeKeys {
 
     static byte[] idFloor() {
         return start(SHARD_WIDE, ID_FLOOR);
-    }
-
-    static byte[] noChoreBefore() {
-        return start(SHARD_WIDE, NO_CHORE_BEFORE);
     }
 
     static byte[] reviewWanted() {

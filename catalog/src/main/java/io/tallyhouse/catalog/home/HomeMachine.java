@@ -31,6 +31,8 @@ import java.util.function.Supplier;
  * before its first write.
  */
 public final class HomeMachine implements StateMachine {
+private final ChoreWatch chores = new ChoreWatch();
+
     @Override
     public ByteString apply(ByteString encoded, LogPosition position, WritableRows rows) {
         HomeCommand command = HomeRows.parse(HomeCommand.parser(), encoded.toByteArray());
@@ -48,7 +50,8 @@ public final class HomeMachine implements StateMachine {
     public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
         rows.put(
                 HomeKeys.idFloor(), HomeRows.idFloor(rows).raised(gap, position).toBytes());
-        RegistryRows.skipTenantIds(gap, position, rows);
+        chores.reset();
+RegistryRows.skipTenantIds(gap, position, rows);
         ChoreRows.add(Chore.newBuilder().setAskForReview(true), 0, position, rows);
     }
 
@@ -142,7 +145,7 @@ public final class HomeMachine implements StateMachine {
         return KeyRows.remember(command, reply, position, rows);
     }
 
-    private static HomeReply answer(HomeQuery query, LogPosition position, Rows rows) {
+    private HomeReply answer(HomeQuery query, LogPosition position, Rows rows) {
         int tenant = query.getTenant();
         return switch (query.getQuestionCase()) {
             case REGISTRATION -> RegistryRows.describe(query.getRegistration(), rows);
@@ -164,7 +167,7 @@ public final class HomeMachine implements StateMachine {
             case REFUSED_POST -> RefusedPostRows.find(tenant, query.getRefusedPost(), rows);
             case REVIEW_WANTED -> ReviewRows.wanted(rows);
             case ACCOUNT_AFTER -> AccountRows.after(query.getAccountAfter(), rows);
-            case CHORES_DUE -> ChoreRows.anyDue(position, rows);
+            case CHORES_DUE -> chores.anyDue(position, rows);
             case QUESTION_NOT_SET -> throw new IllegalStateException("unknown home shard query");
         };
     }

@@ -1,5 +1,8 @@
 package io.tallyhouse.catalog.home;
 
+import io.tallyhouse.catalog.home.proto.Chore;
+import java.util.function.LongPredicate;
+
 import static io.tallyhouse.catalog.home.MemoryHome.NO_KEY;
 import static io.tallyhouse.catalog.home.MemoryHome.assertFails;
 import static io.tallyhouse.catalog.home.MemoryHome.key;
@@ -35,17 +38,17 @@ final class ChoresTest {
     }
 
     @Test
-    void anIdleShardIsNotSearchedForChoresThatWereTakenBack() {
-        cluster.names.create(cluster.tenant, Kind.TABLE, MemoryHome.name("t"), _ -> MemoryHome.definition(1), NO_KEY);
-        cluster.sweepAfter(Duration.ofMinutes(2));
-        MemoryRows rows = cluster.groups.rows(cluster.tenant.homeShard());
-        rows.resetCost();
+    void aLookStartsNearTheLastEmptyOneYetMissesNoChoreForLong() {
+ChoreWatch watch = new ChoreWatch();
+MemoryRows rows = new MemoryRows();
+LongPredicate isDueAt = seconds -> watch.anyDue(new LogPosition(1, seconds * 1000, 0), rows).getMore();
+assertThat(isDueAt.test(100)).isFalse();
 
-        assertThat(ChoreRows.anyDue(new LogPosition(1, Duration.ofHours(1).toMillis(), 0), rows)
-                        .getMore())
-                .isFalse();
-        assertThat(rows.cost().seeks()).isZero();
-    }
+ChoreRows.add(Chore.newBuilder().setAskForReview(true), 0, new LogPosition(1, 0, 0), rows);
+assertThat(isDueAt.test(101)).as("far behind the last look").isFalse();
+assertThat(isDueAt.test(301)).isTrue();
+assertThat(isDueAt.test(400)).as("until it is done").isTrue();
+}
 
     @Test
     void keysThatAreKeptAtOnceAreAllForgotten() {
