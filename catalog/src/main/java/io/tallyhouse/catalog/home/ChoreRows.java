@@ -40,8 +40,6 @@ public final class ChoreRows {
         finish(identified(chore, added).getId(), rows);
     }
 
-    
-
     /** Does the due chores that need no other shard, and leases out the rest. */
     static HomeReply claim(long keyLifetimeMs, LogPosition position, WritableRows rows) {
         List<Chore> due = due(0, MAX_CLAIMED, position, rows);

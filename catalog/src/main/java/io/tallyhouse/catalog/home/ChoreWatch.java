@@ -1,9 +1,9 @@
 package io.tallyhouse.catalog.home;
 
 import io.tallyhouse.catalog.home.proto.HomeReply;
-import java.time.Duration;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
+import java.time.Duration;
 
 /**
  * Says each second whether a home shard has a chore due. Every chore that DDL took back has left a tombstone, which an idle
@@ -26,7 +26,8 @@ final class ChoreWatch {
             noneByMs = 0;
             lookedWholeAtMs = nowMs;
         }
-        boolean isDue = !ChoreRows.due(Math.max(0, noneByMs - OVERLAP_MS), 1, position, rows).isEmpty();
+        boolean isDue = !ChoreRows.due(Math.max(0, noneByMs - OVERLAP_MS), 1, position, rows)
+                .isEmpty();
         if (!isDue) {
             noneByMs = nowMs;
         }

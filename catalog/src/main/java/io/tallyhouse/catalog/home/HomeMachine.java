@@ -31,7 +31,7 @@ import java.util.function.Supplier;
  * before its first write.
  */
 public final class HomeMachine implements StateMachine {
-private final ChoreWatch chores = new ChoreWatch();
+    private final ChoreWatch chores = new ChoreWatch();
 
     @Override
     public ByteString apply(ByteString encoded, LogPosition position, WritableRows rows) {
@@ -51,7 +51,7 @@ private final ChoreWatch chores = new ChoreWatch();
         rows.put(
                 HomeKeys.idFloor(), HomeRows.idFloor(rows).raised(gap, position).toBytes());
         chores.reset();
-RegistryRows.skipTenantIds(gap, position, rows);
+        RegistryRows.skipTenantIds(gap, position, rows);
         ChoreRows.add(Chore.newBuilder().setAskForReview(true), 0, position, rows);
     }
 

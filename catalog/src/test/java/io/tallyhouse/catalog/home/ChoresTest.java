@@ -1,13 +1,11 @@
 package io.tallyhouse.catalog.home;
 
-import io.tallyhouse.catalog.home.proto.Chore;
-import java.util.function.LongPredicate;
-
 import static io.tallyhouse.catalog.home.MemoryHome.NO_KEY;
 import static io.tallyhouse.catalog.home.MemoryHome.assertFails;
 import static io.tallyhouse.catalog.home.MemoryHome.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.names.Names.Kind;
 import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
@@ -15,6 +13,7 @@ import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.MemoryRows;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 
 /** Commands that share a log entry each leave their own chore. */
@@ -39,16 +38,17 @@ final class ChoresTest {
 
     @Test
     void aLookStartsNearTheLastEmptyOneYetMissesNoChoreForLong() {
-ChoreWatch watch = new ChoreWatch();
-MemoryRows rows = new MemoryRows();
-LongPredicate isDueAt = seconds -> watch.anyDue(new LogPosition(1, seconds * 1000, 0), rows).getMore();
-assertThat(isDueAt.test(100)).isFalse();
+        ChoreWatch watch = new ChoreWatch();
+        MemoryRows rows = new MemoryRows();
+        LongPredicate isDueAt = seconds ->
+                watch.anyDue(new LogPosition(1, seconds * 1000, 0), rows).getMore();
+        assertThat(isDueAt.test(100)).isFalse();
 
-ChoreRows.add(Chore.newBuilder().setAskForReview(true), 0, new LogPosition(1, 0, 0), rows);
-assertThat(isDueAt.test(101)).as("far behind the last look").isFalse();
-assertThat(isDueAt.test(301)).isTrue();
-assertThat(isDueAt.test(400)).as("until it is done").isTrue();
-}
+        ChoreRows.add(Chore.newBuilder().setAskForReview(true), 0, new LogPosition(1, 0, 0), rows);
+        assertThat(isDueAt.test(101)).as("far behind the last look").isFalse();
+        assertThat(isDueAt.test(301)).isTrue();
+        assertThat(isDueAt.test(400)).as("until it is done").isTrue();
+    }
 
     @Test
     void keysThatAreKeptAtOnceAreAllForgotten() {
