@@ -1,0 +1,40 @@
+"""Runs the commands of docs/start/tutorial.md, and compares their output with what the page shows."""
+
+import os
+import re
+import shlex
+import subprocess
+from pathlib import Path
+
+from cluster import LAUNCHER, free_ports
+
+PAGE = LAUNCHER.parent / "docs/start/tutorial.md"
+STEP = re.compile(r"```sh\n(.*?)```\n(?:\n```text\n(.*?)```)?", re.DOTALL)
+
+
+def lines(text: str) -> list[str]:
+    return [line.rstrip() for line in text.rstrip().splitlines()]
+
+
+def test_the_commands_succeed_and_print_what_the_page_shows(tmp_path: Path) -> None:
+    page = PAGE.read_text()
+    steps = STEP.findall(page)
+    # Left to itself, `up` could take the same ports as a test beside this one.
+    launcher = tmp_path / "tallyhouse"
+    launcher.write_text(
+        f'#!/bin/sh\n[ "$1" != up ] || set -- "$@" --port {free_ports()}\nexec {shlex.quote(str(LAUNCHER))} "$@"\n'
+    )
+    launcher.chmod(0o755)
+    script = "".join(f"{{\n{commands}}} >{number}.out\n" for number, (commands, _) in enumerate(steps))
+    environment = os.environ | {"TMPDIR": str(tmp_path), "TALLYHOUSE_JAVA_OPTS": "-Xms64m", "PSQLRC": os.devnull}
+
+    try:
+        subprocess.run(["bash", "-euo", "pipefail", "-c", script], cwd=tmp_path, env=environment, check=True)
+    except subprocess.CalledProcessError:
+        for described in tmp_path.glob("*/cluster.json"):
+            subprocess.run([LAUNCHER, "down", "--dir", described.parent], check=False)
+        raise
+
+    shown = {number: lines(output) for number, (_, output) in enumerate(steps) if output}
+    assert len(shown) == page.count("```text") > 0
+    assert {number: lines((tmp_path / f"{number}.out").read_text()) for number in shown} == shown
