@@ -98,7 +98,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Over 1% of requests end with a 500.
-          runbook: guides/runbook.md#two-of-three-are-gone
+          runbook: guides/runbook.md#a-part-is-stopped
 
       - alert: TallyhouseCommitsSlow
         expr: >-
