@@ -26,3 +26,15 @@ These were the traps.
 - **The parent may have expired**, on exactly the tables that need this. The engine's load holds it, and its id is one below the sequence number sent.
 - An id that equals its sequence number cannot be kept on another number, and files for columns that a replacement has done away with should not
   land in silence. Both get the usual 409.
+
+## Overtaken only by compaction
+
+An engine that was a table's only writer could still get 409, because our own compaction had moved the head. Java then loads again, writes another
+list and commits again. A client that does not retry fails its job, for something that its owner never asked for.
+
+The objection to landing every append does not hold here. A replace keeps the rows, so whatever the engine read is still true. So such an append now
+lands by default, in the same way as a blind one, with two differences. It keeps its base, which is the head up to which we checked the snapshots, so
+a commit that slips in after the check makes us check again. And it still counts as an edit, since it may be an upsert.
+
+A snapshot does not record that our compaction made it, so the rule is "a replace with no engine's id". That includes a user's native replace, which
+makes the same promise. A snapshot in between that has expired may have done anything, and gives the usual 409.

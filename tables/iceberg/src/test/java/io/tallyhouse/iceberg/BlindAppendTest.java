@@ -1,5 +1,10 @@
 package io.tallyhouse.iceberg;
 
+import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.model.catalog.Commits;
+import io.tallyhouse.model.catalog.Catalog;
+import java.lang.reflect.InvocationTargetException;
+import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,6 +90,69 @@ class BlindAppendTest {
         table = lake.create(Map.of());
         lake.append(table, 0);
         assertRefusedOnceOvertaken(preparedAppend());
+    }
+
+    @Test
+    void byDefaultItLandsOverCompactionsAndIsStillAnEdit() {
+        table = lake.create(Map.of());
+        DataFile first = lake.append(table, 0);
+        Runnable send = preparedAppend();
+        DataFile output = compact(compact(first));
+
+        send.run();
+        send.run();
+
+        assertThat(lake.head(table)).isEqualTo(4);
+        assertThat(MemoryLake.tasks(lake.engine(table).newScan()))
+                .hasSize(2)
+                .filteredOn(task -> !task.file().location().equals(output.location()))
+                .singleElement()
+                .returns(4L, task -> task.file().dataSequenceNumber());
+        FileScan readBefore = FileScan.newBuilder().setSnapshotId(3).build();
+        assertThat(lake.catalog.tables().editsAfter(table, readBefore).getOverlaps()).isTrue();
+    }
+
+    @Test
+    void butNotOverAnAppendThatCompactionHasMergedSince() {
+        table = lake.create(Map.of());
+        lake.append(table, 0);
+        Runnable send = preparedAppend();
+        compact(lake.append(table, 3));
+
+        assertThatThrownBy(send::run).hasMessageContaining("branch main has changed");
+    }
+
+    @Test
+    void norOverAnAppendThatLandsAfterTheCompactionsWereChecked() {
+        table = lake.create(Map.of());
+        DataFile first = lake.append(table, 0);
+        Catalog real = lake.catalog;
+        Commits overtaken = Reflection.newProxy(Commits.class, (_, method, arguments) -> {
+            if (method.getName().equals("commit") && lake.head(table) == 2) {
+                lake.append(table, 2);
+            }
+            try {
+                return method.invoke(real.commits(), arguments);
+            } catch (InvocationTargetException refused) {
+                throw refused.getCause();
+            }
+        });
+        IcebergService node = lake.newNode(
+                new Catalog(real.shards(), real.tables(), overtaken, real.pins(), real.upkeep(), real.inventory()),
+                lake.store,
+                Settings.DEFAULTS);
+        Table engine = new BaseTable(new EngineOperations(node, lake.store, table), "engine");
+        Runnable send = prepared(engine, engine.newAppend().appendFile(lake.dataFile(table, 1)).apply());
+        compact(first);
+
+        assertThatThrownBy(send::run).hasMessageContaining("branch main has changed");
+        assertThat(lake.head(table)).isEqualTo(3);
+    }
+
+    private DataFile compact(DataFile input) {
+        DataFile output = lake.dataFile(table, 0);
+        lake.commit(table, Operation.REPLACE, List.of(output), List.of(input));
+        return output;
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.commit;
 
+import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableRef;
@@ -17,6 +18,11 @@ record LaterSnapshots(Tables tables, TableListing head) {
             case APPEND -> snapshot.getAdded().getDataFiles() > 0;
             default -> true;
         });
+    }
+
+    /** Compaction commits a native replace, which keeps the table's rows as they are. */
+    boolean areAllCompactions(long afterId) {
+        return !mayInclude(afterId, snapshot -> snapshot.getOperation() != Operation.REPLACE || snapshot.getAlias() != 0);
     }
 
     boolean mayHaveReplacedTable(long afterId) {

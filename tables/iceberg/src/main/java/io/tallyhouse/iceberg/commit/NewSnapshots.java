@@ -30,14 +30,14 @@ final class NewSnapshots {
     private final TableListing listing;
     private final List<org.apache.iceberg.Snapshot> added;
     private final boolean removesMain;
-    private final boolean isBlind;
+    private final boolean isRebased;
 
     /** How many commits overtook a create-or-replace. Its sequence numbers all rise by that much. */
     private final long overtakenBy;
 
-    /** @param isBlind it is a {@link BlindAppend}, which gets its parent, number and schema when it lands */
-    NewSnapshots(TableListing listing, CommitRequest request, boolean isBlind, Tables tables) {
-        this.isBlind = isBlind;
+    /** @param isRebased it is a {@link RebasedAppend}, which gets its parent, number and schema when it lands */
+    NewSnapshots(TableListing listing, CommitRequest request, boolean isRebased, Tables tables) {
+        this.isRebased = isRebased;
         this.listing = listing;
         this.added = request.updates(AddSnapshot.class).stream()
                 .map(AddSnapshot::snapshot)
@@ -86,7 +86,7 @@ final class NewSnapshots {
     boolean replacesTable() {
         return removesMain
                 || (listing.snapshotId() > 0
-                        && !isBlind
+                        && !isRebased
                         && !added.isEmpty()
                         && added.getFirst().parentId() == null);
     }
@@ -107,7 +107,7 @@ final class NewSnapshots {
         List<ManifestFile> parent = current;
         for (org.apache.iceberg.Snapshot snapshot : added) {
             SnapshotDraft.Builder draft = SnapshotDrafts.describing(snapshot);
-            if (snapshot.schemaId() != null && !isBlind) {
+            if (snapshot.schemaId() != null && !isRebased) {
                 draft.setSchemaId(schemaIds.applyAsInt(snapshot.schemaId()));
             }
             List<ManifestFile> child = sent.of(snapshot);
@@ -202,7 +202,7 @@ final class NewSnapshots {
             boolean startsAfresh = snapshot.parentId() == null && seen.isEmpty();
             boolean follows = snapshot.sequenceNumber() + overtakenBy == ++id
                     && (startsAfresh || parent.equals(Optional.ofNullable(snapshot.parentId())));
-            if (!follows && !isBlind) {
+            if (!follows && !isRebased) {
                 throw Failure.CONFLICT.because(
                         "Requirement failed: branch main has changed: the next snapshot has sequence number %d and parent %s"
                                 .formatted(id, parent.map(Object::toString).orElse("none")));

@@ -69,15 +69,15 @@ final class Translation {
     Result run(Tables tables, ImportMemory.Share memory) {
         SentManifests sent = new SentManifests(listing, lists, store, memory);
         Supplier<TableListing> seen = Suppliers.memoize(() -> seenBySender(sent));
-        Optional<BlindAppend> blind = BlindAppend.of(listing, request, tables, id -> manifests(seen.get(), id));
+        Optional<RebasedAppend> rebased = RebasedAppend.of(listing, request, tables, id -> manifests(seen.get(), id));
         Supplier<List<ManifestFile>> current = () -> manifests(seen.get(), listing.snapshotId());
         TableId table = listing.table();
         Definition present = listing.definition();
         request.requirements().stream()
-                .filter(requirement -> blind.isEmpty() || !(requirement instanceof AssertRefSnapshotID))
+                .filter(requirement -> rebased.isEmpty() || !(requirement instanceof AssertRefSnapshotID))
                 .forEach(this::require);
         request.updates().forEach(update -> Unsupported.refuse(table, update));
-        NewSnapshots snapshots = new NewSnapshots(listing, request, blind.isPresent(), tables);
+        NewSnapshots snapshots = new NewSnapshots(listing, request, rebased.isPresent(), tables);
         Commit.Builder commit =
                 Commit.newBuilder().setDefinitionVersion(present.getVersion()).addAllKeys(request.keys());
 
@@ -105,7 +105,7 @@ final class Translation {
             commit.addAllSnapshots(snapshots.read(
                     sent,
                     diff,
-                    blind.map(BlindAppend::parent).orElseGet(current),
+                    rebased.map(RebasedAppend::parent).orElseGet(current),
                     clientsId -> knownSchema(
                             edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change)));
             if (!snapshots.replacesTable()) {
@@ -122,7 +122,7 @@ final class Translation {
                         .requireNoneIsCopiedOver(commit.getSnapshotsList());
             }
         }
-        if (blind.isEmpty() && (!snapshots.isEmpty() || dependsOnHead())) {
+        if (rebased.filter(RebasedAppend::isBlind).isEmpty() && (!snapshots.isEmpty() || dependsOnHead())) {
             commit.setBaseSnapshotId(listing.snapshotId());
         }
         if (!Definitions.allowsBlindAppends(present)

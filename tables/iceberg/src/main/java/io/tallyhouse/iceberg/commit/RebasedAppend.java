@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.commit;
 
+import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
@@ -21,27 +22,35 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
 
 /**
- * An engine's append that lands on whatever the head is, as a native one does. A table must ask for that, since the engine
- * may have chosen its rows by what it read; see journal/design/blind-appends.md.
+ * An engine's append that may land on another head than the one that it was built on. The engine may have chosen its rows by
+ * what it read. So either only compaction has come between, which changes no row, or the table asks for blind appends. See
+ * journal/design/blind-appends.md.
  *
  * @param parent the manifests of the snapshot that the engine built on
+ * @param isBlind whether any head will do, and not just the one that was checked
  */
-record BlindAppend(List<ManifestFile> parent) {
+record RebasedAppend(List<ManifestFile> parent, boolean isBlind) {
     /** Empty for a commit that must find the head where it left it. */
-    static Optional<BlindAppend> of(
+    static Optional<RebasedAppend> of(
             TableListing head, CommitRequest request, Tables tables, LongFunction<List<ManifestFile>> manifests) {
-        if (!Definitions.allowsBlindAppends(head.definition()) || !onlyAppends(request)) {
+        if ( !onlyAppends(request)) {
             return Optional.empty();
         }
         Snapshot snapshot = request.updates(AddSnapshot.class).getFirst().snapshot();
+        boolean isBlind = Definitions.allowsBlindAppends(head.definition());
+        LaterSnapshots later = new LaterSnapshots(tables, head);
         try {
             return parentId(head, snapshot, tables)
+                    .filter(id -> isBlind
+                            || (id < head.snapshotId()
+                                    && snapshot.sequenceNumber() == IdLine.of(head.definition()).next(id)
+                                    && later.areAllCompactions(id)))
                     .filter(id -> !Definitions.isFromBeforeRedefinition(head.definition(), Math.max(id, 1)))
                     // Definitions that 0.1.0 wrote do not say when they replaced the columns.
                     .filter(id -> Objects.equals(
                                     snapshot.schemaId(), head.definition().getCurrentSchemaId())
-                            || !new LaterSnapshots(tables, head).mayHaveReplacedTable(id))
-                    .map(id -> new BlindAppend(manifests.apply(id)));
+                            || !later.mayHaveReplacedTable(id))
+                    .map(id -> new RebasedAppend(manifests.apply(id), isBlind));
         } catch (RequestException failure) {
             if (IcebergRefusals.isGone(failure)) {
                 return Optional.empty();
