@@ -2,6 +2,8 @@ package io.tallyhouse.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tallyhouse.iceberg.avro.AvroOutput;
+import io.tallyhouse.iceberg.avro.AvroOutput.Packing;
 import io.tallyhouse.iceberg.compat.ListReader;
 import io.tallyhouse.iceberg.compat.NullPartitionLists;
 import io.tallyhouse.iceberg.compat.SparkGuards;
@@ -29,9 +31,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.view.ViewMetadataParser;
 
 /** Renders a file that a load has named when it is first read. */
@@ -119,6 +119,6 @@ final class PromisedFiles implements RenderedObjects {
                 head,
                 0,
                 PromisedNames.EMPTY_LIST,
-                file -> CoreInternals.writeList(file, 0, null, 0, List.of(), Map.of()));
+                file -> AvroOutput.writeList(file, Packing.DEFLATED, 0, null, 0, List.of()));
     }
 }

@@ -1,20 +1,20 @@
 package io.tallyhouse.iceberg;
 
-import io.tallyhouse.runtime.Settings;
-import io.tallyhouse.model.catalog.Commits;
-import io.tallyhouse.model.catalog.Catalog;
-import java.lang.reflect.InvocationTargetException;
-import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.SnapshotView;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.runtime.Settings;
+import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -109,7 +109,8 @@ class BlindAppendTest {
                 .singleElement()
                 .returns(4L, task -> task.file().dataSequenceNumber());
         FileScan readBefore = FileScan.newBuilder().setSnapshotId(3).build();
-        assertThat(lake.catalog.tables().editsAfter(table, readBefore).getOverlaps()).isTrue();
+        assertThat(lake.catalog.tables().editsAfter(table, readBefore).getOverlaps())
+                .isTrue();
     }
 
     @Test
@@ -142,7 +143,8 @@ class BlindAppendTest {
                 lake.store,
                 Settings.DEFAULTS);
         Table engine = new BaseTable(new EngineOperations(node, lake.store, table), "engine");
-        Runnable send = prepared(engine, engine.newAppend().appendFile(lake.dataFile(table, 1)).apply());
+        Runnable send = prepared(
+                engine, engine.newAppend().appendFile(lake.dataFile(table, 1)).apply());
         compact(first);
 
         assertThatThrownBy(send::run).hasMessageContaining("branch main has changed");

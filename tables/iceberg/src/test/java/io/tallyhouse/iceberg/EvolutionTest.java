@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import io.tallyhouse.iceberg.avro.ManifestInput;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdate.AddPartitionSpec;
@@ -102,11 +102,12 @@ class EvolutionTest {
         List<Object> days = new ArrayList<>();
         engine.currentSnapshot().allManifests(engine.io()).stream()
                 .filter(manifest -> manifest.partitionSpecId() == 0)
-                .forEach(manifest -> CoreInternals.forEachLive(
-                        manifest,
-                        engine.io().newInputFile(manifest.path()),
-                        byDay,
-                        entry -> days.add(entry.file().partition().get(0, Object.class))));
+                .forEach(manifest -> ManifestInput.ofOwnFiles()
+                        .forEachLive(
+                                manifest,
+                                engine.io().newInputFile(manifest.path()),
+                                byDay,
+                                entry -> days.add(entry.file().partition().get(0, Object.class))));
         assertThat(days).containsExactly(2);
 
         engine.newDelete().deleteFile(old.location()).commit();

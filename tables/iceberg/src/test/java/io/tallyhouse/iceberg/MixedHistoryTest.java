@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import io.tallyhouse.iceberg.avro.ManifestInput;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.render.ConflictMarks;
 import io.tallyhouse.model.catalog.FileScan;
@@ -25,7 +26,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.ContentFile;
-import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFile;
@@ -214,11 +214,13 @@ class MixedHistoryTest {
         for (ManifestFile manifest : snapshot.allManifests(engine.io())) {
             InputFile content = engine.io().newInputFile(manifest.path());
             List<Long> sequences = new ArrayList<>();
-            CoreInternals.forEachLive(manifest, content, engine.specs().get(manifest.partitionSpecId()), entry -> {
-                assertThat(found.put(entry.file().location(), entry.file().dataSequenceNumber()))
-                        .isNull();
-                sequences.add(entry.file().dataSequenceNumber());
-            });
+            ManifestInput.ofOwnFiles()
+                    .forEachLive(manifest, content, engine.specs().get(manifest.partitionSpecId()), entry -> {
+                        assertThat(found.put(
+                                        entry.file().location(), entry.file().dataSequenceNumber()))
+                                .isNull();
+                        sequences.add(entry.file().dataSequenceNumber());
+                    });
             assertThat(manifest.length()).isEqualTo(content.getLength());
             assertThat(sequences).hasSize(manifest.addedFilesCount() + manifest.existingFilesCount());
             assertThat(manifest.minSequenceNumber())

@@ -26,6 +26,8 @@ import org.apache.iceberg.util.JsonUtil;
 public final class AvroHeader {
     private static final int USUAL_BYTES = 64 << 10;
     private static final long MAX_FULL_NAME_CHARS = 64 << 20;
+    private static final long HEAP_PER_CHAR = 16;
+    private static final long HEAP_PER_TYPE = 500;
 
     static {
         // It registers Iceberg's logical type for maps.
@@ -42,6 +44,12 @@ public final class AvroHeader {
                 .parse(json);
         var _ = typesLeft(schema, maxDepth, maxTypes);
         return schema;
+    }
+
+    /** A generous estimate for a parsed schema and a few readers of it. */
+    public static long heapBytes(String json, Schema parsed) {
+        int types = Integer.MAX_VALUE - typesLeft(parsed, Integer.MAX_VALUE, Integer.MAX_VALUE);
+        return HEAP_PER_CHAR * json.length() + Character.BYTES * fullNameChars(json) + HEAP_PER_TYPE * types;
     }
 
     static StoredTypes types(long size, StoredTypes.Ranges file) throws IOException {

@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.commit;
 
 import io.tallyhouse.iceberg.IcebergSettings;
+import io.tallyhouse.iceberg.avro.UntrustedAvro;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.runtime.SharedBudget;
 import io.tallyhouse.runtime.scheduler.Scheduler;
@@ -19,7 +20,7 @@ public final class ImportMemory {
     }
 
     /** What one commit holds. */
-    final class Share implements AutoCloseable {
+    final class Share implements UntrustedAvro.Memory, AutoCloseable {
         private final int tenant;
         private long heldBytes;
 
@@ -27,7 +28,8 @@ public final class ImportMemory {
             this.tenant = tenant;
         }
 
-        void take(long bytes) {
+        @Override
+        public void take(long bytes) {
             Scheduler.giveWay();
             if (heldBytes + bytes > limitBytes) {
                 throw Failure.TOO_LARGE.because("the commit changes too many files to read in %d MB (%s); split it"
@@ -40,7 +42,8 @@ public final class ImportMemory {
             heldBytes += bytes;
         }
 
-        void release(long bytes) {
+        @Override
+        public void release(long bytes) {
             budget.giveBack(tenant, charged(heldBytes) - charged(heldBytes - bytes));
             heldBytes -= bytes;
         }

@@ -22,7 +22,8 @@ record LaterSnapshots(Tables tables, TableListing head) {
 
     /** Compaction commits a native replace, which keeps the table's rows as they are. */
     boolean areAllCompactions(long afterId) {
-        return !mayInclude(afterId, snapshot -> snapshot.getOperation() != Operation.REPLACE || snapshot.getAlias() != 0);
+        return !mayInclude(
+                afterId, snapshot -> snapshot.getOperation() != Operation.REPLACE || snapshot.getAlias() != 0);
     }
 
     boolean mayHaveReplacedTable(long afterId) {

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ContentFile;
-import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.ManifestContent;
@@ -132,17 +131,14 @@ final class ManifestDiff {
                         "one commit may change at most " + MAX_CHANGED_MANIFESTS + " manifests");
             }
             PartitionSpec spec = layout.spec(manifest.partitionSpecId());
-            sent.forEachPiece(
-                    manifest.path(),
-                    piece -> CoreInternals.forEachLive(manifest, piece, spec, entry -> {
-                        if ((entry.file().content() == FileContent.DATA)
-                                != (manifest.content() == ManifestContent.DATA)) {
-                            throw new IllegalArgumentException("it mixes data and delete files");
-                        }
-                        if (!ConflictMarks.isMark(table, entry.file().location())) {
-                            action.accept(entry.file());
-                        }
-                    }));
+            sent.forEachLive(manifest, spec, file -> {
+                if ((file.content() == FileContent.DATA) != (manifest.content() == ManifestContent.DATA)) {
+                    throw new IllegalArgumentException("it mixes data and delete files");
+                }
+                if (!ConflictMarks.isMark(table, file.location())) {
+                    action.accept(file);
+                }
+            });
         }
     }
 }

@@ -1,12 +1,12 @@
 package io.tallyhouse.iceberg.commit;
 
-import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.util.List;
@@ -33,7 +33,7 @@ record RebasedAppend(List<ManifestFile> parent, boolean isBlind) {
     /** Empty for a commit that must find the head where it left it. */
     static Optional<RebasedAppend> of(
             TableListing head, CommitRequest request, Tables tables, LongFunction<List<ManifestFile>> manifests) {
-        if ( !onlyAppends(request)) {
+        if (!onlyAppends(request)) {
             return Optional.empty();
         }
         Snapshot snapshot = request.updates(AddSnapshot.class).getFirst().snapshot();
@@ -43,7 +43,8 @@ record RebasedAppend(List<ManifestFile> parent, boolean isBlind) {
             return parentId(head, snapshot, tables)
                     .filter(id -> isBlind
                             || (id < head.snapshotId()
-                                    && snapshot.sequenceNumber() == IdLine.of(head.definition()).next(id)
+                                    && snapshot.sequenceNumber()
+                                            == IdLine.of(head.definition()).next(id)
                                     && later.areAllCompactions(id)))
                     .filter(id -> !Definitions.isFromBeforeRedefinition(head.definition(), Math.max(id, 1)))
                     // Definitions that 0.1.0 wrote do not say when they replaced the columns.

@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.commit;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.iceberg.avro.ManifestInput;
 import io.tallyhouse.iceberg.compat.NullPartitionLists;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.metadata.TableListing;
@@ -22,7 +23,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.apache.iceberg.ContentFile;
-import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
@@ -41,7 +41,7 @@ final class SentManifests {
     private final ManifestLists rendered;
     private final TableFileIO io;
     private final ImportMemory.Share memory;
-    private final UntrustedAvro avro;
+    private final ManifestInput input;
     private final Map<String, List<ManifestFile>> lists = new HashMap<>();
 
     SentManifests(TableListing head, ManifestLists rendered, ObjectStore store, ImportMemory.Share memory) {
@@ -49,7 +49,7 @@ final class SentManifests {
         this.rendered = rendered;
         this.io = new TableFileIO(store, head.table());
         this.memory = memory;
-        this.avro = new UntrustedAvro(memory);
+        this.input = new ManifestInput(memory);
     }
 
     /** With their true names and specs. */
@@ -78,16 +78,17 @@ final class SentManifests {
             if (sent.content() == ManifestContent.DATA && Objects.equals(sent.snapshotId(), snapshot.snapshotId())) {
                 ManifestFile manifest = NullPartitionLists.original(sent);
                 PartitionSpec spec = layout.spec(manifest.partitionSpecId());
-                forEachPiece(
-                        manifest.path(),
-                        piece -> CoreInternals.forEachDeleted(
-                                manifest, piece, spec, file -> action.accept(file, sent.partitionSpecId())));
+                input.forEachFile(manifest, open(manifest.path()), spec, listed -> {
+                    if (!listed.isLive()) {
+                        action.accept(listed.file(), sent.partitionSpecId());
+                    }
+                });
             }
         }
     }
 
-    void forEachPiece(String location, Consumer<InputFile> action) {
-        avro.forEachPiece(open(location), action);
+    void forEachLive(ManifestFile manifest, PartitionSpec spec, Consumer<ContentFile<?>> action) {
+        input.forEachLive(manifest, open(manifest.path()), spec, listed -> action.accept(listed.file()));
     }
 
     private List<ManifestFile> asSent(Snapshot snapshot) {
@@ -96,16 +97,12 @@ final class SentManifests {
 
     private List<ManifestFile> readList(String location) {
         Map<String, ManifestFile> byPath = new LinkedHashMap<>();
-        avro.forEachPiece(open(location), piece -> {
-            memory.take(piece.getLength());
-            for (ManifestFile manifest : CoreInternals.readList(piece)) {
-                int summaries = manifest.partitions() == null
-                        ? 0
-                        : manifest.partitions().size();
-                memory.take(MANIFEST_BYTES + (long) summaries * OBJECT_BYTES);
-                if (byPath.put(manifest.path(), manifest) != null) {
-                    throw Failure.INVALID.because("manifest '%s' is listed twice".formatted(manifest.path()));
-                }
+        input.forEachManifest(open(location), manifest -> {
+            int summaries =
+                    manifest.partitions() == null ? 0 : manifest.partitions().size();
+            memory.take(MANIFEST_BYTES + (long) summaries * OBJECT_BYTES);
+            if (byPath.put(manifest.path(), manifest) != null) {
+                throw Failure.INVALID.because("manifest '%s' is listed twice".formatted(manifest.path()));
             }
         });
         return List.copyOf(byPath.values());

@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg.compat;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.iceberg.avro.ManifestInput;
 import io.tallyhouse.iceberg.render.ManifestList;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Partitions;
@@ -107,8 +108,9 @@ public record NullPartitionLists(ObjectStore store, TableId table, TableLayout l
                         .newInputFile(manifest.path())
                         .fetchedIfSmall());
         Set<FileContent> kinds = EnumSet.noneOf(FileContent.class);
-        CoreInternals.forEachLive(
-                manifest, content, spec, entry -> kinds.add(entry.file().content()));
+        ManifestInput.ofOwnFiles()
+                .forEachLive(
+                        manifest, content, spec, entry -> kinds.add(entry.file().content()));
         return kinds.contains(FileContent.EQUALITY_DELETES);
     }
 

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.SnapshotHolds;
+import io.tallyhouse.iceberg.avro.ManifestInput;
 import io.tallyhouse.iceberg.compat.ListReader;
 import io.tallyhouse.iceberg.compat.NullPartitionLists;
 import io.tallyhouse.iceberg.compat.SparkGuards;
@@ -32,12 +33,12 @@ import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.StoreInputFile;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.LargeWork;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
-import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.ManifestFile;
 
 /** Finds or renders snapshots' manifest lists. Callers on one node share a rendering. Each must hold the snapshot. */
@@ -262,8 +263,9 @@ public final class ManifestLists {
         }
         return cached(series, snapshotId).or(() -> {
             StoredObject list = Renderings.object(series.table(), note);
-            List<ManifestFile> manifests =
-                    CoreInternals.readList(new StoreInputFile(renderings.store(), list).fetchedIfSmall());
+            List<ManifestFile> manifests = new ArrayList<>();
+            ManifestInput.ofOwnFiles()
+                    .forEachManifest(new StoreInputFile(renderings.store(), list).fetchedIfSmall(), manifests::add);
             return Optional.of(
                     remember(series, new ManifestList(snapshotId, FoundObject.stored(list), manifests, null)));
         });

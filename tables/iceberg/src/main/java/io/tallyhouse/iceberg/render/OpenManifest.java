@@ -1,22 +1,21 @@
 package io.tallyhouse.iceberg.render;
 
+import io.tallyhouse.iceberg.avro.AvroOutput;
+import io.tallyhouse.iceberg.avro.AvroOutput.Packing;
 import io.tallyhouse.iceberg.compat.DistinctAvroNames;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.runtime.scheduler.Scheduler;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.CoreInternals;
-import org.apache.iceberg.CoreInternals.LiveEntry;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestBuilder;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.ManifestRows.ListedFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.io.OutputFile;
@@ -29,60 +28,57 @@ final class OpenManifest<F extends ContentFile<F>> {
     private static final int MAX_FILES = 2 * ManifestTiers.FULL_FILES;
 
     private final Class<F> fileType;
-    private final ManifestWriter<F> writer;
+    private final ManifestContent content;
+    private final String location;
+    private final AvroOutput output;
+    private final ManifestBuilder<F> entries;
     private final Rendition rendition;
     private int files;
 
-    private OpenManifest(Class<F> fileType, ManifestWriter<F> writer, Rendition rendition) {
+    private OpenManifest(
+            Class<F> fileType, Shelf shelf, Rendition rendition, OutputFile file, long shownId, Packing packing) {
+        PartitionSpec spec = withoutFixed(rendition.spec(shelf.specId()));
         this.fileType = fileType;
-        this.writer = writer;
+        this.content = shelf.content();
+        this.location = file.location();
+        this.output = AvroOutput.manifest(DistinctAvroNames.ifNeeded(spec, file), packing, spec, content);
+        this.entries = new ManifestBuilder<>(spec, shownId, output::add);
         this.rendition = rendition;
     }
 
-    static OpenManifest<?> of(
-            Shelf shelf, Rendition rendition, OutputFile file, long shownId, Map<String, String> properties) {
-        PartitionSpec spec = withoutFixed(rendition.spec(shelf.specId()));
-        OutputFile output = DistinctAvroNames.ifNeeded(spec, file);
+    static OpenManifest<?> of(Shelf shelf, Rendition rendition, OutputFile file, long shownId, Packing packing) {
         return shelf.content() == ManifestContent.DATA
-                ? new OpenManifest<>(
-                        DataFile.class, ManifestFiles.write(2, spec, output, shownId, properties), rendition)
-                : new OpenManifest<>(
-                        DeleteFile.class,
-                        ManifestFiles.writeDeleteManifest(2, spec, output, shownId, properties),
-                        rendition);
+                ? new OpenManifest<>(DataFile.class, shelf, rendition, file, shownId, packing)
+                : new OpenManifest<>(DeleteFile.class, shelf, rendition, file, shownId, packing);
     }
 
     void live(FileEntry entry, long snapshotId) {
         F file = counted(rendition.file(entry));
         if (entry.getAddedSnapshot() == snapshotId) {
-            writer.add(file, entry.getDataSequenceNumber());
+            entries.added(file, entry.getDataSequenceNumber());
         } else {
             long addedBy = SnapshotIds.shown(entry.getAddedSnapshot(), entry.getAddedAlias());
-            writer.existing(file, addedBy, entry.getDataSequenceNumber(), entry.getAddedSnapshot());
+            entries.existing(file, addedBy, entry.getDataSequenceNumber(), entry.getAddedSnapshot());
         }
     }
 
-    void existing(LiveEntry entry) {
+    void existing(ListedFile entry) {
         ContentFile<?> file = entry.file();
-        writer.existing(counted(file), entry.snapshotId(), file.dataSequenceNumber(), file.fileSequenceNumber());
+        entries.existing(counted(file), entry.snapshotId(), file.dataSequenceNumber(), file.fileSequenceNumber());
     }
 
     void deleted(FileEntry entry) {
-        writer.delete(counted(rendition.file(entry)), entry.getDataSequenceNumber(), entry.getAddedSnapshot());
+        entries.deleted(counted(rendition.file(entry)), entry.getDataSequenceNumber(), entry.getAddedSnapshot());
     }
 
     boolean isFull() {
-        return files >= MAX_FILES || writer.length() >= 2 * ManifestTiers.FULL_BYTES;
+        return files >= MAX_FILES || output.length() >= 2 * ManifestTiers.FULL_BYTES;
     }
 
     ManifestFile finish(long snapshotId) {
-        try {
-            writer.close();
-        } catch (IOException problem) {
-            throw new UncheckedIOException(problem);
-        }
-        ManifestFile written = writer.toManifestFile();
-        return CoreInternals.committed(written, snapshotId, rendition.summaries(written));
+        output.close();
+        ManifestFile written = entries.describe(location, output.length(), content, snapshotId);
+        return CoreInternals.withRanges(written, rendition.summaries(written));
     }
 
     /**

@@ -2,6 +2,9 @@ package io.tallyhouse.iceberg.render;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhouse.iceberg.avro.AvroOutput;
+import io.tallyhouse.iceberg.avro.AvroOutput.Packing;
+import io.tallyhouse.iceberg.avro.ManifestInput;
 import io.tallyhouse.iceberg.metadata.Lineage;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
@@ -31,7 +34,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
-import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.InputFile;
@@ -98,13 +100,13 @@ final class SnapshotRenderer {
 
     private StoredObject writeList(List<ManifestFile> listed) {
         StoreOutputFile list = renderings.newFile(table, rendition.listPrefix(snapshot.getId()), ".avro");
-        CoreInternals.writeList(
+        AvroOutput.writeList(
                 list,
+                Packing.DEFLATED,
                 SnapshotIds.shown(snapshot),
                 SnapshotIds.shownParent(snapshot),
                 snapshot.getId(),
-                listed,
-                Map.of());
+                listed);
         return list.object();
     }
 
@@ -187,11 +189,12 @@ final class SnapshotRenderer {
                 .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::fetch))
                 .iterator();
         for (RenderedManifest run : runs) {
-            CoreInternals.forEachLive(run.manifest(), contents.next(), rendition.spec(shelf.specId()), entry -> {
-                if (!run.removedPaths().contains(entry.file().location())) {
-                    merged.existing(entry);
-                }
-            });
+            ManifestInput.ofOwnFiles()
+                    .forEachLive(run.manifest(), contents.next(), rendition.spec(shelf.specId()), entry -> {
+                        if (!run.removedPaths().contains(entry.file().location())) {
+                            merged.existing(entry);
+                        }
+                    });
         }
         finish(merged);
     }
@@ -264,7 +267,7 @@ final class SnapshotRenderer {
     private OpenManifest<?> start(Shelf shelf, String namePrefix) {
         String suffix = rendition.isGuarded() ? PromisedNames.GUARDED_SUFFIX : PromisedNames.SUFFIX;
         OutputFile file = uploads.inBackground(renderings.newFile(table, namePrefix, suffix));
-        return OpenManifest.of(shelf, rendition, file, SnapshotIds.shown(snapshot), Map.of());
+        return OpenManifest.of(shelf, rendition, file, SnapshotIds.shown(snapshot), Packing.DEFLATED);
     }
 
     private void finishOpen() {

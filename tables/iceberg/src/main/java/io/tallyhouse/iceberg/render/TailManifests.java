@@ -1,5 +1,7 @@
 package io.tallyhouse.iceberg.render;
 
+import io.tallyhouse.iceberg.avro.AvroOutput;
+import io.tallyhouse.iceberg.avro.AvroOutput.Packing;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.Lineage;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
@@ -167,11 +169,10 @@ record TailManifests(Tables tables, Layouts layouts) {
             Series series, ListedSnapshot snapshot, Rendition rendition, List<FileEntry> entries) {
         InMemoryOutputFile output = new InMemoryOutputFile("tail.avro");
         Shelf shelf = Shelf.of(entries.getFirst());
-        OpenManifest<?> open =
-                OpenManifest.of(shelf, rendition, output, snapshot.shownId(), RepeatableAvro.WRITER_PROPERTIES);
+        OpenManifest<?> open = OpenManifest.of(shelf, rendition, output, snapshot.shownId(), Packing.REPEATABLE);
         entries.forEach(entry -> open.live(entry, snapshot.id()));
         ManifestFile written = open.finish(snapshot.id());
-        FoundObject file = RepeatableAvro.finish(
+        FoundObject file = UnstoredObjects.of(
                 output,
                 snapshot.timestampMs(),
                 hash -> TablePaths.key(
@@ -204,14 +205,9 @@ record TailManifests(Tables tables, Layouts layouts) {
 
     static FoundObject list(Series series, ListedSnapshot snapshot, List<ManifestFile> manifests) {
         InMemoryOutputFile output = new InMemoryOutputFile("list.avro");
-        CoreInternals.writeList(
-                output,
-                snapshot.shownId(),
-                snapshot.shownParentId(),
-                snapshot.id(),
-                manifests,
-                RepeatableAvro.WRITER_PROPERTIES);
-        return RepeatableAvro.finish(
+        AvroOutput.writeList(
+                output, Packing.REPEATABLE, snapshot.shownId(), snapshot.shownParentId(), snapshot.id(), manifests);
+        return UnstoredObjects.of(
                 output,
                 snapshot.timestampMs(),
                 _ -> TablePaths.key(

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.airlift.compress.Compressor;
 import io.airlift.compress.snappy.SnappyCompressor;
 import io.airlift.compress.zstd.ZstdCompressor;
+import io.tallyhouse.iceberg.avro.UntrustedAvro;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,11 +19,11 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.file.CodecFactory;
-import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.BinaryEncoder;
+import org.apache.avro.io.DatumReader;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.junit.jupiter.api.Test;
@@ -33,6 +33,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UntrustedAvroTest {
     private static final long LIMIT_BYTES = 16 << 20;
     private static final String TEXT = "\"string\"";
+
+    private record AnyRecords() implements UntrustedAvro.RecordType {
+        @Override
+        public DatumReader<Object> newReader() {
+            return new GenericDatumReader<>();
+        }
+
+        @Override
+        public boolean reusesRecords() {
+            return true;
+        }
+    }
 
     private final ImportMemory memory = new ImportMemory(LIMIT_BYTES);
 
@@ -121,13 +133,11 @@ class UntrustedAvroTest {
     private List<String> read(byte[] file) {
         List<String> records = new ArrayList<>();
         try (ImportMemory.Share share = memory.new Share(1)) {
-            new UntrustedAvro(share).forEachPiece(new InMemoryInputFile(file), piece -> {
-                try (DataFileStream<Object> in = new DataFileStream<>(piece.newStream(), new GenericDatumReader<>())) {
-                    in.forEach(record -> records.add(String.valueOf(record)));
-                } catch (IOException problem) {
-                    throw new UncheckedIOException(problem);
-                }
-            });
+            new UntrustedAvro(share)
+                    .forEach(
+                            new InMemoryInputFile(file),
+                            new AnyRecords(),
+                            record -> records.add(String.valueOf(record)));
         }
         return records;
     }

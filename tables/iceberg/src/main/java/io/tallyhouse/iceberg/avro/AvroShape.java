@@ -1,6 +1,5 @@
-package io.tallyhouse.iceberg.commit;
+package io.tallyhouse.iceberg.avro;
 
-import io.tallyhouse.data.formats.AvroHeader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,9 +15,6 @@ import org.apache.avro.io.EncoderFactory;
  * states, and loop as often as it says.
  */
 final class AvroShape {
-    private static final int MAX_DEPTH = 16;
-    private static final int MAX_SCHEMA_NODES = 5000;
-
     /** Room for every statistic of 10,000 columns. */
     private static final int MAX_RECORD_VALUES = 300_000;
 
@@ -32,8 +28,8 @@ final class AvroShape {
     private boolean fixedHasLength;
     private long valuesLeft;
 
-    AvroShape(String schemaJson) {
-        schema = AvroHeader.parse(schemaJson, MAX_DEPTH, MAX_SCHEMA_NODES);
+    AvroShape(Schema schema) {
+        this.schema = schema;
     }
 
     /**

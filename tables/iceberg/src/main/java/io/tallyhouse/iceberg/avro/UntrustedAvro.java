@@ -1,5 +1,6 @@
-package io.tallyhouse.iceberg.commit;
+package io.tallyhouse.iceberg.avro;
 
+import org.apache.avro.io.DatumReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteStreams;
@@ -21,37 +22,47 @@ import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.io.BinaryDecoder;
-import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.DecoderFactory;
-import org.apache.avro.io.EncoderFactory;
-import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.InputFile;
 
-/**
- * Reads an engine's Avro files in bounded memory and time. It unpacks and checks each block, and hands Iceberg's
- * readers small, uncompressed files made of checked blocks.
- */
-final class UntrustedAvro {
+/** Reads an engine's Avro files in bounded memory and time. It unpacks and checks each block before Iceberg's readers see it. */
+public final class UntrustedAvro {
+    /** It may refuse to give more. */
+    public interface Memory {
+        void take(long bytes);
+
+        void release(long bytes);
+    }
+
+    /** What a file's records are read as. Equal types share their readers. */
+    public interface RecordType {
+        DatumReader<Object> newReader();
+
+        /** Whether each record overwrites the last. If not, the caller keeps them, so their bytes stay counted. */
+        default boolean reusesRecords() {
+            return false;
+        }
+    }
+
     private static final long MAX_COMMIT_BYTES = 2L << 30;
     private static final int MAX_SCHEMA_BYTES = 256 << 10;
     private static final int MAX_HEADER_ENTRIES = 100;
-    private static final int PIECE_BYTES = 1 << 20;
     private static final int STEP_BYTES = 16 << 10;
 
-    /** A block is in memory as itself, in a growing buffer and in the piece's file. */
+    /** A block is in memory as itself, in a growing buffer and as records. */
     private static final int COPIES = 4;
 
-    private final ImportMemory.Share memory;
+    private final Memory memory;
     private long readBytes;
 
-    UntrustedAvro(ImportMemory.Share memory) {
+    public UntrustedAvro(Memory memory) {
         this.memory = memory;
     }
 
-    void forEachPiece(InputFile file, Consumer<InputFile> action) {
+    public void forEach(InputFile file, RecordType type, Consumer<Object> action) {
         count(file.getLength());
         try (PushbackInputStream in = new PushbackInputStream(file.newStream())) {
-            read(in, action);
+            read(in, type, action);
         } catch (RequestException refusal) {
             throw refusal;
         } catch (IOException | RuntimeException damage) {
@@ -61,16 +72,14 @@ final class UntrustedAvro {
         }
     }
 
-    private void read(PushbackInputStream in, Consumer<InputFile> action) throws IOException {
+    private void read(PushbackInputStream in, RecordType type, Consumer<Object> action) throws IOException {
         BinaryDecoder decoder = DecoderFactory.get().directBinaryDecoder(in, null);
         Map<String, String> header = readHeader(in, decoder);
-        String schema = header.getOrDefault(DataFileConstants.SCHEMA, "");
+        RecordDecoder prepared = RecordDecoder.of(header.getOrDefault(DataFileConstants.SCHEMA, ""), type);
         String codec = header.getOrDefault(DataFileConstants.CODEC, DataFileConstants.NULL_CODEC);
-        AvroShape shape = new AvroShape(schema);
+        AvroShape shape = new AvroShape(prepared.schema());
         byte[] sync = in.readNBytes(DataFileConstants.SYNC_SIZE);
-        ByteArrayOutputStream piece = new ByteArrayOutputStream();
-        long pieceRecords = 0;
-        for (boolean more = hasMore(in); more; ) {
+        while (hasMore(in)) {
             long records = decoder.readLong();
             byte[] block = unpack(codec, drain(ByteStreams.limit(in, decoder.readLong())));
             if (records < 0 || !Arrays.equals(in.readNBytes(sync.length), sync)) {
@@ -78,15 +87,10 @@ final class UntrustedAvro {
             }
             byte[] checked = shape.checked(block, records);
             memory.take((long) COPIES * (checked.length - block.length));
-            piece.write(checked);
-            pieceRecords += records;
-            more = hasMore(in);
-            if (pieceRecords > 0 && (!more || piece.size() >= PIECE_BYTES)) {
-                action.accept(plainFile(schema, pieceRecords, piece));
-                memory.release((long) COPIES * piece.size());
-                piece = new ByteArrayOutputStream();
-                pieceRecords = 0;
+            if (records > 0) {
+                prepared.forEach(checked, records, action);
             }
+            memory.release((type.reusesRecords() ? COPIES : COPIES - 1L) * checked.length);
         }
     }
 
@@ -172,22 +176,5 @@ final class UntrustedAvro {
             in.unread(next);
         }
         return next >= 0;
-    }
-
-    private static InputFile plainFile(String schema, long records, ByteArrayOutputStream block) throws IOException {
-        byte[] sync = new byte[DataFileConstants.SYNC_SIZE];
-        ByteArrayOutputStream file = new ByteArrayOutputStream(block.size() + schema.length() + 100);
-        BinaryEncoder out = EncoderFactory.get().directBinaryEncoder(file, null);
-        out.writeFixed(DataFileConstants.MAGIC);
-        out.setItemCount(1);
-        out.writeString(DataFileConstants.SCHEMA);
-        out.writeString(schema);
-        out.writeMapEnd();
-        out.writeFixed(sync);
-        out.writeLong(records);
-        out.writeLong(block.size());
-        block.writeTo(file);
-        out.writeFixed(sync);
-        return new InMemoryInputFile("piece.avro", file.toByteArray());
     }
 }
