@@ -37,7 +37,7 @@ public final class IcebergService {
                 catalog.tables(), historyBytes, settings.get(IcebergSettings.LISTED_SNAPSHOTS), cacheBytes);
         TableListings listings = new TableListings(parts, histories, new Mappings(catalog.tables(), cacheBytes / 4));
         Renderings renderings = new Renderings(catalog, store);
-        ManifestLists lists = new ManifestLists(catalog, renderings, layouts, histories, cacheBytes);
+        ManifestLists lists = new ManifestLists(catalog, renderings, layouts, histories, nanos, cacheBytes);
         ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));
         RecentHolds holds = new RecentHolds(catalog.pins().holdDuration(), nanos, cacheBytes / 8);
         loader = new TableLoader(catalog, listings, lists, holds);

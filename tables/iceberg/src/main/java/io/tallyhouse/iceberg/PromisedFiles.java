@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg;
 
+import io.tallyhouse.iceberg.render.FileRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhouse.iceberg.avro.AvroOutput;
@@ -57,9 +58,7 @@ final class PromisedFiles implements RenderedObjects {
         try {
             return PromisedNames.parseList(path)
                     .map(name -> manifestList(table, name, ListReader.of(userAgent)))
-                    .or(() -> PromisedNames.parseTail(path)
-                            .flatMap(name ->
-                                    lists.tailManifest(table, hold(table, name).getDefinition(), path)))
+                    .or(() -> tableIfDerived(table, path).flatMap(now -> lists.derivedManifest(table, now.getDefinition(), path)))
                     .or(() -> stored(table, path).map(FoundObject::stored));
         } catch (RequestException failure) {
             if (IcebergRefusals.isGone(failure)) {
@@ -67,6 +66,16 @@ final class PromisedFiles implements RenderedObjects {
             }
             throw failure;
         }
+    }
+
+    /** A run belongs to many lists, and lasts by the hold that its reader took with one of them. */
+    private Optional<TableDescription> tableIfDerived(TableId table, String path) {
+        return PromisedNames.parseTail(path)
+                .map(name -> hold(table, name))
+                .or(() -> FileRange.ofRun(path).map(run -> holds.of(table)
+                        .filter(held -> held.getHead().getSnapshotId() >= run.list().snapshotId()
+                                && Definitions.edition(held.getDefinition()) >= run.list().edition())
+                        .orElseGet(() -> catalog.tables().describe(TableRef.byId(table)))));
     }
 
     private Optional<StoredObject> stored(TableId table, String path) {

@@ -38,14 +38,13 @@ class NanDeletesTest {
     void aDeleteByAFilterLeavesTheDeletesOfAFileThatStays(boolean removesData) {
         DataFile ofNan = file(Double.NaN);
         commit(Operation.APPEND, ofNan);
-        // An engine's own removal has the snapshot's manifests stored, so that the next append gets another.
-        DataFile gone = file(1.0);
-        commit(Operation.APPEND, gone);
+        // A snapshot that removes a file has its manifests stored, so the next such one puts its own file in another.
+DataFile gone = file(1.0);
+DataFile overwritten = file(1.0);
+commit(Operation.APPEND, gone, overwritten);
         lake.engine(table).newDelete().deleteFile(gone).commit();
         deleteFrom(ofNan);
-        if (removesData) {
-            commit(Operation.APPEND, file(9.0));
-        }
+        lake.commit(table, Operation.OVERWRITE, removesData ? List.of(file(9.0)) : List.of(), List.of(overwritten));
 
         lake.engine(table).newDelete().deleteFromRowFilter(ABOVE_FIVE).commit();
 

@@ -46,13 +46,13 @@ class RenderingCostTest {
     private final TableRef table = lake.create(Map.of());
 
     @Test
-    void aReadAfterSomeCommitsWritesOneManifestAndTheList() {
+    void aReadAfterManyCommitsWritesOneManifestAndTheList() {
         bulkLoad();
-        IntStream.range(0, 20).forEach(id -> lake.append(table, id));
+        IntStream.range(0, 260).forEach(id -> lake.append(table, id));
 
         List<StoredObject> written = writtenBy(() -> lake.newNode().loader().load(table));
 
-        assertThat(written).hasSize(2).allMatch(object -> object.size() < 10_000);
+        assertThat(written).hasSize(2).allMatch(object -> object.size() < 15_000);
         assertThat(writtenBy(() -> lake.newNode().loader().load(table))).isEmpty();
     }
 

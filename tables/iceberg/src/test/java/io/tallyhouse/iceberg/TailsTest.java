@@ -1,5 +1,7 @@
 package io.tallyhouse.iceberg;
 
+import java.nio.charset.StandardCharsets;
+import com.google.common.hash.Hashing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -34,12 +36,14 @@ import org.junit.jupiter.api.Test;
 
 /** A snapshot with a few files more than a stored list is rendered without the store, and alike on every node. */
 class TailsTest {
-    private final MemoryLake lake = new MemoryLake();
+    private static final int TOO_MANY_TO_DERIVE = 260;
+
+private final MemoryLake lake = new MemoryLake();
     private final TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", "3"));
 
     @Test
     void aLoadStoresNothingWhateverWasCommitted() {
-        appendMany(100);
+        appendMany(TOO_MANY_TO_DERIVE);
 
         lake.node.loader().load(table);
 
@@ -47,8 +51,8 @@ class TailsTest {
     }
 
     @Test
-    void oneSmallAppendInSeventeenIsStored() {
-        for (int id = 0; id < 34; id++) {
+    void smallAppendsStoreNothingAndShareRunsOfSeventeenFiles() {
+        for (int id = 0; id < 36; id++) {
             if (id % 2 == 0) {
                 lake.append(table, id);
             } else {
@@ -62,12 +66,70 @@ class TailsTest {
                     .doesNotHaveDuplicates();
         }
 
-        assertThat(lake.rendered(table)).as("two manifests and their lists").hasSize(4);
+        Table engine = lake.engine(table);
+        assertThat(lake.rendered(table)).isEmpty();
+        assertThat(engine.currentSnapshot().allManifests(engine.io()))
+                .extracting(ManifestFile::sequenceNumber)
+                .containsExactly(36L, 34L, 17L);
+    }
+
+    @Test
+    void aRunOutlivesItsSnapshotButNotTheLastThatListsIt() {
+        List<DataFile> bulk = appendMany(20);
+        List<String> run = renderedPaths(lake.engine(table)).subList(1, 2);
+        List<FoundObject> first = read(lake.node, run);
+        IntStream.range(0, 5).forEach(id -> lake.append(table, id));
+        assertThat(renderedPaths(lake.engine(table))).containsAll(run);
+
+        lake.collectAfter(MemoryLake.AGES, table);
+        assertThat(lake.engine(table).snapshot(1)).isNull();
+        assertThat(read(lake.newNode(), run)).isEqualTo(first);
+
+        lake.commit(table, Operation.DELETE, List.of(), List.of(bulk.getFirst()));
+        lake.engine(table).updateSchema().updateColumn("day", Types.LongType.get()).deleteColumn("name").commit();
+        IntStream.range(0, 5).forEach(id -> lake.commit(table, Operation.APPEND, List.of(), List.of()));
+        lake.collectAfter(Duration.ofHours(23), table);
+        assertThat(read(lake.node, run)).as("while a load holds it").isEqualTo(first);
+
+        lake.collectAfter(MemoryLake.AGES, table);
+        assertThat(lake.node.renderedObjects().resolve(table.id(), run.getFirst(), "")).isEmpty();
+    }
+
+    @Test
+    void aRunThatHasLostAFileIsNotListedAgain() {
+        List<DataFile> bulk = appendMany(20);
+        MemoryLake.paths(lake.engine(table).newScan());
+        lake.commit(table, Operation.DELETE, List.of(), List.of(bulk.getFirst()));
+        lake.append(table, 1);
+
+        assertThat(MemoryLake.paths(lake.engine(table).newScan())).hasSize(20).doesNotContain(bulk.getFirst().location());
+        assertThat(lake.rendered(table)).isEmpty();
+    }
+
+    /** If this fails, give the notes a new name, or those already in catalogs would list runs that no node can serve. */
+    @Test
+    void aRunAndItsNoteKeepTheirBytesForAsLongAsNotesKeepTheirName() {
+        appendMany(20);
+        MemoryLake.paths(lake.engine(table).newScan());
+
+        assertThat(lake.catalog.tables().latestRendering(table.id(), "list5", 1).orElseThrow().getView().getRunsList())
+                .extracting(run -> new String(run.toByteArray(), StandardCharsets.ISO_8859_1).replaceFirst("[0-9a-f]+-n0", ""))
+                .extracting(run -> Hashing.farmHashFingerprint64().hashUnencodedChars(run).toString())
+                .containsExactly("ed9cdcdf92416f99");
+    }
+
+    @Test
+    void aRunThatNoListHasNamedIsNotFound() {
+        appendMany(20);
+        for (String range : List.of("0-1-0-0", "5-1-0-0", "0-9-0-0", "0-1-7-0", "0-1-0-7")) {
+            String path = "rendered/run-" + range + "-1-1-n0-0123456789abcdef.avro";
+            assertThat(lake.node.renderedObjects().resolve(table.id(), path, "")).isEmpty();
+        }
     }
 
     @Test
     void everyNodeGivesTheSameBytesWhateverBecomesOfTheTable() {
-        List<DataFile> bulk = appendMany(20);
+        List<DataFile> bulk = appendMany(TOO_MANY_TO_DERIVE);
         MemoryLake.paths(lake.engine(table).newScan());
         DataFile early = lake.append(table, 1);
         DataFile late = lake.dataFile(table, 2);
@@ -103,7 +165,7 @@ class TailsTest {
 
     @Test
     void aTailKeepsItsBaseLongAfterThatHasExpired() {
-        appendMany(20);
+        appendMany(TOO_MANY_TO_DERIVE);
         MemoryLake.paths(lake.engine(table).newScan());
         IntStream.range(0, 5).forEach(id -> lake.append(table, id));
         List<String> paths = renderedPaths(lake.engine(table));
@@ -117,29 +179,31 @@ class TailsTest {
 
     @Test
     void aSnapshotThatLostAFileOfTheBaseHasNoTailOnIt() {
-        List<DataFile> bulk = appendMany(20);
+        List<DataFile> bulk = appendMany(TOO_MANY_TO_DERIVE);
         MemoryLake.paths(lake.engine(table).newScan());
         lake.commit(table, Operation.DELETE, List.of(), List.of(bulk.getFirst()));
         DataFile added = lake.append(table, 1);
 
         assertThat(MemoryLake.paths(lake.engine(table).newScan()))
-                .hasSize(20)
+                .hasSize(TOO_MANY_TO_DERIVE)
                 .contains(added.location())
                 .doesNotContain(bulk.getFirst().location());
     }
 
     @Test
-    void anEngineMayMergeATailIntoItsOwnManifest() {
+    void anEngineMayMergeATailAndARunIntoItsOwnManifest() {
         lake.engine(table)
                 .updateProperties()
                 .set(TableProperties.MANIFEST_MERGE_ENABLED, "true")
                 .set(TableProperties.MANIFEST_MIN_MERGE_COUNT, "2")
                 .commit();
-        lake.append(table, 0);
+        appendMany(20);
+MemoryLake.paths(lake.engine(table).newScan());
+lake.append(table, 0);
 
-        lake.newNode().committer().commit(table, appendRequest());
+lake.newNode().committer().commit(table, appendRequest());
 
-        assertThat(MemoryLake.paths(lake.engine(table).newScan())).hasSize(2);
+assertThat(MemoryLake.paths(lake.engine(table).newScan())).hasSize(22);
         assertThat(lake.engine(table).currentSnapshot().summary()).containsEntry("added-data-files", "1");
     }
 

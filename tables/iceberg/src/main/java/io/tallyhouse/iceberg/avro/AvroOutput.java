@@ -1,5 +1,7 @@
 package io.tallyhouse.iceberg.avro;
 
+import org.apache.avro.io.EncoderFactory;
+import com.google.protobuf.ByteString;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.ImmutableMap;
@@ -98,6 +100,23 @@ public final class AvroOutput {
                 .map(ManifestRows.listRows(snapshotId, sequenceNumber))
                 .forEachOrdered(list::add);
         list.close();
+    }
+
+    /** One record of a list, for {@link ManifestInput#listRecord}. */
+    public static ByteString listRecord(ManifestFile manifest) {
+        ByteString.Output bytes = ByteString.newOutput();
+        try {
+            LISTS.write(
+                    ManifestRows.listRows(manifest.snapshotId(), manifest.sequenceNumber()).apply(manifest),
+                    EncoderFactory.get().directBinaryEncoder(bytes, null));
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+        return bytes.toByteString();
+    }
+
+    static String listSchema() {
+        return LISTS.schema.toString();
     }
 
     public void add(Object record) {

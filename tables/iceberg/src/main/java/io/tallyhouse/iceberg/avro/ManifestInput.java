@@ -1,5 +1,10 @@
 package io.tallyhouse.iceberg.avro;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import org.apache.avro.io.DatumReader;
 import org.apache.iceberg.ManifestContent;
@@ -31,7 +36,9 @@ public final class ManifestInput {
         }
     }
 
-    private final UntrustedAvro avro;
+    private static final RecordDecoder OWN_LISTS = RecordDecoder.of(AvroOutput.listSchema(), new ListRecords());
+
+private final UntrustedAvro avro;
 
     public ManifestInput(UntrustedAvro.Memory memory) {
         avro = new UntrustedAvro(memory);
@@ -46,6 +53,16 @@ public final class ManifestInput {
             @Override
             public void release(long bytes) {}
         });
+    }
+
+    public static ManifestFile listRecord(ByteString record) {
+        List<Object> read = new ArrayList<>(1);
+        try {
+            OWN_LISTS.forEach(record.toByteArray(), 1, read::add);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+        return (ManifestFile) read.getFirst();
     }
 
     public void forEachManifest(InputFile list, Consumer<ManifestFile> action) {

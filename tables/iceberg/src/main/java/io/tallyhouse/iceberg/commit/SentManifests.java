@@ -110,7 +110,7 @@ final class SentManifests {
 
     private InputFile open(String location) {
         StoreInputFile file = io.newInputFile(location);
-        Optional<ByteString> unstored = rendered.tailManifest(
+        Optional<ByteString> unstored = rendered.derivedManifest(
                         head.table(),
                         head.definition(),
                         location.substring(TablePaths.uri(head.table(), "").length()))

@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.compat;
 
+import java.util.function.Function;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.iceberg.avro.ManifestInput;
@@ -33,8 +34,10 @@ import org.apache.iceberg.io.InputFile;
  * Spark 4.1 with Iceberg 1.12 deletes a whole null partition of {@code a} for {@code a <> 7}. So a guarded list is served with
  * each manifest of null partitions under one of the {@link VoidSpecs}, in which the same values say nothing about the rows.
  * Only the list says so: the manifests, and the list that later ones build on, keep the true spec.
+ *
+ * @param unstored finds a manifest by its path, unless it is in the store
  */
-public record NullPartitionLists(ObjectStore store, TableId table, TableLayout layout) {
+public record NullPartitionLists(ObjectStore store, TableId table, TableLayout layout, Function<String, Optional<FoundObject>> unstored) {
     /**
      * Ends the name under which a relisted manifest is served. A job that planned under a void spec does not check for deletes
      * under the true one. So if the manifest has gone back to its true spec, the job must not find it by name, and then fails.
@@ -83,7 +86,7 @@ public record NullPartitionLists(ObjectStore store, TableId table, TableLayout l
             PartitionSpec spec = layout.spec(group.specId());
             long nulls = group.nullFields() & realFields(spec);
             BooleanSupplier hasEqualityDeletes =
-                    () -> manifests.stream().anyMatch(manifest -> hasEqualityDeletes(list, manifest, spec));
+                    () -> manifests.stream().anyMatch(manifest -> hasEqualityDeletes(manifest, spec));
             if (canRelist(spec, nulls, hasEqualityDeletes)) {
                 int voidId = VoidSpecs.id(spec.specId(), (int) nulls);
                 manifests.forEach(manifest ->
@@ -96,11 +99,11 @@ public record NullPartitionLists(ObjectStore store, TableId table, TableLayout l
                         Lists.transform(list.manifests(), manifest -> moved.getOrDefault(manifest.path(), manifest)));
     }
 
-    private boolean hasEqualityDeletes(ManifestList list, ManifestFile manifest, PartitionSpec spec) {
+    private boolean hasEqualityDeletes( ManifestFile manifest, PartitionSpec spec) {
         if (manifest.content() == ManifestContent.DATA) {
             return false;
         }
-        InputFile content = list.tailManifest(
+        InputFile content = unstored.apply(
                         manifest.path().substring(TablePaths.uri(table, "").length()))
                 .map(FoundObject::bytes)
                 .<InputFile>map(bytes -> new InMemoryInputFile(manifest.path(), bytes.toByteArray()))

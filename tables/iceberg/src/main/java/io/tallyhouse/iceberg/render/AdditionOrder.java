@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * It is that of the commit, which takes a new manifest wherever the shelf changes. After many such cuts the rest go by shelf.
  */
 final class AdditionOrder {
-    /** Changing this moves streams' positions. It is above the files of a tail. */
+    /** Changing this moves streams' positions. It is above the manifests of any tail or runs. */
     private static final int MAX_CUTS = 128;
 
     private @Nullable Shelf shelf;

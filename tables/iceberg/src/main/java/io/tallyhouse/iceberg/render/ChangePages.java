@@ -51,14 +51,17 @@ final class ChangePages implements AutoCloseable {
         });
     }
 
-    /** In the order in which the table gained the files. Stops, and returns false, if the visitor does. */
+    /**
+     * In the order in which the table gained the files. Of those added, it passes only the ones that the last snapshot still has.
+     * Stops, and returns false, if the visitor does.
+     */
     boolean visit(
             ChangeScan.Direction direction, long afterSnapshot, long throughSnapshot, Predicate<FileEntry> visitor) {
         ChangeScan.Builder scan = ChangeScan.newBuilder()
                 .setDirection(direction)
                 .setAfterSnapshot(afterSnapshot)
                 .setThroughSnapshot(throughSnapshot)
-                .setLimit(PAGE_FILES);
+                .setOnlyLive(direction == ChangeScan.Direction.ADDED).setLimit(PAGE_FILES);
         do {
             FilePage page = page(() -> tables.changes(table, scan.build()));
             if (!page.getFilesList().stream().allMatch(visitor)) {

@@ -24,11 +24,11 @@ public record ManifestList(
     private static final Pattern NULL_FIELDS = Pattern.compile("-n([0-9a-f]+)-[^/]*$");
 
     /**
-     * The files that the snapshot has beyond those of a stored list.
+     * The files that the snapshot has beyond those of its base.
      *
      * @param manifests by path in the table's location
      */
-    record Tail(Optional<ManifestList> base, int files, long entryBytes, Map<String, FoundObject> manifests) {}
+    record Tail(TailBase base, int files, long entryBytes, Map<String, FoundObject> manifests) {}
 
     public Optional<FoundObject> tailManifest(String path) {
         return Optional.ofNullable(tail).map(found -> found.manifests().get(path));
@@ -43,9 +43,9 @@ public record ManifestList(
         return Long.parseUnsignedLong(name.group(1), 16);
     }
 
-    /** Itself, or the list that its tail continues. */
-    Optional<ManifestList> stored() {
-        return tail == null ? Optional.of(this) : tail.base();
+    /** Itself, or what its tail continues. */
+    TailBase base() {
+        return tail == null ? new TailBase(Optional.of(this), List.of()) : tail.base();
     }
 
     long liveFiles() {

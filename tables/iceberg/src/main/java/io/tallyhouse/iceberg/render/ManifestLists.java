@@ -1,5 +1,7 @@
 package io.tallyhouse.iceberg.render;
 
+import io.tallyhouse.model.catalog.Definitions;
+import java.util.function.LongSupplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -45,7 +47,8 @@ import org.apache.iceberg.ManifestFile;
 public final class ManifestLists {
     /**
      * Until a table is rebuilt or has a column widened. Lists noted under earlier names may show bounds that mislead engines,
-     * have null partitions among others, or have a snapshot's files in another order.
+     * have null partitions among others, or have a snapshot's files in another order. A note has the hashes of its runs, so any
+     * change to a manifest's bytes needs a new name.
      */
     public static final String FIRST_NOTE_NAME = "list5";
 
@@ -77,18 +80,18 @@ public final class ManifestLists {
     private final LargeWork largeRenderings = new LargeWork(LARGE_RENDERINGS);
 
     public ManifestLists(
-            Catalog catalog, Renderings renderings, Layouts layouts, Histories histories, long cacheBytes) {
+            Catalog catalog, Renderings renderings, Layouts layouts, Histories histories, LongSupplier nanos, long cacheBytes) {
         this.catalog = catalog;
         this.renderings = renderings;
         this.layouts = layouts;
         this.histories = histories;
-        this.tails = new TailManifests(catalog.tables(), layouts);
+        this.tails = new TailManifests(new DerivedManifests(catalog.tables(), layouts), nanos, cacheBytes / 4);
         this.cache = Caffeine.newBuilder()
-                .maximumWeight(cacheBytes - cacheBytes / 4)
+                .maximumWeight(5 * cacheBytes / 8)
                 .weigher((Series.Key _, ManifestList list) -> list.weightBytes())
                 .build();
         this.served = Caffeine.newBuilder()
-                .maximumWeight(cacheBytes / 4)
+                .maximumWeight(cacheBytes / 8)
                 .weigher((StoredObject _, FoundObject file) ->
                         Ints.saturatedCast(file.object().size()))
                 .build();
@@ -119,8 +122,15 @@ public final class ManifestLists {
         }
     }
 
-    /** Empty unless the path names a manifest of a tail. */
-    public Optional<FoundObject> tailManifest(TableId table, Definition definition, String path) {
+    /** Empty unless the path names a manifest of a tail, or a run. */
+    public Optional<FoundObject> derivedManifest(TableId table, Definition definition, String path) {
+        return FileRange.ofRun(path)
+                .filter(range -> range.list().edition() <= Definitions.edition(definition))
+                .flatMap(range -> tails.run(new Series(table, definition, range.list().edition(), range.list().isGuarded()), range, path))
+                .or(() -> tailManifest(table, definition, path));
+    }
+
+    private Optional<FoundObject> tailManifest(TableId table, Definition definition, String path) {
         return PromisedNames.parseTail(path).flatMap(name -> {
             Series series = new Series(table, definition, name.edition(), name.isGuarded());
             return cached(series, name.snapshotId())
@@ -144,8 +154,7 @@ public final class ManifestLists {
                 ? served.getIfPresent(list.file().object())
                 : list.file();
         if (file == null) {
-            file = new NullPartitionLists(renderings.store(), table, layouts.of(table, series.definition()))
-                    .relisted(list)
+            file = new NullPartitionLists(renderings.store(), table, layouts.of(table, series.definition()), path -> list.tailManifest(path).or(() -> derivedManifest(table, series.definition(), path))).relisted(list)
                     .map(manifests -> TailManifests.list(
                             series, histories.snapshot(table, series.definition(), name.snapshotId()), manifests))
                     .orElse(list.file());
@@ -205,8 +214,7 @@ public final class ManifestLists {
                 .flatMap(note -> tails.formerManifest(
                         series,
                         histories.snapshot(series.table(), series.definition(), snapshotId),
-                        tails.read(series, note),
-                        path));
+                        note, path));
     }
 
     private void anchor(Series series, long snapshotId) {
@@ -252,7 +260,7 @@ public final class ManifestLists {
             return stored.orElseThrow();
         }
         ListedSnapshot snapshot = histories.snapshot(series.table(), series.definition(), note.getSnapshotId());
-        return remember(series, tails.render(series, snapshot, stored, tails.read(series, note)));
+        return remember(series, tails.open(series, snapshot, TailBase.noted(series.table(), stored, note), note));
     }
 
     /** The note's own list, or that which its tail continues. */
@@ -279,25 +287,20 @@ public final class ManifestLists {
     private ManifestList renderFrom(Series series, long snapshotId, Optional<Rendering> latest) {
         Snapshot snapshot = catalog.tables().snapshot(TableRef.byId(series.table()), snapshotId);
         try {
-            return render(series, snapshot, latest.flatMap(note -> stored(series, note)));
+            return render(series, snapshot, latest.map(note -> TailBase.noted(series.table(), stored(series, note), note)).orElse(TailBase.NONE));
         } catch (RequestException failure) {
             boolean baseWentAway = IcebergRefusals.isGone(failure) || failure.failure() == Failure.CONFLICT;
             if (latest.isEmpty() || !baseWentAway) {
                 throw failure;
             }
-            return render(series, snapshot, Optional.empty());
+            return render(series, snapshot, TailBase.NONE);
         }
     }
 
     /** Of two nodes that render at once, the first to be noted wins. */
-    private ManifestList render(Series series, Snapshot snapshot, Optional<ManifestList> base) {
+    private ManifestList render(Series series, Snapshot snapshot, TailBase base) {
         try (ChangePages changes = new ChangePages(catalog.tables(), series.table(), largeRenderings)) {
-            DraftList draft = tails.find(series, snapshot, base)
-                    .map(tail -> new DraftList(
-                            tails.render(
-                                    series, ListedSnapshot.of(series.table(), snapshot, series.edition()), base, tail),
-                            TailManifests.note(series, snapshot.getId(), base, tail.size())))
-                    .orElseGet(() -> store(series, snapshot, base, changes));
+DraftList draft = tails.draft(series, snapshot, base).orElseGet(() -> store(series, snapshot, base.stored(), changes));
             Rendering winner = changes.step(() -> catalog.commits().recordRendering(series.table(), draft.note()));
             return winner.equals(draft.note().getRendering()) ? remember(series, draft.list()) : open(series, winner);
         }

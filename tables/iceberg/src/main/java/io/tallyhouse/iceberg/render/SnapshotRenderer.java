@@ -215,15 +215,13 @@ final class SnapshotRenderer {
         AdditionOrder order = new AdditionOrder();
         int carriedOver = manifests.size();
         changes.forEach(ChangeScan.Direction.ADDED, baseId, snapshot.getId(), entry -> {
-            if (isLive(entry, snapshot.getId())) {
-                if (AdditionOrder.concerns(entry, snapshot.getId())) {
+            if (AdditionOrder.concerns(entry, snapshot.getId())) {
                     if (order.cutsBefore(entry) || (!reachedOwnFiles && mustSeparateOwnFiles())) {
                         finishOpen();
                     }
                     reachedOwnFiles = true;
                 }
                 openFor(entry).live(entry, snapshot.getId());
-            }
         });
         finishOpen();
         // The whole list is reversed later.
@@ -235,10 +233,6 @@ final class SnapshotRenderer {
     /** Any two files may turn out to need two manifests. */
     private boolean mustSeparateOwnFiles() {
         return AdditionsFirst.mustSeparate(open.keySet(), snapshot.getAdded().getDataFiles() > 1);
-    }
-
-    static boolean isLive(FileEntry added, long snapshotId) {
-        return added.getRemovedSnapshot() == 0 || added.getRemovedSnapshot() > snapshotId;
     }
 
     static boolean removesFiles(Snapshot snapshot) {

@@ -1,5 +1,11 @@
 package io.tallyhouse.iceberg.render;
 
+import java.util.stream.Stream;
+import java.util.function.LongSupplier;
+import java.time.Duration;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
+import io.tallyhouse.iceberg.render.DerivedManifests.Derived;
 import io.tallyhouse.iceberg.avro.AvroOutput;
 import io.tallyhouse.iceberg.avro.AvroOutput.Packing;
 import io.tallyhouse.iceberg.metadata.Layouts;
@@ -33,174 +39,82 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 
 /**
- * Renders a snapshot that has only a few files more than a stored list, and stores nothing. The catalog notes which list
- * that is. From the note and the files' rows, every node makes the same bytes for as long as the snapshot can be read, so
- * nothing that may change goes into them: not even the table's present schema. See journal/design/rendering.md.
+ * Renders a snapshot that has not many files more than a stored list, or than none, and stores nothing. Its newest few files are
+ * its tail, which each list encodes for itself. A tail that grows too long becomes a run, which later lists name without reading
+ * or encoding it. The catalog notes the stored list and the runs. See journal/design/rendering.md.
  */
-record TailManifests(Tables tables, Layouts layouts) {
-    /** Each snapshot encodes its whole tail, and the one that overflows it pays for two puts. */
+final class TailManifests {
     private static final int MAX_FILES = 16;
-
     private static final int MAX_ENTRY_BYTES = 128 << 10;
+    private static final int MAX_RUN_ENTRY_BYTES = 512 << 10;
+    /** Each takes about 100 bytes in every later note. */
+    private static final int MAX_RUNS = 8;
+    /** Only the catalog knows whether a run's files are still kept. */
+    private static final Duration RUN_CACHE_TIME = Duration.ofMinutes(1);
 
-    /** Files that have come and gone since the base are read too. */
-    private static final int MAX_ROWS_READ = 4 * MAX_FILES;
+    private final DerivedManifests derived;
+    private final Cache<String, FoundObject> runsByKey;
 
-    private record Unstored(ManifestFile written, FoundObject file) {
-        String path() {
-            return TablePaths.pathOfKey(file.object().key());
-        }
+    TailManifests(DerivedManifests derived, LongSupplier nanos, long cacheBytes) {
+        this.derived = derived;
+        this.runsByKey = Caffeine.newBuilder()
+                .ticker(nanos::getAsLong)
+                .expireAfterWrite(RUN_CACHE_TIME)
+                .maximumWeight(cacheBytes)
+                .weigher((String _, FoundObject run) -> Math.toIntExact(run.object().size()))
+                .build();
     }
 
-    /** The snapshot's tail, if it can have one on this base. */
-    Optional<List<FileEntry>> find(Series series, Snapshot snapshot, Optional<ManifestList> base) {
-        long files = snapshot.getTotals().getDataFiles()
-                + snapshot.getTotals().getDeleteFiles()
-                - base.map(ManifestList::liveFiles).orElse(0L);
-        if (files < 0
-                || files > MAX_FILES
-                || SnapshotRenderer.removesFiles(snapshot)
-                || Lineage.changesDeletesUnseen(snapshot)
-                || !canContinue(series, snapshot.getSchemaId(), base)) {
+    /** Empty if the snapshot's list must be stored. */
+    Optional<DraftList> draft(Series series, Snapshot snapshot, TailBase earlier) {
+        if (SnapshotRenderer.removesFiles(snapshot) || Lineage.changesDeletesUnseen(snapshot)) {
             return Optional.empty();
         }
-        FilePage page = tables.changes(
-                series.table(),
-                additions(idOf(base), snapshot.getId()).setLimit(MAX_ROWS_READ).build());
-        List<FileEntry> tail = live(page, snapshot.getId());
-        // The counts agree only if the snapshot has every file of the base.
-        return page.getNextPageToken().isEmpty() && tail.size() == files && fits(series, tail, 0, 0)
-                ? Optional.of(tail)
-                : Optional.empty();
+        return earlier.fallbacks()
+                .filter(base -> canContinue(series, snapshot.getSchemaId(), base))
+                .flatMap(base -> draftOn(series, snapshot, base).stream())
+                .findFirst();
     }
 
     /** The note for an append that will land on this parent, if it leaves the tail small. */
     Optional<RenderingDraft> noteAhead(
             Series series, Optional<ManifestList> parent, SnapshotDraft append, long snapshotId) {
         Optional<ManifestList.Tail> before = parent.map(ManifestList::tail);
-        int files = before.map(ManifestList.Tail::files).orElse(0);
-        long bytes = before.map(ManifestList.Tail::entryBytes).orElse(0L);
-        Optional<ManifestList> base = parent.flatMap(ManifestList::stored);
+        int files = before.map(ManifestList.Tail::files).orElse(0) + append.getAddCount();
+        long bytes = before.map(ManifestList.Tail::entryBytes).orElse(0L) + bytes(append.getAddList());
+        TailBase base = parent.map(ManifestList::base).orElse(TailBase.NONE);
         int schemaId = append.hasSchemaId()
                 ? append.getSchemaId()
                 : series.definition().getCurrentSchemaId();
-        boolean hasLostSpec = parent.stream()
-                .flatMap(list -> list.manifests().stream())
-                .anyMatch(manifest -> hasLostSource(series, manifest.partitionSpecId()));
-        return canContinue(series, schemaId, base) && !hasLostSpec && fits(series, append.getAddList(), files, bytes)
-                ? Optional.of(note(series, snapshotId, base, files + append.getAddCount()))
+        boolean hasLostSpec = hasLostSource(series, append.getAddList())
+                || parent.stream()
+                        .flatMap(list -> list.manifests().stream())
+                        .anyMatch(manifest -> hasLostSource(series, manifest.partitionSpecId()));
+        return canContinue(series, schemaId, base) && !hasLostSpec && fitsTail(files, bytes)
+                ? Optional.of(base.note(series, snapshotId, files))
                 : Optional.empty();
     }
 
-    /** The note keeps the base's objects from the collector for as long as the snapshot can be read. */
-    static RenderingDraft note(Series series, long snapshotId, Optional<ManifestList> base, int files) {
-        RenderingDraft.Builder draft = RenderingDraft.newBuilder();
-        RenderingView.Builder view = RenderingView.newBuilder();
-        base.ifPresent(list -> {
-            StoredObject object = list.file().object();
-            view.mergeFrom(Renderings.view(object));
-            draft.addReusedPaths(TablePaths.pathOfKey(object.key()));
-            list.manifests().forEach(manifest -> draft.addReusedPaths(RenderedManifest.path(series.table(), manifest)));
-        });
-        return draft.setRendering(Rendering.newBuilder()
-                        .setSnapshotId(snapshotId)
-                        .setName(series.noteName())
-                        .setView(view.setTailAfter(idOf(base)).setTailFiles(files)))
-                .build();
+    /** The list that a note describes. */
+    ManifestList open(Series series, ListedSnapshot snapshot, TailBase base, Rendering note) {
+        return render(series, snapshot, base, tail(series, base.snapshotId(), note));
     }
 
-    /** The files of a tail that has been noted. */
-    List<FileEntry> read(Series series, Rendering note) {
-        ChangeScan.Builder scan =
-                additions(note.getView().getTailAfter(), note.getSnapshotId()).setLimit(MAX_ROWS_READ);
-        List<FileEntry> tail = new ArrayList<>();
-        do {
-            FilePage page = tables.changes(series.table(), scan.build());
-            tail.addAll(live(page, note.getSnapshotId()));
-            scan.setPageToken(page.getNextPageToken());
-        } while (!scan.getPageToken().isEmpty());
-        if (tail.size() != note.getView().getTailFiles()) {
-            throw Failure.EXPIRED.because("snapshot " + note.getSnapshotId() + " expired while it was being rendered");
-        }
-        return tail;
+    /** The name has a hash of the bytes, so a run is not found once any of its files has been collected. */
+    Optional<FoundObject> run(Series series, FileRange range, String path) {
+        return Optional.ofNullable(runsByKey.getIfPresent(TablePaths.key(series.table(), path)))
+                .or(() -> Stream.of(derived.files(series.table(), range.afterId(), range.snapshotId(), DerivedManifests.MAX_FILES))
+                        .filter(files -> fitsRuns(files, range, MAX_RUNS))
+                        .flatMap(files -> encodeRuns(series, range, files).stream())
+                        .filter(run -> run.path().equals(path))
+                        .map(Derived::file)
+                        .findFirst());
     }
 
-    ManifestList render(Series series, ListedSnapshot snapshot, Optional<ManifestList> base, List<FileEntry> tail) {
-        Rendition rendition = rendition(series, snapshot, tail);
-        List<ManifestFile> manifests = new ArrayList<>();
-        Map<String, FoundObject> unstored = new HashMap<>();
-        byManifest(tail, snapshot.id()).forEach(entries -> {
-            Unstored manifest = manifest(series, snapshot, rendition, entries);
-            manifests.add(CoreInternals.movedTo(manifest.written(), TablePaths.uri(series.table(), manifest.path())));
-            unstored.put(manifest.path(), manifest.file());
-        });
-        base.ifPresent(list -> manifests.addAll(list.manifests()));
-        List<ManifestFile> listed = AdditionsFirst.sorted(manifests, snapshot.id());
-        return new ManifestList(
-                snapshot.id(),
-                list(series, snapshot, listed),
-                listed,
-                new ManifestList.Tail(base, tail.size(), bytes(tail), unstored));
-    }
-
-    /**
-     * A manifest of a tail that release 0.2.0 listed, with one for each shelf. The path has a hash of its bytes, so one that
-     * would mislead an engine, by its statistics or by a null partition among others, is not found.
-     */
-    Optional<FoundObject> formerManifest(Series series, ListedSnapshot snapshot, List<FileEntry> tail, String path) {
-        Rendition rendition = rendition(series, snapshot, tail).former();
-        return tail.stream().collect(Collectors.groupingBy(Shelf::of)).values().stream()
-                .map(entries -> manifest(series, snapshot, rendition, entries))
-                .filter(manifest -> manifest.path().equals(path))
-                .map(Unstored::file)
-                .findFirst();
-    }
-
-    private Rendition rendition(Series series, ListedSnapshot snapshot, List<FileEntry> tail) {
-        TableLayout layout = layouts.asOf(
-                series.table(),
-                series.definition(),
-                snapshot.schemaId(),
-                tail.stream().map(FileEntry::getSpecId).collect(Collectors.toSet()));
-        return new Rendition(series, layout, layout.schema());
-    }
-
-    private static Unstored manifest(
-            Series series, ListedSnapshot snapshot, Rendition rendition, List<FileEntry> entries) {
-        InMemoryOutputFile output = new InMemoryOutputFile("tail.avro");
-        Shelf shelf = Shelf.of(entries.getFirst());
-        OpenManifest<?> open = OpenManifest.of(shelf, rendition, output, snapshot.shownId(), Packing.REPEATABLE);
-        entries.forEach(entry -> open.live(entry, snapshot.id()));
-        ManifestFile written = open.finish(snapshot.id());
-        FoundObject file = UnstoredObjects.of(
-                output,
-                snapshot.timestampMs(),
-                hash -> TablePaths.key(
-                        series.table(), series.listName(snapshot.id()).tail(shelf.namePart(), hash)));
-        return new Unstored(written, file);
-    }
-
-    private static Collection<List<FileEntry>> byManifest(List<FileEntry> tail, long snapshotId) {
-        Predicate<FileEntry> isOlder = entry -> entry.getAddedSnapshot() != snapshotId;
-        AdditionOrder order = new AdditionOrder();
-        Map<Position, Integer> cutsBefore = new HashMap<>();
-        int cuts = 0;
-        for (FileEntry entry : tail) {
-            if (AdditionOrder.concerns(entry, snapshotId)) {
-                cuts += order.cutsBefore(entry) ? 1 : 0;
-                cutsBefore.put(Position.of(entry), cuts);
-            }
-        }
-        boolean separate = AdditionsFirst.mustSeparate(
-                tail.stream().filter(isOlder).map(Shelf::of).toList(), cuts > 0);
-        return tail.stream()
-                .collect(Collectors.groupingBy(
-                        entry -> Map.entry(
-                                Shelf.of(entry),
-                                separate && isOlder.test(entry) ? -1 : cutsBefore.getOrDefault(Position.of(entry), 0)),
-                        LinkedHashMap::new,
-                        Collectors.toList()))
-                .values();
+    /** @param note one of release 0.2.0 */
+    Optional<FoundObject> formerManifest(Series series, ListedSnapshot snapshot, Rendering note, String path) {
+        long afterId = note.getView().getTailAfter();
+return derived.former(series, new FileRange(series, afterId, snapshot), tail(series, afterId, note), path);
     }
 
     static FoundObject list(Series series, ListedSnapshot snapshot, List<ManifestFile> manifests) {
@@ -214,22 +128,91 @@ record TailManifests(Tables tables, Layouts layouts) {
                         series.table(), series.listName(snapshot.id()).path()));
     }
 
+    private Optional<DraftList> draftOn(Series series, Snapshot snapshot, TailBase base) {
+        long missing = snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles() - base.liveFiles();
+        if (missing < 0 || missing > DerivedManifests.MAX_FILES) {
+            return Optional.empty();
+        }
+        List<FileEntry> files = derived.files(series.table(), base.snapshotId(), snapshot.getId(), (int) missing);
+        // The counts agree only if the snapshot has every file of the base.
+        if (files.size() != missing || hasLostSource(series, files)) {
+            return Optional.empty();
+        }
+        ListedSnapshot listed = ListedSnapshot.of(series.table(), snapshot, series.edition());
+        if (fitsTail(files.size(), bytes(files))) {
+            return Optional.of(withNote(series, listed, base, files));
+        }
+        FileRange range = new FileRange(series, base.snapshotId(), listed);
+        if (!fitsRuns(files, range, MAX_RUNS - base.runs().size())) {
+            return Optional.empty();
+        }
+        TailBase longer = base.withNewer(encodeRuns(series, range, files).stream().map(Derived::listed).toList());
+        return Optional.of(withNote(series, listed, longer, List.of()));
+    }
+
+    private DraftList withNote(Series series, ListedSnapshot snapshot, TailBase base, List<FileEntry> tail) {
+        return new DraftList(render(series, snapshot, base, tail), base.note(series, snapshot.id(), tail.size()));
+    }
+
+    private List<Derived> encodeRuns(Series series, FileRange range, List<FileEntry> files) {
+        List<Derived> runs = derived.encode(series, range, files, range::runPath);
+        runs.forEach(run -> runsByKey.put(run.file().object().key(), run.file()));
+        return runs;
+    }
+
+    private List<FileEntry> tail(Series series, long afterId, Rendering note) {
+        int count = note.getView().getTailFiles();
+        List<FileEntry> tail = count == 0 ? List.of() : derived.files(series.table(), afterId, note.getSnapshotId(), count);
+        if (tail.size() != count) {
+            throw Failure.EXPIRED.because("snapshot " + note.getSnapshotId() + " expired while it was being rendered");
+        }
+        return tail;
+    }
+
+    private ManifestList render(Series series, ListedSnapshot snapshot, TailBase base, List<FileEntry> tail) {
+        FileRange range = new FileRange(series, base.snapshotId(), snapshot);
+        List<ManifestFile> manifests = new ArrayList<>();
+        Map<String, FoundObject> unstored = new HashMap<>();
+        for (Derived manifest : derived.encode(series, range, tail, range.list()::tail)) {
+            manifests.add(manifest.listed());
+            unstored.put(manifest.path(), manifest.file());
+        }
+        manifests.addAll(base.manifests());
+        List<ManifestFile> listed = AdditionsFirst.sorted(manifests, snapshot.id());
+        return new ManifestList(
+                snapshot.id(),
+                list(series, snapshot, listed),
+                listed,
+                new ManifestList.Tail(base, tail.size(), bytes(tail), unstored));
+    }
+
     /**
-     * A tail is shown in its snapshot's schema, which must be the present one. A base that lists removed files is not kept
-     * alive, since its ranges may show a value that has been erased.
+     * A tail is shown in its snapshot's schema, which must be the present one. So must that of the runs, since nothing else may
+     * keep it. A base that lists removed files is not kept alive, since its ranges may show a value that has been erased.
      */
-    private static boolean canContinue(Series series, int schemaId, Optional<ManifestList> base) {
+    private static boolean canContinue(Series series, int schemaId, TailBase base) {
         return schemaId == series.definition().getCurrentSchemaId()
-                && base.stream()
+                && base.runs().stream()
+                        .map(run -> FileRange.ofRun(RenderedManifest.path(series.table(), run)).orElseThrow())
+                        .allMatch(range -> range.schemaId() == schemaId)
+                && base.stored().stream()
                         .allMatch(list -> Rendition.hasPresentTypes(list)
                                 && list.manifests().stream()
                                         .allMatch(manifest -> RenderedManifest.liveFiles(manifest) > 0));
     }
 
-    private static boolean fits(Series series, List<FileEntry> more, int files, long bytes) {
-        return files + more.size() <= MAX_FILES
-                && bytes + bytes(more) <= MAX_ENTRY_BYTES
-                && more.stream().noneMatch(entry -> hasLostSource(series, entry.getSpecId()));
+    private static boolean fitsTail(int files, long bytes) {
+        return files <= MAX_FILES && bytes <= MAX_ENTRY_BYTES;
+    }
+
+    private static boolean fitsRuns(List<FileEntry> files, FileRange range, int mostRuns) {
+        return files.size() <= DerivedManifests.MAX_FILES
+                && bytes(files) <= MAX_RUN_ENTRY_BYTES
+                && DerivedManifests.byManifest(files, range.snapshotId()).size() <= mostRuns;
+    }
+
+    private static boolean hasLostSource(Series series, List<FileEntry> files) {
+        return files.stream().anyMatch(entry -> hasLostSource(series, entry.getSpecId()));
     }
 
     /** Such a spec takes its types from another schema than the snapshot's. */
@@ -237,24 +220,7 @@ record TailManifests(Tables tables, Layouts layouts) {
         return series.definition().getView().containsSpecSchemaIds(specId);
     }
 
-    private static ChangeScan.Builder additions(long afterSnapshot, long throughSnapshot) {
-        return ChangeScan.newBuilder()
-                .setDirection(ChangeScan.Direction.ADDED)
-                .setAfterSnapshot(afterSnapshot)
-                .setThroughSnapshot(throughSnapshot);
-    }
-
-    private static List<FileEntry> live(FilePage page, long snapshotId) {
-        return page.getFilesList().stream()
-                .filter(entry -> SnapshotRenderer.isLive(entry, snapshotId))
-                .toList();
-    }
-
     private static long bytes(List<FileEntry> entries) {
         return entries.stream().mapToLong(FileEntry::getSerializedSize).sum();
-    }
-
-    private static long idOf(Optional<ManifestList> base) {
-        return base.map(ManifestList::snapshotId).orElse(0L);
     }
 }
