@@ -37,7 +37,7 @@ public final class PageBudget {
         return item;
     }
 
-    void take(int itemBytes) {
+    public void take(int itemBytes) {
         items--;
         bytes -= itemBytes;
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.retention;
 
+import io.tallyhouse.catalog.table.StoredMessages;
 import static io.tallyhouse.catalog.table.ShardClient.command;
 import static io.tallyhouse.catalog.table.ShardClient.query;
 import static io.tallyhouse.catalog.table.ShardClient.target;
@@ -119,7 +120,7 @@ public record ShardPins(ShardClient shards, Duration longestLife, Duration holdD
         return new Loaded(
                 held,
                 news.getPartsList(),
-                news.getSnapshotsList(),
+                StoredMessages.snapshots(news),
                 news.hasRendering() ? Optional.of(news.getRendering()) : Optional.empty());
     }
 

@@ -10,7 +10,8 @@ import java.util.Optional;
 
 /** What a node that loads a table for an engine would ask for next, given what it knows. */
 final class LoadDelta {
-    private static final int MAX_SNAPSHOTS = 1000;
+    /** A busy table retains 1,000, and expiry runs a little behind. */
+private static final int MAX_SNAPSHOTS = 1200;
 
     private LoadDelta() {}
 

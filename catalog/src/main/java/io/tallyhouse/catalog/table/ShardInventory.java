@@ -40,8 +40,7 @@ public record ShardInventory(ShardClient shards) implements Inventory {
 
     @Override
     public List<Snapshot> heldSnapshots(TableId table, long belowId, int limit) {
-        return shards.read(query(target(table)).setHeldSnapshots(page(limit).setFrom(belowId)))
-                .getSnapshotsList();
+        return StoredMessages.snapshots(shards.read(query(target(table)).setHeldSnapshots(page(limit).setFrom(belowId))));
     }
 
     @Override

@@ -130,21 +130,17 @@ final class ShardTables implements Tables {
 
     @Override
     public List<Snapshot> snapshots(TableRef table, long afterId, int limit) {
-        return shards.read(query(target(table))
-                        .setSnapshots(
-                                TableQuery.Page.newBuilder().setFrom(afterId).setLimit(limit)))
-                .getSnapshotsList();
+        return StoredMessages.snapshots(shards.read(query(target(table)).setSnapshots(TableQuery.Page.newBuilder().setFrom(afterId).setLimit(limit))));
     }
 
     @Override
     public Snapshot snapshot(TableRef table, long snapshotId) {
-        return shards.read(query(target(table)).setSnapshot(snapshotId)).getSnapshots(0);
+        return StoredMessages.snapshots(shards.read(query(target(table)).setSnapshot(snapshotId))).getFirst();
     }
 
     @Override
     public Snapshot snapshotAt(TableRef table, long timestampMs) {
-        return shards.read(query(target(table)).setSnapshotAtWallMs(timestampMs))
-                .getSnapshots(0);
+        return StoredMessages.snapshots(shards.read(query(target(table)).setSnapshotAtWallMs(timestampMs))).getFirst();
     }
 
     @Override

@@ -31,6 +31,10 @@ public final class SnapshotBlocks {
             return StoredMessages.parse(SnapshotRow.parser(), snapshots.get((int) (snapshotId - firstId)));
         }
 
+        ByteString encodedSnapshot(long snapshotId) {
+            return StoredMessages.field(snapshots.get((int) (snapshotId - firstId)), SnapshotRow.SNAPSHOT_FIELD_NUMBER);
+        }
+
         /** The part within {@code [from, through]}, which may be empty. */
         public Stretch within(long from, long through) {
             int start = Math.clamp(from - firstId, 0, snapshots.size());

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.files.PageBudget;
 import io.tallyhouse.catalog.retention.HeldSnapshots;
 import io.tallyhouse.catalog.table.proto.HeldRow;
@@ -92,19 +93,20 @@ public final class SnapshotHistory {
         return snapshot(table, snapshotId);
     }
 
-    static List<Snapshot> page(TableView table, long afterId, int limit) {
+    static List<ByteString> page(TableView table, long afterId, int limit) {
         HeadOrBuilder head = table.head();
         if (table.isDropped() || afterId >= head.getSnapshotId()) {
             return List.of();
         }
-        List<Snapshot> snapshots = new ArrayList<>();
+        List<ByteString> snapshots = new ArrayList<>();
         PageBudget budget = new PageBudget(limit);
         long from = Math.max(afterId + 1, head.getFloor());
         try (Rows.Cursor rows = SnapshotBlocks.scan(table, from, head.getSnapshotId())) {
             for (; rows.valid() && budget.hasRoom(); rows.next()) {
                 SnapshotBlocks.Stretch block = SnapshotBlocks.at(rows);
                 for (long id = Math.max(from, block.firstId()); id <= block.lastId() && budget.hasRoom(); id++) {
-                    snapshots.add(budget.take(block.parse(id).getSnapshot()));
+                    snapshots.add(block.encodedSnapshot(id));
+budget.take(snapshots.getLast().size());
                 }
             }
         }

@@ -1,5 +1,8 @@
 package io.tallyhouse.catalog.table;
 
+import java.util.List;
+import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.catalog.table.proto.TableReply;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -42,6 +45,24 @@ public final class StoredMessages {
         } catch (IOException damage) {
             throw damaged(damage);
         }
+    }
+
+    /** A nested message that is always set, neither parsed nor copied. */
+    static ByteString field(ByteString message, int number) {
+        CodedInputStream input = message.newCodedInput();
+        input.enableAliasing(true);
+        try {
+            for (int tag = input.readTag(); WireFormat.getTagFieldNumber(tag) != number; tag = input.readTag()) {
+                input.skipField(tag);
+            }
+            return input.readBytes();
+        } catch (IOException damage) {
+            throw damaged(damage);
+        }
+    }
+
+    public static List<Snapshot> snapshots(TableReply reply) {
+        return reply.getSnapshotsList().stream().map(encoded -> parse(Snapshot.parser(), encoded)).toList();
     }
 
     private static IllegalStateException damaged(IOException damage) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import com.google.protobuf.MessageLite;
 import io.tallyhouse.catalog.backups.BackupRows;
 import io.tallyhouse.catalog.commit.Edits;
 import io.tallyhouse.catalog.commit.RequestKeys;
@@ -95,9 +96,9 @@ final class TableQueries {
                         query.getSnapshots().getLimit()));
             case SNAPSHOT -> {
                 SnapshotHistory.require(table, query.getSnapshot(), byId);
-                yield reply.addSnapshots(SnapshotHistory.snapshot(table, query.getSnapshot()));
+                yield reply.addSnapshots(SnapshotHistory.snapshot(table, query.getSnapshot()).toByteString());
             }
-            case SNAPSHOT_AT_WALL_MS -> reply.addSnapshots(SnapshotHistory.at(table, query.getSnapshotAtWallMs()));
+            case SNAPSHOT_AT_WALL_MS -> reply.addSnapshots(SnapshotHistory.at(table, query.getSnapshotAtWallMs()).toByteString());
             case FILES -> reply.setEncodedFiles(listing.files(table, query.getFiles(), byId));
             case CHANGES -> reply.setEncodedFiles(ChangeListing.changes(table, query.getChanges()));
             case EDITS ->
@@ -130,7 +131,7 @@ final class TableQueries {
                 reply.addAllSnapshots(HeldSnapshots.below(
                         table,
                         query.getHeldSnapshots().getFrom(),
-                        query.getHeldSnapshots().getLimit()));
+                        query.getHeldSnapshots().getLimit()).stream().map(MessageLite::toByteString).toList());
             case COLUMN_NAMES ->
                 reply.setColumnNames(Objects.requireNonNullElse(
                         table.find(table.key(RowKind.COLUMN_NAMES), ColumnNames.parser()),

@@ -85,6 +85,31 @@ class RenderingCostTest {
     }
 
     @Test
+    void inABurstThatOverflowsTheCacheACommitStillFindsTheHistoryThatItsLoadFetched() {
+        Commit large = Commit.newBuilder()
+                .addSnapshots(SnapshotDraft.newBuilder().putSummary("note", "x".repeat(50_000)))
+                .build();
+        List<String> calls = new CopyOnWriteArrayList<>();
+        Catalog real = lake.catalog;
+        IcebergService node = lake.newNode(
+                new Catalog(real.shards(), noting(Tables.class, real.tables(), calls), real.commits(), real.pins(), real.upkeep(), real.inventory()),
+                lake.store,
+                new Settings(Map.of(IcebergSettings.CACHE_BYTES.key(), "2000000")));
+        List<Table> engines = new ArrayList<>();
+
+        for (int started = 0; started < 80; started++) {
+            TableRef next = lake.create(Map.of());
+            real.commits().commit(next, large);
+            engines.add(new BaseTable(new EngineOperations(node, lake.store, next), "engine"));
+            if (engines.size() > 8) {
+                engines.removeFirst().newAppend().commit();
+            }
+        }
+
+        assertThat(calls).doesNotContain("snapshots");
+    }
+
+    @Test
     void removingAFileRewritesOnlyItsManifest() {
         List<DataFile> files = bulkLoad();
         lake.commit(table, Operation.DELETE, List.of(), List.of(files.get(MANY_FILES / 2)));

@@ -1,7 +1,7 @@
 package io.tallyhouse.iceberg.metadata;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Tables;
@@ -22,10 +22,7 @@ public final class DefinitionJson {
 
     public DefinitionJson(Tables tables, long cacheBytes) {
         this.tables = tables;
-        this.cache = Caffeine.newBuilder()
-                .maximumWeight(cacheBytes)
-                .weigher((Key _, String json) -> ENTRY_BYTES + json.length())
-                .build();
+        this.cache = RecentlyUsed.cache(cacheBytes, (Key _, String json) -> ENTRY_BYTES + json.length());
     }
 
     void remember(TableEra era, DefinitionPart part) {

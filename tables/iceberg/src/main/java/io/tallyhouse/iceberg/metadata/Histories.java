@@ -1,7 +1,7 @@
 package io.tallyhouse.iceberg.metadata;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
@@ -51,10 +51,7 @@ public final class Histories {
         this.tables = tables;
         this.maxListed = maxListed;
         this.maxLineBytes = maxLineBytes;
-        this.cache = Caffeine.newBuilder()
-                .maximumWeight(cacheBytes)
-                .weigher((Key _, History history) -> weight(history))
-                .build();
+        this.cache = RecentlyUsed.cache(cacheBytes, (Key _, History history) -> weight(history));
     }
 
     /**

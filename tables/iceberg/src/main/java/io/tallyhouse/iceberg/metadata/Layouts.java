@@ -2,8 +2,8 @@ package io.tallyhouse.iceberg.metadata;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.model.TableId;
@@ -41,10 +41,7 @@ public final class Layouts {
 
     public Layouts(DefinitionJson parts, long cacheBytes) {
         this.parts = parts;
-        this.cache = Caffeine.newBuilder()
-                .maximumWeight(cacheBytes)
-                .weigher((Key _, TableLayout layout) -> weight(layout))
-                .build();
+        this.cache = RecentlyUsed.cache(cacheBytes, (Key _, TableLayout layout) -> weight(layout));
     }
 
     public TableLayout of(TableId table, Definition definition) {

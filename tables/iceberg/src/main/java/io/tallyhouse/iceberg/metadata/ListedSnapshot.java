@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.metadata;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -34,6 +35,7 @@ public record ListedSnapshot(
     static final String END = PromisedNames.SUFFIX + "\"}";
     private static final String GUARDED_END = PromisedNames.GUARDED_SUFFIX + "\"}";
     private static final int OVERHEAD_BYTES = 104;
+private static final int USUAL_CHARS = 640;
 
     /** About what a load shows of a snapshot besides its text. */
     private static final int SHOWN_BESIDE_TEXT = 96;
@@ -62,20 +64,7 @@ public record ListedSnapshot(
     }
 
     static ListedSnapshot of(TableId table, Snapshot snapshot, String listPath) {
-        Map<String, String> summary = Summaries.of(snapshot);
-        summary.put("operation", Lineage.shownOperation(snapshot));
-        String object = JsonUtil.generate(
-                json -> {
-                    json.writeStartObject();
-                    json.writeNumberField("sequence-number", snapshot.getId());
-                    json.writeNumberField("timestamp-ms", snapshot.getTimestampMs());
-                    JsonUtil.writeStringMap("summary", summary, json);
-                    json.writeNumberField("schema-id", snapshot.getSchemaId());
-                    json.writeStringField("manifest-list", TablePaths.uri(table, listPath));
-                    json.writeEndObject();
-                },
-                false);
-        String fields = fieldsOf(object);
+String fields = fields(snapshot, TablePaths.uri(table, listPath));
         return new ListedSnapshot(
                 snapshot.getId(),
                 SnapshotIds.shown(snapshot),
@@ -147,6 +136,34 @@ public record ListedSnapshot(
                 undone,
                 textLength,
                 newText);
+    }
+
+    /** A node that meets a table writes a thousand of these, and a JSON generator for each costs several times as much. */
+    private static String fields(Snapshot snapshot, String listLocation) {
+        StringBuilder json = new StringBuilder(USUAL_CHARS);
+        json.append(",\"sequence-number\":").append(snapshot.getId());
+        json.append(",\"timestamp-ms\":").append(snapshot.getTimestampMs());
+        json.append(",\"summary\":{\"");
+        snapshot.getSummaryMap().forEach((key, value) -> {
+            if (!Summaries.isCount(key) && !key.equals("operation")) {
+                json.append(escaped(key)).append("\":\"").append(escaped(value)).append("\",\"");
+            }
+        });
+        Summaries.forEachCount(snapshot, (key, count) -> json.append(key).append("\":\"").append(count).append("\",\""));
+        json.append("operation\":\"").append(Lineage.shownOperation(snapshot));
+        json.append("\"},\"schema-id\":").append(snapshot.getSchemaId());
+        json.append(",\"manifest-list\":\"").append(listLocation);
+        return json.substring(0, json.length() - PromisedNames.SUFFIX.length());
+    }
+
+    private static String escaped(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            char next = text.charAt(index);
+            if (next < ' ' || next == '"' || next == '\\') {
+                return new String(JsonStringEncoder.getInstance().quoteAsString(text));
+            }
+        }
+        return text;
     }
 
     private static String withoutWriterKeys(String fields) {

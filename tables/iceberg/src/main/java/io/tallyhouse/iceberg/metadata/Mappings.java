@@ -2,8 +2,8 @@ package io.tallyhouse.iceberg.metadata;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.tallyhouse.data.columns.NameMappings;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
@@ -33,10 +33,7 @@ public final class Mappings {
 
     public Mappings(Tables tables, long cacheBytes) {
         this.tables = tables;
-        this.cache = Caffeine.newBuilder()
-                .maximumWeight(cacheBytes)
-                .weigher((Key _, Mapping mapping) -> mapping.bytes())
-                .build();
+        this.cache = RecentlyUsed.cache(cacheBytes, (Key _, Mapping mapping) -> mapping.bytes());
     }
 
     /** @param schemas as JSON by id */

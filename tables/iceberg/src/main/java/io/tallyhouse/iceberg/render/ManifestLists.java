@@ -1,9 +1,12 @@
 package io.tallyhouse.iceberg.render;
 
+import com.google.common.collect.MapMaker;
+import java.util.Map;
+import io.tallyhouse.iceberg.metadata.RecentlyUsed;
 import io.tallyhouse.model.catalog.Definitions;
 import java.util.function.LongSupplier;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.SnapshotHolds;
@@ -69,14 +72,13 @@ public final class ManifestLists {
 
     /** A load does not tell which series its client will be given. */
     private final Cache<TableId, Boolean> lastReadGuarded =
-            Caffeine.newBuilder().maximumSize(NOTES).build();
+            CacheBuilder.newBuilder().maximumSize(NOTES).build();
 
     /** Those that came with a load or a commit, whose lists an engine is about to read. */
     private final Cache<Series.Key, Rendering> notes =
-            Caffeine.newBuilder().maximumSize(NOTES).build();
+            CacheBuilder.newBuilder().maximumSize(NOTES).build();
 
-    private final Cache<TableId, Lock> turns =
-            Caffeine.newBuilder().weakValues().build();
+    private final Map<TableId, Lock> turns = new MapMaker().weakValues().makeMap();
     private final LargeWork largeRenderings = new LargeWork(LARGE_RENDERINGS);
 
     public ManifestLists(
@@ -86,15 +88,9 @@ public final class ManifestLists {
         this.layouts = layouts;
         this.histories = histories;
         this.tails = new TailManifests(new DerivedManifests(catalog.tables(), layouts), nanos, cacheBytes / 4);
-        this.cache = Caffeine.newBuilder()
-                .maximumWeight(5 * cacheBytes / 8)
-                .weigher((Series.Key _, ManifestList list) -> list.weightBytes())
-                .build();
-        this.served = Caffeine.newBuilder()
-                .maximumWeight(cacheBytes / 8)
-                .weigher((StoredObject _, FoundObject file) ->
-                        Ints.saturatedCast(file.object().size()))
-                .build();
+        this.cache = RecentlyUsed.cache(5 * cacheBytes / 8, (Series.Key _, ManifestList list) -> list.weightBytes());
+        this.served = RecentlyUsed.cache(cacheBytes / 8, (StoredObject _, FoundObject file) ->
+                        Ints.saturatedCast(file.object().size()));
     }
 
     public ManifestList of(TableListing head, long snapshotId) {
@@ -227,7 +223,7 @@ public final class ManifestLists {
 
     /** A table's renderings take turns, or every read during a long first one would start another from scratch. */
     private ManifestList find(Series series, long snapshotId) {
-        Lock turn = turns.get(series.table(), _ -> new ReentrantLock(true));
+        Lock turn = turns.computeIfAbsent(series.table(), _ -> new ReentrantLock(true));
         if (!turn.tryLock()) {
             Optional<ManifestList> done = openIfOf(series, snapshotId, latest(series, snapshotId));
             if (done.isPresent()) {
