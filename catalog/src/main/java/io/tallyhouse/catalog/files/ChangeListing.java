@@ -27,7 +27,9 @@ public final class ChangeListing {
         try (ChangeCursor changes = new ChangeCursor(table, scan.getDirection(), from, through)) {
             ChangeCursor.Change change = changes.next();
             for (; change != null && budget.hasRoom(); change = changes.next()) {
-                if (scan.getOnlyLive() && !change.entry().isLive() && change.entry().removedSnapshot() <= through) {
+                if (scan.getOnlyLive()
+                        && !change.entry().isLive()
+                        && change.entry().removedSnapshot() <= through) {
                     budget.skip(1);
                     continue;
                 }

@@ -1,11 +1,11 @@
 package io.tallyhouse.catalog.retention;
 
-import io.tallyhouse.catalog.table.StoredMessages;
 import static io.tallyhouse.catalog.table.ShardClient.command;
 import static io.tallyhouse.catalog.table.ShardClient.query;
 import static io.tallyhouse.catalog.table.ShardClient.target;
 
 import io.tallyhouse.catalog.table.ShardClient;
+import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.proto.HoldRequest;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.proto.TableQuery;

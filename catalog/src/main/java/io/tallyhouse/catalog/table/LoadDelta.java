@@ -11,7 +11,7 @@ import java.util.Optional;
 /** What a node that loads a table for an engine would ask for next, given what it knows. */
 final class LoadDelta {
     /** A busy table retains 1,000, and expiry runs a little behind. */
-private static final int MAX_SNAPSHOTS = 1200;
+    private static final int MAX_SNAPSHOTS = 1200;
 
     private LoadDelta() {}
 

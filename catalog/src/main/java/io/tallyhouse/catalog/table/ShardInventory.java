@@ -40,7 +40,8 @@ public record ShardInventory(ShardClient shards) implements Inventory {
 
     @Override
     public List<Snapshot> heldSnapshots(TableId table, long belowId, int limit) {
-        return StoredMessages.snapshots(shards.read(query(target(table)).setHeldSnapshots(page(limit).setFrom(belowId))));
+        return StoredMessages.snapshots(
+                shards.read(query(target(table)).setHeldSnapshots(page(limit).setFrom(belowId))));
     }
 
     @Override

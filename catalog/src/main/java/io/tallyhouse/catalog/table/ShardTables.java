@@ -130,17 +130,20 @@ final class ShardTables implements Tables {
 
     @Override
     public List<Snapshot> snapshots(TableRef table, long afterId, int limit) {
-        return StoredMessages.snapshots(shards.read(query(target(table)).setSnapshots(TableQuery.Page.newBuilder().setFrom(afterId).setLimit(limit))));
+        return StoredMessages.snapshots(shards.read(query(target(table))
+                .setSnapshots(TableQuery.Page.newBuilder().setFrom(afterId).setLimit(limit))));
     }
 
     @Override
     public Snapshot snapshot(TableRef table, long snapshotId) {
-        return StoredMessages.snapshots(shards.read(query(target(table)).setSnapshot(snapshotId))).getFirst();
+        return StoredMessages.snapshots(shards.read(query(target(table)).setSnapshot(snapshotId)))
+                .getFirst();
     }
 
     @Override
     public Snapshot snapshotAt(TableRef table, long timestampMs) {
-        return StoredMessages.snapshots(shards.read(query(target(table)).setSnapshotAtWallMs(timestampMs))).getFirst();
+        return StoredMessages.snapshots(shards.read(query(target(table)).setSnapshotAtWallMs(timestampMs)))
+                .getFirst();
     }
 
     @Override

@@ -106,7 +106,7 @@ public final class SnapshotHistory {
                 SnapshotBlocks.Stretch block = SnapshotBlocks.at(rows);
                 for (long id = Math.max(from, block.firstId()); id <= block.lastId() && budget.hasRoom(); id++) {
                     snapshots.add(block.encodedSnapshot(id));
-budget.take(snapshots.getLast().size());
+                    budget.take(snapshots.getLast().size());
                 }
             }
         }

@@ -1,15 +1,15 @@
 package io.tallyhouse.catalog.table;
 
-import java.util.List;
-import io.tallyhouse.model.catalog.Snapshot;
-import io.tallyhouse.catalog.table.proto.TableReply;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.model.catalog.Snapshot;
 import java.io.IOException;
+import java.util.List;
 
 /** Parses what we wrote ourselves, where a failure means damage and never bad input. */
 public final class StoredMessages {
@@ -62,7 +62,9 @@ public final class StoredMessages {
     }
 
     public static List<Snapshot> snapshots(TableReply reply) {
-        return reply.getSnapshotsList().stream().map(encoded -> parse(Snapshot.parser(), encoded)).toList();
+        return reply.getSnapshotsList().stream()
+                .map(encoded -> parse(Snapshot.parser(), encoded))
+                .toList();
     }
 
     private static IllegalStateException damaged(IOException damage) {

@@ -96,9 +96,12 @@ final class TableQueries {
                         query.getSnapshots().getLimit()));
             case SNAPSHOT -> {
                 SnapshotHistory.require(table, query.getSnapshot(), byId);
-                yield reply.addSnapshots(SnapshotHistory.snapshot(table, query.getSnapshot()).toByteString());
+                yield reply.addSnapshots(
+                        SnapshotHistory.snapshot(table, query.getSnapshot()).toByteString());
             }
-            case SNAPSHOT_AT_WALL_MS -> reply.addSnapshots(SnapshotHistory.at(table, query.getSnapshotAtWallMs()).toByteString());
+            case SNAPSHOT_AT_WALL_MS ->
+                reply.addSnapshots(
+                        SnapshotHistory.at(table, query.getSnapshotAtWallMs()).toByteString());
             case FILES -> reply.setEncodedFiles(listing.files(table, query.getFiles(), byId));
             case CHANGES -> reply.setEncodedFiles(ChangeListing.changes(table, query.getChanges()));
             case EDITS ->
@@ -128,10 +131,14 @@ final class TableQueries {
                         query.getObjects().getAfterPath(),
                         query.getObjects().getLimit()));
             case HELD_SNAPSHOTS ->
-                reply.addAllSnapshots(HeldSnapshots.below(
-                        table,
-                        query.getHeldSnapshots().getFrom(),
-                        query.getHeldSnapshots().getLimit()).stream().map(MessageLite::toByteString).toList());
+                reply.addAllSnapshots(
+                        HeldSnapshots.below(
+                                        table,
+                                        query.getHeldSnapshots().getFrom(),
+                                        query.getHeldSnapshots().getLimit())
+                                .stream()
+                                .map(MessageLite::toByteString)
+                                .toList());
             case COLUMN_NAMES ->
                 reply.setColumnNames(Objects.requireNonNullElse(
                         table.find(table.key(RowKind.COLUMN_NAMES), ColumnNames.parser()),

@@ -1,6 +1,5 @@
 package io.tallyhouse.iceberg;
 
-import io.tallyhouse.iceberg.render.FileRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhouse.iceberg.avro.AvroOutput;
@@ -13,6 +12,7 @@ import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableListings;
 import io.tallyhouse.iceberg.metadata.TableVersion;
 import io.tallyhouse.iceberg.render.ConflictMarks;
+import io.tallyhouse.iceberg.render.FileRange;
 import io.tallyhouse.iceberg.render.ManifestLists;
 import io.tallyhouse.iceberg.render.Renderings;
 import io.tallyhouse.iceberg.view.Views;
@@ -58,7 +58,8 @@ final class PromisedFiles implements RenderedObjects {
         try {
             return PromisedNames.parseList(path)
                     .map(name -> manifestList(table, name, ListReader.of(userAgent)))
-                    .or(() -> tableIfDerived(table, path).flatMap(now -> lists.derivedManifest(table, now.getDefinition(), path)))
+                    .or(() -> tableIfDerived(table, path)
+                            .flatMap(now -> lists.derivedManifest(table, now.getDefinition(), path)))
                     .or(() -> stored(table, path).map(FoundObject::stored));
         } catch (RequestException failure) {
             if (IcebergRefusals.isGone(failure)) {
@@ -72,10 +73,13 @@ final class PromisedFiles implements RenderedObjects {
     private Optional<TableDescription> tableIfDerived(TableId table, String path) {
         return PromisedNames.parseTail(path)
                 .map(name -> hold(table, name))
-                .or(() -> FileRange.ofRun(path).map(run -> holds.of(table)
-                        .filter(held -> held.getHead().getSnapshotId() >= run.list().snapshotId()
-                                && Definitions.edition(held.getDefinition()) >= run.list().edition())
-                        .orElseGet(() -> catalog.tables().describe(TableRef.byId(table)))));
+                .or(() -> FileRange.ofRun(path)
+                        .map(run -> holds.of(table)
+                                .filter(held -> held.getHead().getSnapshotId()
+                                                >= run.list().snapshotId()
+                                        && Definitions.edition(held.getDefinition())
+                                                >= run.list().edition())
+                                .orElseGet(() -> catalog.tables().describe(TableRef.byId(table)))));
     }
 
     private Optional<StoredObject> stored(TableId table, String path) {

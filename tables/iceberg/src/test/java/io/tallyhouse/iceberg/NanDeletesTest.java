@@ -39,9 +39,9 @@ class NanDeletesTest {
         DataFile ofNan = file(Double.NaN);
         commit(Operation.APPEND, ofNan);
         // A snapshot that removes a file has its manifests stored, so the next such one puts its own file in another.
-DataFile gone = file(1.0);
-DataFile overwritten = file(1.0);
-commit(Operation.APPEND, gone, overwritten);
+        DataFile gone = file(1.0);
+        DataFile overwritten = file(1.0);
+        commit(Operation.APPEND, gone, overwritten);
         lake.engine(table).newDelete().deleteFile(gone).commit();
         deleteFrom(ofNan);
         lake.commit(table, Operation.OVERWRITE, removesData ? List.of(file(9.0)) : List.of(), List.of(overwritten));

@@ -92,7 +92,13 @@ class RenderingCostTest {
         List<String> calls = new CopyOnWriteArrayList<>();
         Catalog real = lake.catalog;
         IcebergService node = lake.newNode(
-                new Catalog(real.shards(), noting(Tables.class, real.tables(), calls), real.commits(), real.pins(), real.upkeep(), real.inventory()),
+                new Catalog(
+                        real.shards(),
+                        noting(Tables.class, real.tables(), calls),
+                        real.commits(),
+                        real.pins(),
+                        real.upkeep(),
+                        real.inventory()),
                 lake.store,
                 new Settings(Map.of(IcebergSettings.CACHE_BYTES.key(), "2000000")));
         List<Table> engines = new ArrayList<>();

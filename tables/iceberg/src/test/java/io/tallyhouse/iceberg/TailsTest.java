@@ -1,9 +1,8 @@
 package io.tallyhouse.iceberg;
 
-import java.nio.charset.StandardCharsets;
-import com.google.common.hash.Hashing;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import com.google.common.reflect.Reflection;
 import io.tallyhouse.iceberg.commit.CommitRequest;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
@@ -13,6 +12,7 @@ import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.Settings;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Test;
 class TailsTest {
     private static final int TOO_MANY_TO_DERIVE = 260;
 
-private final MemoryLake lake = new MemoryLake();
+    private final MemoryLake lake = new MemoryLake();
     private final TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", "3"));
 
     @Test
@@ -86,13 +86,18 @@ private final MemoryLake lake = new MemoryLake();
         assertThat(read(lake.newNode(), run)).isEqualTo(first);
 
         lake.commit(table, Operation.DELETE, List.of(), List.of(bulk.getFirst()));
-        lake.engine(table).updateSchema().updateColumn("day", Types.LongType.get()).deleteColumn("name").commit();
+        lake.engine(table)
+                .updateSchema()
+                .updateColumn("day", Types.LongType.get())
+                .deleteColumn("name")
+                .commit();
         IntStream.range(0, 5).forEach(id -> lake.commit(table, Operation.APPEND, List.of(), List.of()));
         lake.collectAfter(Duration.ofHours(23), table);
         assertThat(read(lake.node, run)).as("while a load holds it").isEqualTo(first);
 
         lake.collectAfter(MemoryLake.AGES, table);
-        assertThat(lake.node.renderedObjects().resolve(table.id(), run.getFirst(), "")).isEmpty();
+        assertThat(lake.node.renderedObjects().resolve(table.id(), run.getFirst(), ""))
+                .isEmpty();
     }
 
     @Test
@@ -102,7 +107,9 @@ private final MemoryLake lake = new MemoryLake();
         lake.commit(table, Operation.DELETE, List.of(), List.of(bulk.getFirst()));
         lake.append(table, 1);
 
-        assertThat(MemoryLake.paths(lake.engine(table).newScan())).hasSize(20).doesNotContain(bulk.getFirst().location());
+        assertThat(MemoryLake.paths(lake.engine(table).newScan()))
+                .hasSize(20)
+                .doesNotContain(bulk.getFirst().location());
         assertThat(lake.rendered(table)).isEmpty();
     }
 
@@ -112,9 +119,16 @@ private final MemoryLake lake = new MemoryLake();
         appendMany(20);
         MemoryLake.paths(lake.engine(table).newScan());
 
-        assertThat(lake.catalog.tables().latestRendering(table.id(), "list5", 1).orElseThrow().getView().getRunsList())
-                .extracting(run -> new String(run.toByteArray(), StandardCharsets.ISO_8859_1).replaceFirst("[0-9a-f]+-n0", ""))
-                .extracting(run -> Hashing.farmHashFingerprint64().hashUnencodedChars(run).toString())
+        assertThat(lake.catalog
+                        .tables()
+                        .latestRendering(table.id(), "list5", 1)
+                        .orElseThrow()
+                        .getView()
+                        .getRunsList())
+                .extracting(run ->
+                        new String(run.toByteArray(), StandardCharsets.ISO_8859_1).replaceFirst("[0-9a-f]+-n0", ""))
+                .extracting(run ->
+                        Hashing.farmHashFingerprint64().hashUnencodedChars(run).toString())
                 .containsExactly("ed9cdcdf92416f99");
     }
 
@@ -123,7 +137,8 @@ private final MemoryLake lake = new MemoryLake();
         appendMany(20);
         for (String range : List.of("0-1-0-0", "5-1-0-0", "0-9-0-0", "0-1-7-0", "0-1-0-7")) {
             String path = "rendered/run-" + range + "-1-1-n0-0123456789abcdef.avro";
-            assertThat(lake.node.renderedObjects().resolve(table.id(), path, "")).isEmpty();
+            assertThat(lake.node.renderedObjects().resolve(table.id(), path, ""))
+                    .isEmpty();
         }
     }
 
@@ -198,12 +213,12 @@ private final MemoryLake lake = new MemoryLake();
                 .set(TableProperties.MANIFEST_MIN_MERGE_COUNT, "2")
                 .commit();
         appendMany(20);
-MemoryLake.paths(lake.engine(table).newScan());
-lake.append(table, 0);
+        MemoryLake.paths(lake.engine(table).newScan());
+        lake.append(table, 0);
 
-lake.newNode().committer().commit(table, appendRequest());
+        lake.newNode().committer().commit(table, appendRequest());
 
-assertThat(MemoryLake.paths(lake.engine(table).newScan())).hasSize(22);
+        assertThat(MemoryLake.paths(lake.engine(table).newScan())).hasSize(22);
         assertThat(lake.engine(table).currentSnapshot().summary()).containsEntry("added-data-files", "1");
     }
 

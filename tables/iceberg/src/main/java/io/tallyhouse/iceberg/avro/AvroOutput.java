@@ -1,11 +1,10 @@
 package io.tallyhouse.iceberg.avro;
 
-import org.apache.avro.io.EncoderFactory;
-import com.google.protobuf.ByteString;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.Encoder;
+import org.apache.avro.io.EncoderFactory;
 import org.apache.iceberg.CoreInternals;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
@@ -107,7 +107,8 @@ public final class AvroOutput {
         ByteString.Output bytes = ByteString.newOutput();
         try {
             LISTS.write(
-                    ManifestRows.listRows(manifest.snapshotId(), manifest.sequenceNumber()).apply(manifest),
+                    ManifestRows.listRows(manifest.snapshotId(), manifest.sequenceNumber())
+                            .apply(manifest),
                     EncoderFactory.get().directBinaryEncoder(bytes, null));
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);

@@ -1,10 +1,10 @@
 package io.tallyhouse.iceberg.avro;
 
-import java.io.UncheckedIOException;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import org.apache.avro.io.DatumReader;
 import org.apache.iceberg.ManifestContent;
@@ -38,7 +38,7 @@ public final class ManifestInput {
 
     private static final RecordDecoder OWN_LISTS = RecordDecoder.of(AvroOutput.listSchema(), new ListRecords());
 
-private final UntrustedAvro avro;
+    private final UntrustedAvro avro;
 
     public ManifestInput(UntrustedAvro.Memory memory) {
         avro = new UntrustedAvro(memory);

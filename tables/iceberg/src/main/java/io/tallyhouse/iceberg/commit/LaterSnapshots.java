@@ -1,7 +1,7 @@
 package io.tallyhouse.iceberg.commit;
 
-import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.iceberg.metadata.TableListing;
+import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;

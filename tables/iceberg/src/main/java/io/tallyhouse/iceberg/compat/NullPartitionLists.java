@@ -1,6 +1,5 @@
 package io.tallyhouse.iceberg.compat;
 
-import java.util.function.Function;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.iceberg.avro.ManifestInput;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.CoreInternals;
@@ -37,7 +37,8 @@ import org.apache.iceberg.io.InputFile;
  *
  * @param unstored finds a manifest by its path, unless it is in the store
  */
-public record NullPartitionLists(ObjectStore store, TableId table, TableLayout layout, Function<String, Optional<FoundObject>> unstored) {
+public record NullPartitionLists(
+        ObjectStore store, TableId table, TableLayout layout, Function<String, Optional<FoundObject>> unstored) {
     /**
      * Ends the name under which a relisted manifest is served. A job that planned under a void spec does not check for deletes
      * under the true one. So if the manifest has gone back to its true spec, the job must not find it by name, and then fails.
@@ -99,7 +100,7 @@ public record NullPartitionLists(ObjectStore store, TableId table, TableLayout l
                         Lists.transform(list.manifests(), manifest -> moved.getOrDefault(manifest.path(), manifest)));
     }
 
-    private boolean hasEqualityDeletes( ManifestFile manifest, PartitionSpec spec) {
+    private boolean hasEqualityDeletes(ManifestFile manifest, PartitionSpec spec) {
         if (manifest.content() == ManifestContent.DATA) {
             return false;
         }

@@ -3,7 +3,6 @@ package io.tallyhouse.iceberg.metadata;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.model.TableId;

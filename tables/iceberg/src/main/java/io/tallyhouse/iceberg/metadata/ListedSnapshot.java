@@ -1,15 +1,14 @@
 package io.tallyhouse.iceberg.metadata;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.catalog.TablePaths;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,7 @@ public record ListedSnapshot(
     static final String END = PromisedNames.SUFFIX + "\"}";
     private static final String GUARDED_END = PromisedNames.GUARDED_SUFFIX + "\"}";
     private static final int OVERHEAD_BYTES = 104;
-private static final int USUAL_CHARS = 640;
+    private static final int USUAL_CHARS = 640;
 
     /** About what a load shows of a snapshot besides its text. */
     private static final int SHOWN_BESIDE_TEXT = 96;
@@ -64,7 +63,7 @@ private static final int USUAL_CHARS = 640;
     }
 
     static ListedSnapshot of(TableId table, Snapshot snapshot, String listPath) {
-String fields = fields(snapshot, TablePaths.uri(table, listPath));
+        String fields = fields(snapshot, TablePaths.uri(table, listPath));
         return new ListedSnapshot(
                 snapshot.getId(),
                 SnapshotIds.shown(snapshot),
@@ -149,7 +148,9 @@ String fields = fields(snapshot, TablePaths.uri(table, listPath));
                 json.append(escaped(key)).append("\":\"").append(escaped(value)).append("\",\"");
             }
         });
-        Summaries.forEachCount(snapshot, (key, count) -> json.append(key).append("\":\"").append(count).append("\",\""));
+        Summaries.forEachCount(
+                snapshot,
+                (key, count) -> json.append(key).append("\":\"").append(count).append("\",\""));
         json.append("operation\":\"").append(Lineage.shownOperation(snapshot));
         json.append("\"},\"schema-id\":").append(snapshot.getSchemaId());
         json.append(",\"manifest-list\":\"").append(listLocation);

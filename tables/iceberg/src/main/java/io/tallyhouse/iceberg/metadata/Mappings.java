@@ -3,7 +3,6 @@ package io.tallyhouse.iceberg.metadata;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.tallyhouse.data.columns.NameMappings;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;

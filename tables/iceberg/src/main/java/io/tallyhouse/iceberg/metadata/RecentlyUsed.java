@@ -13,6 +13,10 @@ public final class RecentlyUsed {
 
     public static <K, V> Cache<K, V> cache(long maxBytes, Weigher<K, V> bytes) {
         // With more segments, each would have only its share of the bytes.
-        return CacheBuilder.newBuilder().concurrencyLevel(1).maximumWeight(maxBytes).weigher(bytes).build();
+        return CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumWeight(maxBytes)
+                .weigher(bytes)
+                .build();
     }
 }

@@ -61,7 +61,8 @@ final class ChangePages implements AutoCloseable {
                 .setDirection(direction)
                 .setAfterSnapshot(afterSnapshot)
                 .setThroughSnapshot(throughSnapshot)
-                .setOnlyLive(direction == ChangeScan.Direction.ADDED).setLimit(PAGE_FILES);
+                .setOnlyLive(direction == ChangeScan.Direction.ADDED)
+                .setLimit(PAGE_FILES);
         do {
             FilePage page = page(() -> tables.changes(table, scan.build()));
             if (!page.getFilesList().stream().allMatch(visitor)) {

@@ -1,26 +1,15 @@
 package io.tallyhouse.iceberg.render;
 
-import io.tallyhouse.model.TableId;
-import java.util.function.BinaryOperator;
-import io.tallyhouse.iceberg.avro.AvroOutput;
 import io.tallyhouse.iceberg.avro.AvroOutput.Packing;
 import io.tallyhouse.iceberg.metadata.Layouts;
-import io.tallyhouse.iceberg.metadata.Lineage;
-import io.tallyhouse.iceberg.metadata.ListedSnapshot;
-import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FilePage;
-import io.tallyhouse.model.catalog.Rendering;
-import io.tallyhouse.model.catalog.RenderingDraft;
-import io.tallyhouse.model.catalog.RenderingView;
-import io.tallyhouse.model.catalog.Snapshot;
-import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.FoundObject;
-import io.tallyhouse.model.store.StoredObject;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.CoreInternals;
@@ -57,7 +47,8 @@ record DerivedManifests(Tables tables, Layouts layouts) {
                 .setOnlyLive(true);
         List<FileEntry> files = new ArrayList<>();
         do {
-            FilePage page = tables.changes(table, scan.setLimit(most + 1 - files.size()).build());
+            FilePage page =
+                    tables.changes(table, scan.setLimit(most + 1 - files.size()).build());
             files.addAll(page.getFilesList());
             scan.setPageToken(page.getNextPageToken());
         } while (!scan.getPageToken().isEmpty() && files.size() <= most);
@@ -129,6 +120,9 @@ record DerivedManifests(Tables tables, Layouts layouts) {
         ManifestFile written = open.finish(range.snapshotId());
         FoundObject file = UnstoredObjects.of(
                 output, range.timestampMs(), hash -> TablePaths.key(table, path.apply(shelf.namePart(), hash)));
-        return new Derived(CoreInternals.movedTo(written, TableId.BUCKET_URI + file.object().key()), file);
+        return new Derived(
+                CoreInternals.movedTo(
+                        written, TableId.BUCKET_URI + file.object().key()),
+                file);
     }
 }

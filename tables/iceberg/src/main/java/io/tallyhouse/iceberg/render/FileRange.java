@@ -1,11 +1,12 @@
 package io.tallyhouse.iceberg.render;
 
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
-import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.model.store.RenderedObjects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.Optional;
+
 /**
  * The files that a snapshot has from after an earlier one, and all else that decides the bytes of their manifests. A run's name
  * spells it out, so any node can render that again after both snapshots have expired.
@@ -17,7 +18,8 @@ public record FileRange(long afterId, PromisedNames.ListName list, int schemaId,
 
     private static final int HEX = 16;
 
-    FileRange(Series series, long afterId, ListedSnapshot snapshot) { this(afterId, series.listName(snapshot.id()), snapshot.schemaId(), snapshot.shownId(), snapshot.timestampMs());
+    FileRange(Series series, long afterId, ListedSnapshot snapshot) {
+        this(afterId, series.listName(snapshot.id()), snapshot.schemaId(), snapshot.shownId(), snapshot.timestampMs());
     }
 
     /** Empty unless the path is a run's. */
@@ -26,7 +28,8 @@ public record FileRange(long afterId, PromisedNames.ListName list, int schemaId,
         return name.matches()
                 ? Optional.of(new FileRange(
                         Long.parseLong(name.group(1)),
-                        new PromisedNames.ListName(Long.parseLong(name.group(2)), Integer.parseInt(name.group(3)), name.group(7) != null),
+                        new PromisedNames.ListName(
+                                Long.parseLong(name.group(2)), Integer.parseInt(name.group(3)), name.group(7) != null),
                         Integer.parseInt(name.group(4)),
                         Long.parseUnsignedLong(name.group(5), HEX),
                         Long.parseLong(name.group(6), HEX)))
@@ -38,7 +41,8 @@ public record FileRange(long afterId, PromisedNames.ListName list, int schemaId,
     }
 
     String runPath(String shelf, String hash) {
-        return RenderedObjects.DIRECTORY + "run-" + afterId + "-" + snapshotId() + "-" + list.edition() + "-" + schemaId + "-"
+        return RenderedObjects.DIRECTORY + "run-" + afterId + "-" + snapshotId() + "-" + list.edition() + "-" + schemaId
+                + "-"
                 + Long.toHexString(shownId) + "-" + Long.toHexString(timestampMs) + shelf + "-" + hash
                 + (list.isGuarded() ? PromisedNames.GUARDED_SUFFIX : PromisedNames.SUFFIX);
     }

@@ -1,12 +1,8 @@
 package io.tallyhouse.iceberg.render;
 
-import com.google.common.collect.MapMaker;
-import java.util.Map;
-import io.tallyhouse.iceberg.metadata.RecentlyUsed;
-import io.tallyhouse.model.catalog.Definitions;
-import java.util.function.LongSupplier;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.MapMaker;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.SnapshotHolds;
@@ -18,6 +14,7 @@ import io.tallyhouse.iceberg.metadata.Histories;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.iceberg.metadata.RecentlyUsed;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -26,6 +23,7 @@ import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Rendering;
@@ -40,10 +38,12 @@ import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.LargeWork;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.iceberg.ManifestFile;
 
 /** Finds or renders snapshots' manifest lists. Callers on one node share a rendering. Each must hold the snapshot. */
@@ -82,14 +82,21 @@ public final class ManifestLists {
     private final LargeWork largeRenderings = new LargeWork(LARGE_RENDERINGS);
 
     public ManifestLists(
-            Catalog catalog, Renderings renderings, Layouts layouts, Histories histories, LongSupplier nanos, long cacheBytes) {
+            Catalog catalog,
+            Renderings renderings,
+            Layouts layouts,
+            Histories histories,
+            LongSupplier nanos,
+            long cacheBytes) {
         this.catalog = catalog;
         this.renderings = renderings;
         this.layouts = layouts;
         this.histories = histories;
         this.tails = new TailManifests(new DerivedManifests(catalog.tables(), layouts), nanos, cacheBytes / 4);
         this.cache = RecentlyUsed.cache(5 * cacheBytes / 8, (Series.Key _, ManifestList list) -> list.weightBytes());
-        this.served = RecentlyUsed.cache(cacheBytes / 8, (StoredObject _, FoundObject file) ->
+        this.served = RecentlyUsed.cache(
+                cacheBytes / 8,
+                (StoredObject _, FoundObject file) ->
                         Ints.saturatedCast(file.object().size()));
     }
 
@@ -122,7 +129,14 @@ public final class ManifestLists {
     public Optional<FoundObject> derivedManifest(TableId table, Definition definition, String path) {
         return FileRange.ofRun(path)
                 .filter(range -> range.list().edition() <= Definitions.edition(definition))
-                .flatMap(range -> tails.run(new Series(table, definition, range.list().edition(), range.list().isGuarded()), range, path))
+                .flatMap(range -> tails.run(
+                        new Series(
+                                table,
+                                definition,
+                                range.list().edition(),
+                                range.list().isGuarded()),
+                        range,
+                        path))
                 .or(() -> tailManifest(table, definition, path));
     }
 
@@ -150,7 +164,12 @@ public final class ManifestLists {
                 ? served.getIfPresent(list.file().object())
                 : list.file();
         if (file == null) {
-            file = new NullPartitionLists(renderings.store(), table, layouts.of(table, series.definition()), path -> list.tailManifest(path).or(() -> derivedManifest(table, series.definition(), path))).relisted(list)
+            file = new NullPartitionLists(
+                            renderings.store(),
+                            table,
+                            layouts.of(table, series.definition()),
+                            path -> list.tailManifest(path).or(() -> derivedManifest(table, series.definition(), path)))
+                    .relisted(list)
                     .map(manifests -> TailManifests.list(
                             series, histories.snapshot(table, series.definition(), name.snapshotId()), manifests))
                     .orElse(list.file());
@@ -208,9 +227,7 @@ public final class ManifestLists {
                 .filter(note ->
                         note.getSnapshotId() == snapshotId && note.getView().hasTailAfter())
                 .flatMap(note -> tails.formerManifest(
-                        series,
-                        histories.snapshot(series.table(), series.definition(), snapshotId),
-                        note, path));
+                        series, histories.snapshot(series.table(), series.definition(), snapshotId), note, path));
     }
 
     private void anchor(Series series, long snapshotId) {
@@ -283,7 +300,11 @@ public final class ManifestLists {
     private ManifestList renderFrom(Series series, long snapshotId, Optional<Rendering> latest) {
         Snapshot snapshot = catalog.tables().snapshot(TableRef.byId(series.table()), snapshotId);
         try {
-            return render(series, snapshot, latest.map(note -> TailBase.noted(series.table(), stored(series, note), note)).orElse(TailBase.NONE));
+            return render(
+                    series,
+                    snapshot,
+                    latest.map(note -> TailBase.noted(series.table(), stored(series, note), note))
+                            .orElse(TailBase.NONE));
         } catch (RequestException failure) {
             boolean baseWentAway = IcebergRefusals.isGone(failure) || failure.failure() == Failure.CONFLICT;
             if (latest.isEmpty() || !baseWentAway) {
@@ -296,7 +317,8 @@ public final class ManifestLists {
     /** Of two nodes that render at once, the first to be noted wins. */
     private ManifestList render(Series series, Snapshot snapshot, TailBase base) {
         try (ChangePages changes = new ChangePages(catalog.tables(), series.table(), largeRenderings)) {
-DraftList draft = tails.draft(series, snapshot, base).orElseGet(() -> store(series, snapshot, base.stored(), changes));
+            DraftList draft = tails.draft(series, snapshot, base)
+                    .orElseGet(() -> store(series, snapshot, base.stored(), changes));
             Rendering winner = changes.step(() -> catalog.commits().recordRendering(series.table(), draft.note()));
             return winner.equals(draft.note().getRendering()) ? remember(series, draft.list()) : open(series, winner);
         }

@@ -216,12 +216,12 @@ final class SnapshotRenderer {
         int carriedOver = manifests.size();
         changes.forEach(ChangeScan.Direction.ADDED, baseId, snapshot.getId(), entry -> {
             if (AdditionOrder.concerns(entry, snapshot.getId())) {
-                    if (order.cutsBefore(entry) || (!reachedOwnFiles && mustSeparateOwnFiles())) {
-                        finishOpen();
-                    }
-                    reachedOwnFiles = true;
+                if (order.cutsBefore(entry) || (!reachedOwnFiles && mustSeparateOwnFiles())) {
+                    finishOpen();
                 }
-                openFor(entry).live(entry, snapshot.getId());
+                reachedOwnFiles = true;
+            }
+            openFor(entry).live(entry, snapshot.getId());
         });
         finishOpen();
         // The whole list is reversed later.

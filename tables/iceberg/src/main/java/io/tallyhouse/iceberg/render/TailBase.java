@@ -1,18 +1,19 @@
 package io.tallyhouse.iceberg.render;
 
 import io.tallyhouse.iceberg.avro.AvroOutput;
-import io.tallyhouse.model.store.StoredObject;
-import io.tallyhouse.model.catalog.RenderingView;
-import io.tallyhouse.model.catalog.RenderingDraft;
-import java.util.stream.Stream;
-import io.tallyhouse.model.catalog.TablePaths;
-import org.apache.iceberg.CoreInternals;
 import io.tallyhouse.iceberg.avro.ManifestInput;
-import io.tallyhouse.model.catalog.Rendering;
 import io.tallyhouse.model.TableId;
-import org.apache.iceberg.ManifestFile;
+import io.tallyhouse.model.catalog.Rendering;
+import io.tallyhouse.model.catalog.RenderingDraft;
+import io.tallyhouse.model.catalog.RenderingView;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.StoredObject;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.ManifestFile;
+
 /**
  * The manifests that a tail continues.
  *
@@ -36,7 +37,8 @@ record TailBase(Optional<ManifestList> stored, List<ManifestFile> runs) {
     }
 
     List<ManifestFile> manifests() {
-        return Stream.concat(runs.stream(), stored.stream().flatMap(list -> list.manifests().stream())).toList();
+        return Stream.concat(runs.stream(), stored.stream().flatMap(list -> list.manifests().stream()))
+                .toList();
     }
 
     long liveFiles() {

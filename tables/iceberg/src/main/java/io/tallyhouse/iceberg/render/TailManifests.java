@@ -1,40 +1,28 @@
 package io.tallyhouse.iceberg.render;
 
-import java.util.stream.Stream;
-import java.util.function.LongSupplier;
-import java.time.Duration;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
-import io.tallyhouse.iceberg.render.DerivedManifests.Derived;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.iceberg.avro.AvroOutput;
 import io.tallyhouse.iceberg.avro.AvroOutput.Packing;
-import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.Lineage;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
+import io.tallyhouse.iceberg.render.DerivedManifests.Derived;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.Rendering;
 import io.tallyhouse.model.catalog.RenderingDraft;
-import io.tallyhouse.model.catalog.RenderingView;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.SnapshotDraft;
-import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
-import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.FoundObject;
-import io.tallyhouse.model.store.StoredObject;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.apache.iceberg.CoreInternals;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 
@@ -61,7 +49,8 @@ final class TailManifests {
                 .ticker(nanos::getAsLong)
                 .expireAfterWrite(RUN_CACHE_TIME)
                 .maximumWeight(cacheBytes)
-                .weigher((String _, FoundObject run) -> Math.toIntExact(run.object().size()))
+                .weigher((String _, FoundObject run) ->
+                        Math.toIntExact(run.object().size()))
                 .build();
     }
 
@@ -103,7 +92,8 @@ final class TailManifests {
     /** The name has a hash of the bytes, so a run is not found once any of its files has been collected. */
     Optional<FoundObject> run(Series series, FileRange range, String path) {
         return Optional.ofNullable(runsByKey.getIfPresent(TablePaths.key(series.table(), path)))
-                .or(() -> Stream.of(derived.files(series.table(), range.afterId(), range.snapshotId(), DerivedManifests.MAX_FILES))
+                .or(() -> Stream.of(derived.files(
+                                series.table(), range.afterId(), range.snapshotId(), DerivedManifests.MAX_FILES))
                         .filter(files -> fitsRuns(files, range, MAX_RUNS))
                         .flatMap(files -> encodeRuns(series, range, files).stream())
                         .filter(run -> run.path().equals(path))
@@ -114,7 +104,7 @@ final class TailManifests {
     /** @param note one of release 0.2.0 */
     Optional<FoundObject> formerManifest(Series series, ListedSnapshot snapshot, Rendering note, String path) {
         long afterId = note.getView().getTailAfter();
-return derived.former(series, new FileRange(series, afterId, snapshot), tail(series, afterId, note), path);
+        return derived.former(series, new FileRange(series, afterId, snapshot), tail(series, afterId, note), path);
     }
 
     static FoundObject list(Series series, ListedSnapshot snapshot, List<ManifestFile> manifests) {
@@ -129,7 +119,8 @@ return derived.former(series, new FileRange(series, afterId, snapshot), tail(ser
     }
 
     private Optional<DraftList> draftOn(Series series, Snapshot snapshot, TailBase base) {
-        long missing = snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles() - base.liveFiles();
+        long missing =
+                snapshot.getTotals().getDataFiles() + snapshot.getTotals().getDeleteFiles() - base.liveFiles();
         if (missing < 0 || missing > DerivedManifests.MAX_FILES) {
             return Optional.empty();
         }
@@ -146,7 +137,8 @@ return derived.former(series, new FileRange(series, afterId, snapshot), tail(ser
         if (!fitsRuns(files, range, MAX_RUNS - base.runs().size())) {
             return Optional.empty();
         }
-        TailBase longer = base.withNewer(encodeRuns(series, range, files).stream().map(Derived::listed).toList());
+        TailBase longer = base.withNewer(
+                encodeRuns(series, range, files).stream().map(Derived::listed).toList());
         return Optional.of(withNote(series, listed, longer, List.of()));
     }
 
@@ -162,7 +154,8 @@ return derived.former(series, new FileRange(series, afterId, snapshot), tail(ser
 
     private List<FileEntry> tail(Series series, long afterId, Rendering note) {
         int count = note.getView().getTailFiles();
-        List<FileEntry> tail = count == 0 ? List.of() : derived.files(series.table(), afterId, note.getSnapshotId(), count);
+        List<FileEntry> tail =
+                count == 0 ? List.of() : derived.files(series.table(), afterId, note.getSnapshotId(), count);
         if (tail.size() != count) {
             throw Failure.EXPIRED.because("snapshot " + note.getSnapshotId() + " expired while it was being rendered");
         }
@@ -193,7 +186,8 @@ return derived.former(series, new FileRange(series, afterId, snapshot), tail(ser
     private static boolean canContinue(Series series, int schemaId, TailBase base) {
         return schemaId == series.definition().getCurrentSchemaId()
                 && base.runs().stream()
-                        .map(run -> FileRange.ofRun(RenderedManifest.path(series.table(), run)).orElseThrow())
+                        .map(run -> FileRange.ofRun(RenderedManifest.path(series.table(), run))
+                                .orElseThrow())
                         .allMatch(range -> range.schemaId() == schemaId)
                 && base.stored().stream()
                         .allMatch(list -> Rendition.hasPresentTypes(list)

@@ -1,10 +1,9 @@
 package io.tallyhouse.iceberg.metadata;
 
-import io.tallyhouse.model.catalog.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.Summaries;
+import io.tallyhouse.model.catalog.Snapshot;
 import java.util.Map;
 import org.apache.iceberg.SnapshotParser;
 import org.junit.jupiter.api.Test;
@@ -19,10 +18,13 @@ class ListedSnapshotTest {
                 .putAllSummary(Map.of("total-records", "9", "added-records", "9", "operation", "delete"))
                 .build();
 
-        org.apache.iceberg.Snapshot parsed =
-                SnapshotParser.fromJson(ListedSnapshot.of(new TableId(1, 1, 1), snapshot, 0).json(false));
+        org.apache.iceberg.Snapshot parsed = SnapshotParser.fromJson(
+                ListedSnapshot.of(new TableId(1, 1, 1), snapshot, 0).json(false));
 
         assertThat(parsed.operation()).isEqualTo("append");
-        assertThat(parsed.summary()).containsAllEntriesOf(own).containsEntry("total-records", "0").doesNotContainKeys("added-records", "b");
+        assertThat(parsed.summary())
+                .containsAllEntriesOf(own)
+                .containsEntry("total-records", "0")
+                .doesNotContainKeys("added-records", "b");
     }
 }
