@@ -75,9 +75,9 @@ public final class TableLoader {
     public TableListing afterCreate(TableId table) {
         return IcebergRefusals.afterChange(() -> {
             TableRef ref = TableRef.byId(table);
-            Definition present = unlessGone(() -> hold(ref))
-                    .orElseGet(() -> catalog.tables().describe(ref))
-                    .getDefinition();
+            // A load brings the schema, the spec and the sort order with its hold.
+            Definition present = unlessGone(() -> load(ref).definition())
+                    .orElseGet(() -> catalog.tables().describe(ref).getDefinition());
             return withoutSnapshots(
                     table,
                     present.getVersion() == 1
