@@ -19,7 +19,17 @@ final class DeflatedText {
 
     DeflatedText(String text) {
         byte[] plain = text.getBytes(UTF_8);
-        deflated = RecordDeflater.deflate(plain);
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true)) {
+            deflater.setInput(plain);
+            byte[] buffer = new byte[4096];
+            int count;
+            do {
+                count = deflater.deflate(buffer, 0, buffer.length, Deflater.SYNC_FLUSH);
+                out.write(buffer, 0, count);
+            } while (count == buffer.length);
+        }
+        deflated = out.toByteArray();
         length = plain.length;
         crc = JoinableCrc.of(plain, 0, length);
     }
