@@ -1,5 +1,8 @@
 package io.tallyhouse.iceberg;
 
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.Catalog;
+import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
@@ -241,6 +244,32 @@ class TailsTest {
         assertThat(sent).isTrue();
         assertThat(lake.head(table)).isEqualTo(2);
         assertThat(read(slow, list)).isEqualTo(read(lake.node, list));
+    }
+
+    @Test
+    void aHeldListIsServedThoughAnOlderSnapshotGoesWhileItIsRenderedOnTheWay() {
+        IntStream.range(0, 2).forEach(id -> lake.append(table, id));
+        lake.node.loader().load(table);
+        lake.append(table, 2);
+        Catalog real = lake.catalog;
+        long pin = real.pins().pin(table, OptionalLong.of(1), Duration.ofHours(2)).getNumber();
+        Pins racing = Reflection.newProxy(Pins.class, (_, method, arguments) -> {
+            if (!arguments[1].equals(OptionalLong.of(1))) {
+                return method.invoke(real.pins(), arguments);
+            }
+            lake.append(table, 3);
+            lake.collectAfter(Duration.ofHours(1), table);
+            Object notHeld = method.invoke(real.pins(), arguments);
+            real.pins().release(table.id(), pin);
+            return notHeld;
+        });
+        IcebergService node = lake.newNode(
+                new Catalog(real.shards(), real.tables(), real.commits(), racing, real.upkeep(), real.inventory()),
+                lake.store,
+                Settings.DEFAULTS);
+
+        assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(2, 0), "")).isPresent();
+        assertThat(lake.head(table)).as("the race took place").isEqualTo(4);
     }
 
     private List<DataFile> appendMany(int count) {

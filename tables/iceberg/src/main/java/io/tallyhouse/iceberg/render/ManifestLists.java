@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.render;
 
+import java.util.OptionalLong;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
@@ -230,12 +231,18 @@ public final class ManifestLists {
                         series, histories.snapshot(series.table(), series.definition(), snapshotId), note, path));
     }
 
+    /** An expired snapshot that someone has pinned gets no hold, and so may go at any moment. It was only a short cut. */
     private void anchor(Series series, long snapshotId) {
-        new SnapshotHolds(catalog)
-                .tryHold(series.table(), snapshotId)
-                .ifPresent(now -> of(
-                        new Series(series.table(), now.getDefinition(), series.edition(), series.isGuarded()),
-                        snapshotId));
+        try {
+            Definition now = catalog.pins()
+                    .hold(TableRef.byId(series.table()), OptionalLong.of(snapshotId))
+                    .getDefinition();
+            of(new Series(series.table(), now, series.edition(), series.isGuarded()), snapshotId);
+        } catch (RequestException failure) {
+            if (!IcebergRefusals.isGone(failure)) {
+                throw failure;
+            }
+        }
     }
 
     /** A table's renderings take turns, or every read during a long first one would start another from scratch. */
