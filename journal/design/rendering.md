@@ -116,3 +116,29 @@ against an aim of 100. The first rendering took 50 s there.
 
 A first rendering [outlasts passing faults](../bugs/large-rendering-started-again.md) but not its node, and two nodes asked at once both do it. A list names all of
 a table's manifests, about 1,200 to 2,400 for ten million files, and so does the log entry that records it.
+
+## Runs: manifests that are derived and shared
+
+A tail covered 16 files, and a busy table has 48 uncompacted ones on average. So nearly every reader of such a table waited for two puts, and left two
+objects, with their rows, for the collector.
+
+| option | why not, or why |
+|---|---|
+| Let a tail have 256 files | Every list encodes its whole tail, so each of an engine's appends would read and encode six times as many entries. |
+| Make each stored chunk a manifest | A chunk holds about 70 files of one partition, so ten million files would make 150,000 manifests. |
+| Note each append's own manifest with its commit | The node would have to foresee the entries' bytes, and the checks of a commit may still change an entry. |
+| **A tail that overflows becomes a run** | The note keeps the run's record of the list, about 100 bytes. Later lists copy that record, and neither read nor encode its files. |
+
+Only the last was built. A run has up to 256 files, and a list up to eight runs; both bounds are guesses. Its name spells out the range of snapshots, the
+schema and a hash of the bytes, so any node can derive it again after its own snapshot has expired. Once one of its files has been collected, the hash
+no longer matches and the name is not found. So a run needs no row, no object and no collection.
+
+If a file of the runs or of the stored list has gone, the counts disagree. We then try without the runs, and then with no base at all. A table of up to
+256 files therefore stores lists only for the snapshots that themselves remove files. To make that cheap, the shard now leaves files that have come and
+gone out of the changes that it sends.
+
+There are two prices. A node that is asked for a run reads and encodes it, at most once a minute, where it used to read one object. And the hashes in
+the notes tie a note's name to the encoding, so a release that changes a manifest's bytes must change that name. `TailsTest` fails if it does not.
+
+Stored manifests remain for larger changes and for removals, and a note still extends the row of each stored manifest that it lists.
+[Engines' requests](engine-requests.md) has the measurements.

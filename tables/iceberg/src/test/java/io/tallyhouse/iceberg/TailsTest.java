@@ -1,15 +1,14 @@
 package io.tallyhouse.iceberg;
 
-import io.tallyhouse.model.catalog.Pins;
-import io.tallyhouse.model.catalog.Catalog;
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import com.google.common.reflect.Reflection;
 import io.tallyhouse.iceberg.commit.CommitRequest;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.ObjectStore;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -252,7 +252,8 @@ class TailsTest {
         lake.node.loader().load(table);
         lake.append(table, 2);
         Catalog real = lake.catalog;
-        long pin = real.pins().pin(table, OptionalLong.of(1), Duration.ofHours(2)).getNumber();
+        long pin =
+                real.pins().pin(table, OptionalLong.of(1), Duration.ofHours(2)).getNumber();
         Pins racing = Reflection.newProxy(Pins.class, (_, method, arguments) -> {
             if (!arguments[1].equals(OptionalLong.of(1))) {
                 return method.invoke(real.pins(), arguments);
@@ -268,7 +269,8 @@ class TailsTest {
                 lake.store,
                 Settings.DEFAULTS);
 
-        assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(2, 0), "")).isPresent();
+        assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(2, 0), ""))
+                .isPresent();
         assertThat(lake.head(table)).as("the race took place").isEqualTo(4);
     }
 

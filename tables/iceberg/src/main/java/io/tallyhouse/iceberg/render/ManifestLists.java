@@ -1,12 +1,10 @@
 package io.tallyhouse.iceberg.render;
 
-import java.util.OptionalLong;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.iceberg.IcebergRefusals;
-import io.tallyhouse.iceberg.SnapshotHolds;
 import io.tallyhouse.iceberg.avro.ManifestInput;
 import io.tallyhouse.iceberg.compat.ListReader;
 import io.tallyhouse.iceberg.compat.NullPartitionLists;
@@ -41,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
