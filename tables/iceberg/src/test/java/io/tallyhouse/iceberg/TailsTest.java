@@ -255,7 +255,7 @@ class TailsTest {
         long pin =
                 real.pins().pin(table, OptionalLong.of(1), Duration.ofHours(2)).getNumber();
         Pins racing = Reflection.newProxy(Pins.class, (_, method, arguments) -> {
-            if (!arguments[1].equals(OptionalLong.of(1))) {
+            if (!method.getName().equals("hold") || !arguments[1].equals(OptionalLong.of(1))) {
                 return method.invoke(real.pins(), arguments);
             }
             lake.append(table, 3);
