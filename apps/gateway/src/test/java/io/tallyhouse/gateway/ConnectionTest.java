@@ -161,6 +161,9 @@ class ConnectionTest {
             assertThat(exchange(post("/echo", acme, large) + LAST))
                     .startsWith("HTTP/1.1 429")
                     .contains("Retry-After: 1");
+            try (Socket unsent = open(head("/echo", acme, "Expect: 100-continue\r\nContent-Length: 100000"))) {
+                assertThat(status(unsent)).isEqualTo(429);
+            }
             assertThat(exchange(post("/echo", other, large) + LAST)).startsWith("HTTP/1.1 200");
         }
         gate.complete(null);

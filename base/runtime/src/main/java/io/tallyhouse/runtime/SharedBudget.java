@@ -32,8 +32,15 @@ public final class SharedBudget {
     public void take(int caller, long amount) {
         long byCaller = usedByCaller.merge(caller, amount, Long::sum);
         long free = total - used.addAndGet(amount);
-        if (byCaller > Math.min(share, HELD_PER_FREE * free)) {
+        if (!fits(byCaller, free)) {
             giveBack(caller, amount);
+            throw Failure.UNAVAILABLE.because(refusal);
+        }
+    }
+
+    /** Fails as {@link #take} would, and keeps nothing. */
+    public void requireRoom(int caller, long amount) {
+        if (!fits(usedBy(caller) + amount, total - used.get() - amount)) {
             throw Failure.UNAVAILABLE.because(refusal);
         }
     }
@@ -53,5 +60,9 @@ public final class SharedBudget {
 
     public long usedBy(int caller) {
         return usedByCaller.getOrDefault(caller, 0L);
+    }
+
+    private boolean fits(long byCaller, long free) {
+        return byCaller <= Math.min(share, HELD_PER_FREE * free);
     }
 }

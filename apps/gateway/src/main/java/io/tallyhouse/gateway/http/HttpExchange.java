@@ -65,7 +65,12 @@ final class HttpExchange {
         this.permit = caller == null ? null : caller.permit();
         this.maxBodyBytes = maxBodyBytes;
         this.budget = budget;
-        checkSize(HttpUtil.getContentLength(head, 0L));
+        long claimedBytes = HttpUtil.getContentLength(head, 0L);
+        checkSize(claimedBytes);
+        if (claimedBytes > OVERHEAD_BYTES) {
+            // Otherwise a body that cannot fit would be read and kept, almost whole, before it was refused.
+            budget.requireRoom(caller(), claimedBytes * BODY_WEIGHT);
+        }
         charge(OVERHEAD_BYTES);
     }
 
@@ -140,8 +145,7 @@ final class HttpExchange {
         long slackBytes =
                 route.work().changesAndReplies() ? (budget.usedBy(caller()) - chargedBytes) / HELD_PER_SLACK : 0;
         if (slackBytes > 0) {
-            budget.take(caller(), slackBytes);
-            budget.giveBack(caller(), slackBytes);
+            budget.requireRoom(caller(), slackBytes);
         }
     }
 

@@ -47,7 +47,10 @@ final class UploadStream extends PositionOutputStream {
 
     @Override
     public void write(int value) throws IOException {
-        write(new byte[] {(byte) value}, 0, 1);
+        chunk.write(value);
+        if (++position % CHUNK_BYTES == 0) {
+            sendChunk();
+        }
     }
 
     @Override

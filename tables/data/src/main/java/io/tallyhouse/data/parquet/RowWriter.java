@@ -31,11 +31,11 @@ public final class RowWriter {
 
     private static final int ROW_GROUP_BYTES = 32 << 20;
 
-    /** Below this, a dictionary and Zstandard's usual tables cost much to set up for each column, and save little. */
+    /** Below this, a dictionary, Zstandard's usual tables and a page buffer of 1 MiB cost much to set up, and save little. */
     private static final long FEW_ROWS = 2048;
 
     private static final Map<String, String> FOR_FEW_ROWS =
-            Map.of(ParquetOutputFormat.ENABLE_DICTIONARY, "false", TableProperties.PARQUET_COMPRESSION_LEVEL, "1");
+            Map.of(ParquetOutputFormat.ENABLE_DICTIONARY, "false", TableProperties.PARQUET_COMPRESSION_LEVEL, "1", TableProperties.PARQUET_PAGE_SIZE_BYTES, "65536");
 
     /** Iceberg gives each file a new Hadoop configuration, which would parse all of Hadoop's defaults if it found them. */
     private static final ClassLoader WITHOUT_RESOURCES = new ClassLoader(RowWriter.class.getClassLoader()) {

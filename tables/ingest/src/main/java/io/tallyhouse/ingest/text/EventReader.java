@@ -54,11 +54,12 @@ public final class EventReader implements AutoCloseable {
             for (int line = 0; line < options.skippedLines(); line++) {
                 skipLine(text);
             }
-            // Empty lines in their place keep the others' numbers.
-            Reader numbered = new SequenceReader(Reader.of("\n".repeat(options.skippedLines())), text);
-            syntax = !options.eventsPath().isEmpty() || isJson(text, options.format())
-                    ? new JsonEvents(numbered, options)
-                    : new CsvSyntax(numbered, delimiter(text, options), options);
+            TextHead head = new TextHead(text);
+            boolean isJson = !options.eventsPath().isEmpty() || isJson(head, options.format());
+            Optional<Character> delimiter = isJson ? Optional.empty() : delimiter(head, options);
+            // Empty lines in place of the skipped ones keep the others' numbers.
+            Reader numbered = head.wholeAfter("\n".repeat(options.skippedLines()));
+            syntax = isJson ? new JsonEvents(numbered, options) : new CsvSyntax(numbered, delimiter, options);
         } catch (IOException problem) {
             throw unreadable(1, problem);
         }
@@ -138,29 +139,26 @@ public final class EventReader implements AutoCloseable {
         }
     }
 
-    private static boolean isJson(BufferedReader text, EventOptions.Format format) throws IOException {
+    private static boolean isJson(TextHead text, EventOptions.Format format) throws IOException {
         if (format != EventOptions.Format.AUTO) {
             return format == EventOptions.Format.JSON;
         }
-        text.mark(HEAD_CHARS + 1);
-        int first = text.read();
+        int first = text.charAt(0);
         for (int read = 1; read < HEAD_CHARS && Character.isWhitespace(first); read++) {
-            first = text.read();
+            first = text.charAt(read);
         }
-        text.reset();
         return first == '{' || first == '[';
     }
 
     /** The one that the header uses outside quotes, if it uses any. */
-    private static Optional<Character> delimiter(BufferedReader text, EventOptions options) throws IOException {
+    private static Optional<Character> delimiter(TextHead text, EventOptions options) throws IOException {
         if (options.delimiter().isPresent()) {
             return options.delimiter();
         }
         Set<Character> seen = new HashSet<>();
         boolean quoted = false;
         boolean begun = false;
-        text.mark(HEAD_CHARS + 1);
-        for (int read = 0, next; read < HEAD_CHARS && (next = text.read()) >= 0; read++) {
+        for (int read = 0, next; read < HEAD_CHARS && (next = text.charAt(read)) >= 0; read++) {
             if (begun && !quoted && (next == '\n' || next == '\r')) {
                 break;
             }
@@ -170,7 +168,6 @@ public final class EventReader implements AutoCloseable {
                 seen.add((char) next);
             }
         }
-        text.reset();
         if (seen.size() > 1) {
             throw Failure.INVALID.because(
                     "the header has several possible delimiters; set delimiter to comma, semicolon, tab or pipe");
