@@ -44,7 +44,7 @@ final class ChargedPass implements Pass {
 
     @Override
     public <T> CompletableFuture<T> submit(Supplier<T> job) {
-        WorkLine line = new WorkLine(caller, work.name(), work == Work.LOAD);
+        WorkLine line = new WorkLine(caller, work.name());
         return length == Work.Length.LONG
                 ? node.scheduler().submit(line, job)
                 : node.scheduler().proceed(line, job);

@@ -40,6 +40,7 @@ class UpAndDownIT {
     private record Outcome(int exitCode, String output) {}
 
     private static final String JIT_FLAG = "-XX:EliminateAllocationArraySizeLimit=0";
+    private static final String OPENS_FLAG = "--add-opens=java.base/java.lang=ALL-UNNAMED";
 
     @TempDir
     Path parent;
@@ -227,7 +228,7 @@ class UpAndDownIT {
     void norWhileOneRunsThatWasGivenARelativePath() throws IOException {
         succeed("up", "--dir", directory, "--port", ports.first(), "--nodes", 1, "--set", "cluster.shards=1");
         succeed("down", "--dir", directory);
-        Process node = command(List.of(JIT_FLAG, "-Xmx1g"), "", "node", "--config", "node1.properties")
+        Process node = command(List.of(JIT_FLAG, OPENS_FLAG, "-Xmx1g"), "", "node", "--config", "node1.properties")
                 .directory(directory.toFile())
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
@@ -294,7 +295,9 @@ class UpAndDownIT {
                 "--port",
                 ports.first());
         Outcome missing = runWith(List.of(), "", "node", "--config", directory.resolve("node1.properties"));
+        Outcome closed = runWith(List.of(JIT_FLAG), "", "node", "--config", directory.resolve("node1.properties"));
 
+        assertThat(closed.output()).contains(OPENS_FLAG).doesNotContain("\tat ");
         assertThat(List.of(overridden, missing)).allSatisfy(outcome -> {
             assertThat(outcome.output()).contains(JIT_FLAG).doesNotContain("\tat ");
             assertThat(outcome.exitCode()).isEqualTo(1);
@@ -360,7 +363,7 @@ class UpAndDownIT {
     }
 
     private Outcome run(Object... arguments) throws IOException {
-        return runWith(List.of(JIT_FLAG), "", arguments);
+        return runWith(List.of(JIT_FLAG, OPENS_FLAG), "", arguments);
     }
 
     private Outcome runWith(List<String> ownOptions, String nodesOptions, Object... arguments) throws IOException {

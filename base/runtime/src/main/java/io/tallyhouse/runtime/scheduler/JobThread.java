@@ -43,6 +43,13 @@ final class JobThread implements Executor {
         }
     }
 
+    static void requireJvmOption() {
+        if (!Thread.class.getModule().isOpen("java.lang", JobThread.class.getModule())) {
+            throw new IllegalArgumentException(
+                    "start Java with --add-opens=java.base/java.lang=ALL-UNNAMED, as the launcher does");
+        }
+    }
+
     Thread thread() {
         return thread;
     }
@@ -93,7 +100,7 @@ final class JobThread implements Executor {
         }
     }
 
-    /** JDK 25 does not export it, so this needs {@code --add-opens=java.base/java.lang=ALL-UNNAMED}. */
+    /** JDK 25 does not export it, so its package must have been opened. */
     private static Constructor<?> builderThatTakesAnExecutor() {
         try {
             Constructor<?> constructor = Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")

@@ -9,7 +9,6 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +20,8 @@ final class RunQueue {
     /** A slice that lasts longer is in code that cannot give way, or waits for a disk or a child process. */
     static final long OVERRUN_NANOS = 2 * SLICE_NANOS;
 
-    /** Stock clients do not all resend, and give up after 30 s or more. */
-    private static final long PATIENCE_NANOS = 20_000_000_000L;
+    /** Stock clients do not all resend, and a burst of scheduled jobs can take most of a minute to serve. */
+    private static final long PATIENCE_NANOS = 60_000_000_000L;
 
     private static final long HELD_BACK_NANOS = 1_000_000_000;
     private static final long STALLED_NANOS = 250_000_000;
@@ -31,7 +30,7 @@ final class RunQueue {
 
     /** A job computes for about an eighth of its time. */
     private static final int JOBS_PER_PLACE = 8;
-    /** Other programs can keep the cores full for ever, so long work always has this much. */
+    /** Other programs can keep the cores full for ever, so long work always has this much, or a tenth of them. */
     private static final int LEAST_WIDTH = 2 * JOBS_PER_PLACE;
     /** Where round trips are slow, even a small pool needs this many jobs to keep it busy. */
     private static final int WIDTH_FOR_SLOW_LINKS = 128;
@@ -45,11 +44,13 @@ final class RunQueue {
     private static final long WAIT_COST_NANOS = 250_000;
     /** Enough for a few requests in a row, such as a query's. */
     private static final long CREDIT_NANOS = 20 * SLICE_NANOS;
-    /** Maintenance works for all tenants, so it has the share of this many. */
-    private static final int NODE_SHARES = 8;
+    /** Maintenance works for all tenants, so it has the share of this many kinds of work. */
+    private static final int NODE_SHARES = 3;
 
-    private final FairQueue<WorkLine, TimeSlice> waiting = new FairQueue<>(CREDIT_NANOS);
-    private final FairQueue<WorkLine, TimeSlice> ready = new FairQueue<>(CREDIT_NANOS);
+    /** The first slices of the jobs that have not begun. */
+    private final SliceQueue waiting = new SliceQueue(CREDIT_NANOS);
+
+    private final SliceQueue ready = new SliceQueue(CREDIT_NANOS);
     private final Deque<TimeSlice> urgent = new ArrayDeque<>();
     /** In the order in which they began. */
     private final List<TimeSlice> running = new ArrayList<>();
@@ -57,6 +58,7 @@ final class RunQueue {
     private final Set<LongJob> open = new LinkedHashSet<>();
     private final Multiset<WorkLine> openLines = HashMultiset.create();
     private final int mostPlaces;
+    private final int leastWidth;
     private final int mostWidth;
     private final int restingWidth;
     /** How many jobs may be open. */
@@ -64,9 +66,12 @@ final class RunQueue {
 
     private double ceiling;
     private int stalled;
+    private long cpuNanosSinceTick;
+    private long tickedAtNanos;
 
     RunQueue(int cores) {
         mostPlaces = Math.max(1, cores * 3 / 4);
+        leastWidth = Math.max(LEAST_WIDTH, cores / 10 * JOBS_PER_PLACE);
         mostWidth = Math.max(WIDTH_FOR_SLOW_LINKS, mostPlaces * JOBS_PER_PLACE);
         restingWidth = Math.max(2 * LEAST_WIDTH, cores);
         width = restingWidth;
@@ -80,8 +85,7 @@ final class RunQueue {
             return false;
         }
         first.job.sinceNanos = nowNanos;
-        waiting.limitLead(first.job.line, first.job.line.bringsMore() ? CREDIT_NANOS / 4 : CREDIT_NANOS);
-        waiting.add(first.job.line, first);
+        waiting.add(first);
         return true;
     }
 
@@ -89,7 +93,7 @@ final class RunQueue {
     void resume(TimeSlice slice, boolean inTurn) {
         slice.job.runnableThreads++;
         if (inTurn) {
-            ready.add(slice.job.line, slice);
+            ready.add(slice);
         } else {
             urgent.add(slice);
         }
@@ -103,7 +107,7 @@ final class RunQueue {
         if (isFull && nowNanos - running.getLast().beganNanos < OVERRUN_NANOS) {
             return null;
         }
-        TimeSlice slice = urgent.isEmpty() ? ready.poll(line -> !isFull || !isRunning(line)) : urgent.remove();
+        TimeSlice slice = urgent.isEmpty() ? ready.poll(false, line -> !isFull || !isRunning(line)) : urgent.remove();
         if (slice != null) {
             slice.beganNanos = nowNanos;
             running.add(slice);
@@ -114,6 +118,7 @@ final class RunQueue {
     void ran(TimeSlice slice, long cpuNanos, long nowNanos) {
         LongJob job = slice.job;
         running.remove(slice);
+        cpuNanosSinceTick += cpuNanos;
         job.runnableThreads--;
         job.sinceNanos = nowNanos;
         ready.charge(job.line, job.line.tenant() == Payer.NODE ? cpuNanos / NODE_SHARES : cpuNanos);
@@ -132,7 +137,12 @@ final class RunQueue {
      * @param isCrowded whether short work has had to wait for cores since the last call
      */
     void tick(boolean isCrowded, long nowNanos) {
-        ceiling = Math.clamp(isCrowded ? width * CEILING_FALL : ceiling * CEILING_RISE, LEAST_WIDTH, mostWidth);
+        // If all its places together get less than a core, other programs have the rest, and shrinking only starves it.
+        boolean isStarved = wantsPlace() && cpuNanosSinceTick < nowNanos - tickedAtNanos;
+        cpuNanosSinceTick = 0;
+        tickedAtNanos = nowNanos;
+        ceiling = Math.clamp(
+                isCrowded && !isStarved ? width * CEILING_FALL : ceiling * CEILING_RISE, leastWidth, mostWidth);
         boolean wouldGain = wantsPlace() ? width < mostPlaces * JOBS_PER_PLACE : !waiting.isEmpty();
         int change = wouldGain ? JOBS_PER_PLACE : Integer.signum(wantsPlace() ? 0 : restingWidth - width);
         width = Math.min(width + change, (int) ceiling);
@@ -157,9 +167,7 @@ final class RunQueue {
 
     /** The tenants that ask for more than their share, and not just for a moment. */
     Set<Integer> heldBack(long nowNanos) {
-        return waiting.callersWhoseOldest(first -> hasWaited(first, HELD_BACK_NANOS, nowNanos)).stream()
-                .map(WorkLine::tenant)
-                .collect(Collectors.toSet());
+        return waiting.tenantsWhoseOldest(first -> hasWaited(first, HELD_BACK_NANOS, nowNanos));
     }
 
     int places() {
@@ -170,11 +178,14 @@ final class RunQueue {
         return waiting.size();
     }
 
-    /** A line with nothing open may pass the width, if it is light or if a few lines hold all of that. */
+    /** Light work may pass the width. So may a line with nothing open, if a few lines hold all of it. */
     private void beginJobs() {
-        while (!waiting.isEmpty()
-                && (openLines.elementSet().size() < width || (open.size() < 2 * width && waiting.leadOfNext() > 0))) {
-            TimeSlice first = waiting.poll(line -> open.size() < width || !openLines.contains(line));
+        while (!waiting.isEmpty() && (openLines.elementSet().size() < width || open.size() < 2 * width)) {
+            TimeSlice first = waiting.poll(
+                    openLines.elementSet().size() >= width,
+                    line -> open.size() < width
+                            || !openLines.contains(line)
+                            || (open.size() < 2 * width && waiting.isOfLightKind(line)));
             if (first == null) {
                 return;
             }

@@ -52,6 +52,7 @@ public final class Scheduler {
     }
 
     public Scheduler(int cores, LongSupplier nanoTime) {
+        JobThread.requireJvmOption();
         this.queue = new RunQueue(cores);
         this.nanoTime = nanoTime;
     }

@@ -91,14 +91,14 @@ class SchedulerTest {
     @Test
     void onlyJobsThatHaveNotBegunAreRefusedAndOnlyInALineThatIsLate() {
         List<CompletableFuture<Integer>> jobs = submit(500, this::waitForRelease);
-        nanos.addAndGet(Duration.ofSeconds(11).toNanos());
+        nanos.addAndGet(Duration.ofSeconds(31).toNanos());
 
         assertThat(frozen.submit(HEAVY, this::waitForRelease)).isCompletedExceptionally();
         assertThat(frozen.proceed(HEAVY, () -> 7)).succeedsWithin(SOON);
         assertThat(frozen.submit(LIGHT, () -> 7)).succeedsWithin(SOON);
         assertThat(jobs).noneMatch(CompletableFuture::isDone);
 
-        nanos.addAndGet(Duration.ofSeconds(10).toNanos());
+        nanos.addAndGet(Duration.ofSeconds(30).toNanos());
         frozen.tick(true);
         assertThat(jobs.getLast()).failsWithin(SOON).withThrowableThat().withMessageContaining("has had its share");
         release.complete(null);

@@ -98,13 +98,15 @@ class SharedCoresTest {
                 List.of(listings(4).at(5), creates(5).at(5), listings(1).at(5));
         List<Sender> all = new ArrayList<>(light);
         all.addAll(List.of(cheap, dear));
+        machine.run(45, all);
 
         machine.run(SECONDS, all);
 
         assertThat(List.of(cheap, dear)).allMatch(sender -> sender.refused > 0);
         assertThat(cheap.cores(SECONDS) / dear.cores(SECONDS)).isBetween(0.9, 1.1);
         assertThat(cheap.cores(SECONDS) + dear.cores(SECONDS)).isGreaterThan(5.5);
-        assertThat(light).allMatch(sender -> sender.refused == 0 && sender.longestWaitMs == 0);
+        // A create may wait once for its kind's turn before each of its four slices.
+        assertThat(light).allMatch(sender -> sender.refused == 0 && sender.longestWaitMs <= 4);
     }
 
     @Test
@@ -129,6 +131,32 @@ class SharedCoresTest {
         machine.run(SECONDS, all);
 
         assertThat(healthy.longestWaitMs).isZero();
+    }
+
+    @Test
+    void aLargeTenantsListingsGoOnWhileHundredsOfTenantsLoadTables() {
+        machine.otherCores = ModelledNode.CORES;
+        Sender readers = listings(1).at(20);
+        List<Sender> all = new ArrayList<>(List.of(readers));
+        IntStream.rangeClosed(1, 500).forEach(tenant -> all.add(new Sender(tenant, "load", 10).from(3)));
+
+        machine.run(SECONDS, all);
+
+        assertThat(all).allMatch(sender -> sender.refused == 0);
+        assertThat(readers.longestWaitMs).isLessThan(250);
+    }
+
+    @Test
+    void aPoolThatOtherProgramsStarveDoesNotShrink() {
+        RunQueue queue = new RunQueue(32);
+        for (int job = 0; job < 100; job++) {
+            queue.offer(new TimeSlice(new LongJob(new WorkLine(1, "load"), LongJob.State.NEW), () -> {}), 0);
+        }
+        assertThat(queue.next(0)).isNotNull();
+
+        IntStream.rangeClosed(1, 50).forEach(tick -> queue.tick(true, tick * 20_000_000L));
+
+        assertThat(queue.places()).isEqualTo(24);
     }
 
     @Test

@@ -34,8 +34,13 @@ public final class RowWriter {
     /** Below this, a dictionary, Zstandard's usual tables and a page buffer of 1 MiB cost much to set up, and save little. */
     private static final long FEW_ROWS = 2048;
 
-    private static final Map<String, String> FOR_FEW_ROWS =
-            Map.of(ParquetOutputFormat.ENABLE_DICTIONARY, "false", TableProperties.PARQUET_COMPRESSION_LEVEL, "1", TableProperties.PARQUET_PAGE_SIZE_BYTES, "65536");
+    private static final Map<String, String> FOR_FEW_ROWS = Map.of(
+            ParquetOutputFormat.ENABLE_DICTIONARY,
+            "false",
+            TableProperties.PARQUET_COMPRESSION_LEVEL,
+            "1",
+            TableProperties.PARQUET_PAGE_SIZE_BYTES,
+            "65536");
 
     /** Iceberg gives each file a new Hadoop configuration, which would parse all of Hadoop's defaults if it found them. */
     private static final ClassLoader WITHOUT_RESOURCES = new ClassLoader(RowWriter.class.getClassLoader()) {
