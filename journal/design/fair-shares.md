@@ -1,5 +1,7 @@
 # Sharing a node without guessing
 
+[One scheduler](one-scheduler.md) later replaced the slots.
+
 ## The problem
 
 [The pacer](pacing.md) made `bench noisy` pass by giving DDL, listings and large commits 15% of a node whenever a second tenant committed, divided by

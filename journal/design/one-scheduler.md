@@ -57,3 +57,78 @@ burst. The price is that a tenant which floods a node with five kinds of work ge
 | Small requests' latency | It needs a quiet value, which differs with every disk. |
 | How late a sleeping probe wakes | Linux lets a thread that mostly sleeps go first, so the probe is on time while a busy network thread waits. |
 | **The time that the network threads spend runnable but not running** | The kernel counts it, in `schedstat`. It is the delay itself, and covers other programs too. |
+
+## What the model found
+
+`SharedCoresTest` runs the real queue on a model of eight cores. Five of its first 14 cases failed.
+
+- **Widening by one place each tick kept the cores crowded for a quarter of the time,** which would have been all of a p99. The width now falls by a quarter and
+  regains 1% a tick, and the cores are crowded for under a twentieth.
+- **A member of a crowd looked light.** It begins a job so seldom that the queue of slices had forgotten it, and a really light tenant waited up to 354 ms. A job now brings
+  along its tenant's standing among those that wait to begin.
+- **The width grew while the pool was the limit,** so 256 jobs were open for six places.
+
+## The first run
+
+```
+./tallyhouse bench mixed --steady --engines-together --rate 3000 --history-every 10 --seconds 60
+```
+
+We ran `120c8789` and `b132b1be` alternately on 32 idle cores. They differ by the scheduler together with the fair queues of the leaders and the store, which we did not time apart. Times are in ms.
+
+| | slots | scheduler |
+|---|---|---|
+| native commits missed, of 180,000 | 11,474, 9,220, 12,309 | 5, 5, 9, all of 50 files or more |
+| commit, p50 | 20, 24, 23 | 6.3, not recorded, 7.2 |
+| commit, p99, where the target is 15 | a miss | 114, 113, 122 |
+| whole write, p50 | 134, 144, 118 | 19, 20, 23 |
+| whole write, p99 | a miss | 218, 224, 229 |
+| head, p99 | 3,097, 3,418, 3,635 | 62, 69, 86 |
+| listings missed, of about 4,700 | 181, 177, 195 | 79, 115, 107 |
+| compaction at the end: tables due | 741, 580, 800 | 17, 31, 33 |
+| engines' appends missed, of about 5,400 | 11, 4, 0 | **2,372, 2,395, 2,445** |
+| an engine's append, p50 | 17,187, 16,605, 16,753 | **23,331, 23,347, 24,592** |
+
+Short work was spared, but **the engines were refused in its place.** The first run with the scheduler also failed its check, since one manifest list got a 404. We have not found why.
+
+One node's metrics showed the pool at its floor of two places for the whole burst, using 1.5 cores, with about 550 jobs waiting. Its network threads waited
+50 to 120 µs for a core at each wake-up outside the burst, and up to 365 in it. So the threshold of 250 does separate the two, although it was a guess.
+
+We had guessed 25 ms of CPU for an engine, and so a burst of 10 s. The nodes' totals suggest nearer 150 ms, and the slots too needed over 30 s for their last engines. No order of
+service makes that fit in a patience of 20 s. We changed five things, and **only tests show their effect; the run was not repeated.**
+
+- A job may wait 60 s.
+- Kinds of work now take turns, and tenants within each kind. With one level of lines, a large tenant's listings, creates and large commits each had one share in 500.
+  In the model such a tenant's listings waited 17 s, and now wait under 250 ms. Two wrong tries came first. One left the queue of slices flat, and gave 9.8 s.
+  The other forgave a kind's debt whenever it was served, and gave cheap requests 0.42 of the share of dear ones.
+- Loads no longer start behind other work. That let a burst's first engines finish early, but put the whole wait into one request, and readers' loads with it. `b132b1be` has that rule.
+- The floor is a tenth of the cores, if that is over two, since long work used up to 1.6 cores outside the burst.
+- The pool does not shrink while it gets less than one core. On a machine with a load average of 300, a torture run's engine commits took 8 s against 0.4 for native ones, and none won its race.
+  We did not prove that the shrinking caused that.
+
+The commit's p99 is still over seven times its target. We have no profile of it.
+
+## Backfills of events
+
+Beside backfills, others' p99 had risen from between 14 and 40 ms in 0.2.0 to between 96 and 181. We did not bisect that. The likely change is `816be0d1`: before it the gateway charged
+a CSV as a JSON tree, and so refused most of the 32 backfills.
+
+A flight recording of one node on four cores showed what the admitted ones do. The heap of 3 GB filled faster than ZGC freed it, and **threads stalled for memory 253 times, for 44 s in all.**
+The network and Raft threads were among them. No scheduling of cores prevents that. Of the 23 GB that the encoders and the network threads allocated, three sites had 9.6.
+
+| site | GB | change |
+|---|---|---|
+| Parquet's buffer of 1 MiB for each file | 3.7 | Files of few rows have pages of 64 KiB. One of 11 rows and 10 columns now allocates 235 KB instead of 1,227. |
+| Bodies of 4 MB, of which 800 were read and then refused | 3.0 | A body that cannot fit is refused by its `Content-Length`. |
+| A reader's mark, which took 2 MB for every post, even of one event | 3.0 | `TextHead` keeps only what it has looked at. |
+
+We have not run `bench noisy` since. Snappy in place of Zstandard wrote files of 11 rows in a third of the time (2.1 against 7.2 ms at 150 columns) at the same size, but files of 500 rows
+were 44% larger. We left the codec alone.
+
+## Leaders and the store
+
+The gateway used to allow 128 commands in flight for each shard, which capped one hot table. The leader now has the fair queue, and a request carries its tenant. Short and long commands
+have a bound each on their bytes in flight. A fixed bound for long ones would allow one large command in each round trip, so it grows with the time that an entry takes to replicate.
+
+The store's writer must keep its order, since Paxos relies on votes reaching the disk as they were admitted. So a large vote waits its turn before it is admitted, which the protocol
+cannot tell from a slow network. Small votes do not queue.
