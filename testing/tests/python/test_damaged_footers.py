@@ -1,4 +1,4 @@
-"""One flipped bit in a posted footer, which changes whether a column is required."""
+"""Damage to a posted file's levels, or to the bit of its footer that says whether a column is required."""
 
 import re
 from typing import Any
@@ -68,3 +68,22 @@ def test_histograms_show_it_even_in_a_trusted_footer(table: NativeTable) -> None
 
     with pytest.raises(AssertionError, match=r"400.*damaged.*other levels"):
         table.call("POST", "files?trust-footer=true", data=damaged)
+
+
+@pytest.mark.parametrize(
+    ("values", "sound", "damaged"),
+    [
+        pytest.param(list(range(30)), "020000003c01", "020000003c03", id="too high"),
+        pytest.param(list(range(30)), "020000003c01", "020000003d01", id="cut short"),
+        pytest.param([[n % 3] * (n % 3) for n in range(30)], "888888", "888a88", id="too few rows"),
+    ],
+)
+def test_damaged_levels_are_refused(tenant: Tenant, values: list[Any], sound: str, damaged: str) -> None:
+    source = pa.table({"c": values})
+    tenant.pyiceberg().create_table(f"{NAMESPACE}.levels", source.schema)
+    file = parquet(source, compression="none", use_dictionary=False, write_statistics=False)
+
+    with pytest.raises(AssertionError, match=r"400.*damaged"):
+        NativeTable(tenant, "levels").call(
+            "POST", "files", data=file.replace(bytes.fromhex(sound), bytes.fromhex(damaged), 1)
+        )

@@ -18,7 +18,9 @@ public final class PackedRuns {
             boolean isPacked = (header & 1) == 1;
             int count = (int) Math.min(left, (header >> 1) * (isPacked ? Byte.SIZE : 1));
             int stored = isPacked ? count : 1;
-            if (count <= 0 || Math.ceilDiv((long) stored * width, Byte.SIZE) > runs.remaining()) {
+            if (count <= 0
+                    || Math.ceilDiv((long) stored * width, Byte.SIZE) > runs.remaining()
+                    || (isPacked ? lacksWholeGroup(runs, header, width) : isTooWide(runs, width))) {
                 return false;
             }
             if (each != null) {
@@ -56,6 +58,16 @@ public final class PackedRuns {
             }
         }
         return -1;
+    }
+
+    private static boolean lacksWholeGroup(ByteBuffer run, long header, int width) {
+        return width > 0 && ((header >> 1) - 1) * width >= run.remaining();
+    }
+
+    /** A repeated value takes whole bytes, and decoders differ on whether its spare bits count. */
+    private static boolean isTooWide(ByteBuffer run, int width) {
+        int topBits = width % Byte.SIZE;
+        return topBits > 0 && Byte.toUnsignedInt(run.get(run.position() + width / Byte.SIZE)) >> topBits != 0;
     }
 
     /** Some writers leave out the padding of the last run. */

@@ -5,58 +5,92 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.Encoding;
 
 /**
- * Finds a page that was written for other levels than its footer gives. No checksum covers a footer, and one bit of it says
- * whether a column is required. With that bit flipped, a decoder takes levels for values, or values for nulls.
+ * Refuses a page that does not hold what its header and footer say. Java's decoder reads zeros past the end of a run, and takes
+ * any level, where other engines fail.
+ *
+ * <p>No checksum covers a footer, and one bit of it says whether a column is required. With that bit flipped, a decoder takes
+ * levels for values, or values for nulls.
  */
 public record PageFit(ColumnDescriptor column, int count, Encoding encoding) {
     /** fastparquet ends a page with this many zeros. */
     private static final int PADDING_BYTES = Long.BYTES;
 
-    /** @param page of the first version, in which each kind of level follows its length */
-    public void require(ByteBuffer page, boolean mayBePadded) {
-        require(maxLevel -> {
-            ByteBuffer rest = little(page);
-            if (column.getMaxRepetitionLevel() > 0 && !skipSized(rest)) {
-                return false;
-            }
-            int present = maxLevel == 0 ? count : present(sized(rest), maxLevel);
-            return present >= 0
-                    && skipValues(rest, present)
-                    && (!rest.hasRemaining() || (mayBePadded && isPadding(rest)));
-        });
+    private enum Fit {
+        NONE,
+        WITH_BYTES_LEFT,
+        EXACT
     }
 
-    public void require(ByteBuffer levels, ByteBuffer values) {
+    /**
+     * Returns how many rows begin in it.
+     *
+     * @param page of the first version, in which each kind of level follows its length
+     */
+    public int require(ByteBuffer page, boolean mayBePadded) {
+        ByteBuffer unread = little(page);
+        ByteBuffer repetitions = levels(unread, column.getMaxRepetitionLevel());
         require(maxLevel -> {
-            ByteBuffer rest = little(values);
-            int present = maxLevel == 0 && !levels.hasRemaining() ? count : present(little(levels), maxLevel);
-            return present >= 0 && skipValues(rest, present) && !rest.hasRemaining();
+            ByteBuffer rest = little(unread);
+            return fit(levels(rest, maxLevel), maxLevel, rest, mayBePadded);
         });
+        return rows(repetitions);
     }
 
-    /** A page that fits no levels at all may only have an untidy writer, so it is left to the decoder. */
-    private void require(IntPredicate fits) {
+    public int require(ByteBuffer repetitions, ByteBuffer definitions, ByteBuffer values) {
+        require(maxLevel -> fit(little(definitions), maxLevel, little(values), false));
+        return rows(little(repetitions));
+    }
+
+    /** Bytes that are left over may only mean an untidy writer, unless other levels explain them. */
+    private void require(IntFunction<Fit> fitWithMaxLevel) {
         int stated = column.getMaxDefinitionLevel();
+        Fit fit = fitWithMaxLevel.apply(stated);
+        if (fit == Fit.EXACT) {
+            return;
+        }
         checkArgument(
-                fits.test(stated) || !(fits.test(stated + 1) || (stated > 0 && fits.test(stated - 1))),
+                fitWithMaxLevel.apply(stated + 1) != Fit.EXACT
+                        && (stated == 0 || fitWithMaxLevel.apply(stated - 1) != Fit.EXACT),
                 "its footer is damaged: it and the pages disagree on whether %s is required",
                 Arrays.asList(column.getPath()));
+        requireSound(fit != Fit.NONE);
     }
 
-    /** How many values are not null. Negative unless the bytes are exactly the page's levels. */
-    private int present(ByteBuffer levels, int maxLevel) {
+    private void requireSound(boolean isSound) {
+        checkArgument(isSound, "a page of %s is damaged", Arrays.asList(column.getPath()));
+    }
+
+    private Fit fit(ByteBuffer levels, int maxLevel, ByteBuffer values, boolean mayBePadded) {
+        int present = countAt(maxLevel, levels, maxLevel);
+        if (present < 0 || !skipValues(values, present)) {
+            return Fit.NONE;
+        }
+        boolean isUsedUp = !levels.hasRemaining() && (!values.hasRemaining() || (mayBePadded && isPadding(values)));
+        return isUsedUp ? Fit.EXACT : Fit.WITH_BYTES_LEFT;
+    }
+
+    private int rows(ByteBuffer repetitions) {
+        int rows = countAt(0, repetitions, column.getMaxRepetitionLevel());
+        requireSound(rows >= 0);
+        return rows;
+    }
+
+    /** How many of the page's values have the wanted level. Negative if a level is missing or too high. */
+    private int countAt(int wanted, ByteBuffer levels, int maxLevel) {
+        if (maxLevel == 0) {
+            return count;
+        }
         int width = BytesUtils.getWidthFromMaxInt(maxLevel);
         int[] counts = new int[1 << width];
         boolean fit = PackedRuns.read(levels, width, count, (level, times) -> counts[level] += times)
-                && !levels.hasRemaining()
                 && Arrays.stream(counts, 0, maxLevel + 1).sum() == count;
-        return fit ? counts[maxLevel] : -1;
+        return fit ? counts[wanted] : -1;
     }
 
     private boolean skipValues(ByteBuffer bytes, int values) {
@@ -104,10 +138,10 @@ public record PageFit(ColumnDescriptor column, int count, Encoding encoding) {
         return rest.remaining() == PADDING_BYTES && rest.getLong(rest.position()) == 0;
     }
 
-    /** Empty if the length is impossible. */
-    private static ByteBuffer sized(ByteBuffer bytes) {
+    /** Empty if there are none, or their length is impossible. */
+    private static ByteBuffer levels(ByteBuffer bytes, int maxLevel) {
         int start = bytes.position() + Integer.BYTES;
-        return skipSized(bytes) ? bytes.slice(start, bytes.position() - start) : ByteBuffer.allocate(0);
+        return maxLevel > 0 && skipSized(bytes) ? bytes.slice(start, bytes.position() - start) : ByteBuffer.allocate(0);
     }
 
     private static boolean skipSized(ByteBuffer bytes) {

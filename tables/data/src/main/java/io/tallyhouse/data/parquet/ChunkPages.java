@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.zip.CRC32;
 import org.apache.parquet.bytes.BytesInput;
@@ -37,9 +38,16 @@ final class ChunkPages implements PageReader {
     private final Unpacker unpacker;
     private final Queue<Page> pages = new ArrayDeque<>(2);
     private @Nullable Page dictionary;
+    private long rowsLeft;
 
     ChunkPages(
-            ColumnMetaData chunk, ColumnDescriptor column, boolean mayBePadded, ByteBuffer bytes, Unpacker unpacker) {
+            ColumnMetaData chunk,
+            ColumnDescriptor column,
+            long rows,
+            boolean mayBePadded,
+            ByteBuffer bytes,
+            Unpacker unpacker) {
+        this.rowsLeft = rows;
         this.column = column;
         this.mayBePadded = mayBePadded;
         this.chunk = chunk;
@@ -89,7 +97,10 @@ final class ChunkPages implements PageReader {
     private DataPage firstVersion(Page page) {
         DataPageHeader header = page.header().data_page_header;
         ByteBuffer plain = held(whole(page));
-        new PageFit(column, header.num_values, header.encoding).require(plain, mayBePadded);
+        if (areRuns(header.definition_level_encoding, column.getMaxDefinitionLevel())
+                && areRuns(header.repetition_level_encoding, column.getMaxRepetitionLevel())) {
+            countRows(new PageFit(column, header.num_values, header.encoding).require(plain, mayBePadded));
+        }
         return new DataPageV1(
                 BytesInput.from(plain),
                 header.num_values,
@@ -111,16 +122,30 @@ final class ChunkPages implements PageReader {
         ByteBuffer plain =
                 held(unpacker.unpackValues(codec, values, page.header().uncompressed_page_size - levelBytes));
         ByteBuffer levels = body.slice(header.repetition_levels_byte_length, header.definition_levels_byte_length);
-        new PageFit(column, header.num_values, header.encoding).require(levels, plain);
+        ByteBuffer repetitions = body.slice(0, header.repetition_levels_byte_length);
+        countRows(new PageFit(column, header.num_values, header.encoding).require(repetitions, levels, plain));
         return DataPageV2.uncompressed(
                 header.num_rows,
                 header.num_nulls,
                 header.num_values,
-                BytesInput.from(body.slice(0, header.repetition_levels_byte_length)),
+                BytesInput.from(repetitions),
                 BytesInput.from(levels),
                 encoding(header.encoding),
                 BytesInput.from(plain),
                 null);
+    }
+
+    /** Parquet's first writers packed levels in another way. */
+    private static boolean areRuns(org.apache.parquet.format.Encoding levels, int maxLevel) {
+        return maxLevel == 0 || encoding(levels) == Encoding.RLE;
+    }
+
+    private void countRows(int inPage) {
+        rowsLeft -= inPage;
+        checkArgument(
+                pages.isEmpty() ? rowsLeft == 0 : rowsLeft >= 0,
+                "it is damaged: %s has other rows than its row group",
+                Arrays.asList(column.getPath()));
     }
 
     /** It copies only what a codec gives as a stream. */

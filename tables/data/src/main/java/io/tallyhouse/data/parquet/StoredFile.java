@@ -103,7 +103,9 @@ final class StoredFile {
             for (ColumnMetaData chunk : wanted.subList(first, next)) {
                 ByteBuffer own = run.slice((int) (start(chunk) - start), Math.toIntExact(chunk.total_compressed_size));
                 ColumnDescriptor column = requireNonNull(described.get(chunk.path_in_schema));
-                pages.put(chunk.path_in_schema, new ChunkPages(chunk, column, mayBePadded, own, unpacker));
+                pages.put(
+                        chunk.path_in_schema,
+                        new ChunkPages(chunk, column, group.num_rows, mayBePadded, own, unpacker));
             }
         }
         return new Group(group.num_rows, pages);
