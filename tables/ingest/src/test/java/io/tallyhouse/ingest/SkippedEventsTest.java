@@ -3,6 +3,7 @@ package io.tallyhouse.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.tallyhouse.ingest.rows.EventRows;
 import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.events.Receipt;
@@ -10,6 +11,7 @@ import io.tallyhouse.model.events.RejectedEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -29,8 +31,16 @@ class SkippedEventsTest {
     @ValueSource(strings = {"\n", "\r\n", "\r"})
     void linesThatAreCutAnywhereCostNoOtherLine(String lineBreak) {
         Random random = new Random(lineBreak.hashCode());
-        List<String> others =
-                List.of("{'id':'anon-1'}", "{'region':'eu'}", "[WARN] slow", "null", "17", "'a' b", "oops");
+        List<String> others = List.of(
+                "{'id':'anon-1'}",
+                "{'region':'eu'}",
+                "[WARN] slow",
+                "[12] x",
+                "[2027-01-05 10:00] x",
+                "null",
+                "17",
+                "'a' b",
+                "oops");
         StringBuilder text = new StringBuilder("{'id':1}" + lineBreak);
         List<Long> good = new ArrayList<>(List.of(1L));
         List<Long> bad = new ArrayList<>();
@@ -75,6 +85,19 @@ class SkippedEventsTest {
         assertThat(receipt.rejected())
                 .extracting(RejectedEvent::line, RejectedEvent::index)
                 .containsExactly(tuple(1L, 0L), tuple(1L, 1L));
+    }
+
+    @Test
+    void norDoesOneThatOnlyANewColumnRefuses() {
+        String events = "{'id':1,'at':'2027-01-05T10:00:00Z','n':9}{'id':2,'at':'never','n':'x','junk':1}";
+        String options = SKIP + "&types=at:timestamptz";
+
+        assertThat(EventRows.guess(Sender.post(Sender.bytes(events), "", options), Optional.empty(), _ -> {})
+                        .columns())
+                .extracting(column -> column.name() + " " + column.type())
+                .endsWith("at timestamptz", "n double");
+        assertThat(send(events, options).rejected()).hasSize(1);
+        assertThat(Sender.columns(table)).endsWith("at timestamptz", "n double");
     }
 
     @Test

@@ -62,13 +62,15 @@ public final class EventRows {
         while (true) {
             int knownBad = bad.count();
             Collection<Guess> guesses = rows.keepIfOneLot();
-            if (guesses.isEmpty()) {
-                return rows.count > 0 ? rows : new EventRows(post, columns, spec, memory, bad);
+            boolean foundBad = bad.count() > knownBad;
+            boolean hasAdded = rows.columns.schema().columns().size()
+                    > columns.schema().columns().size();
+            if (guesses.isEmpty() && !(foundBad && hasAdded)) {
+                return rows;
             }
-            // A new column's type depends on all of its values, and on none of a bad event's, so the post is read
-            // again.
+            // A new column's type depends on all its values and on no bad event's, so the post is read again.
             rows.release();
-            Columns next = bad.count() > knownBad ? rows.columns : rows.columns.with(guesses, Optional.empty());
+            Columns next = foundBad ? columns : rows.columns.with(guesses, Optional.empty());
             rows = new EventRows(post, next, spec, memory, bad);
         }
     }
@@ -80,13 +82,24 @@ public final class EventRows {
      */
     public static Schema guess(EventPost post, Optional<String> partitionBy, LongConsumer memory) {
         Columns none = new Columns(new Schema(), 0, List.of(), Map::of);
-        EventRows rows = new EventRows(post, none, PartitionSpec.unpartitioned(), memory, new BadEvents(post));
-        Collection<Guess> guesses = rows.check();
-        rows.requireGoodEvent();
-        Optional<String> eventTime = partitionBy.isEmpty()
-                ? EventTime.among(guesses, rows.emptyFields)
-                : partitionBy.filter(name -> !name.equals(EventTime.NONE));
-        return none.with(guesses, eventTime).schema();
+        BadEvents bad = new BadEvents(post);
+        while (true) {
+            EventRows rows = new EventRows(post, none, PartitionSpec.unpartitioned(), memory, bad);
+            Collection<Guess> guesses = rows.check();
+            rows.requireGoodEvent();
+            Optional<String> eventTime = partitionBy.isEmpty()
+                    ? EventTime.among(guesses, rows.emptyFields)
+                    : partitionBy.filter(name -> !name.equals(EventTime.NONE));
+            Columns guessed = none.with(guesses, eventTime);
+            int knownBad = bad.count();
+            if (post.options().skipsBadEvents()) {
+                // Some events prove bad only once the types are known.
+                new EventRows(post, guessed, PartitionSpec.unpartitioned(), memory, bad).check();
+            }
+            if (bad.count() == knownBad) {
+                return guessed.schema();
+            }
+        }
     }
 
     /** The table's, and those that the post adds. */

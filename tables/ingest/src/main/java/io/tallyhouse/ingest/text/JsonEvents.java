@@ -106,7 +106,7 @@ final class JsonEvents implements EventReader.Syntax {
     private Event readEvent() throws IOException {
         long line = linesBeforeParser + parser.currentTokenLocation().getLineNr();
         if (parser.currentToken() != JsonToken.START_OBJECT) {
-            if (!isInArray && lines != null) {
+            if ((!isInArray || followsBareEvent) && lines != null) {
                 throw new JsonParseException(parser, NOT_AN_OBJECT);
             }
             parser.skipChildren().finishToken();
