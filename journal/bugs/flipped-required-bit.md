@@ -12,7 +12,7 @@ The statistics then looked untrue, which made us rewrite the file and so keep th
 | Compare the footer with its `ARROW:schema` | Only Arrow's writers store one. |
 | Refuse a file whose statistics are untrue | Honest writers have such faults, and a file need have no statistics. |
 | Require every page to be used up exactly | It would refuse any writer that pads its pages, as fastparquet does. |
-| **Refuse a page that does not fit its stated levels, and fits exactly with one level more or fewer** | Chosen. A page that is merely untidy fits neither, and is read as before. |
+| **Refuse a page that does not fit its stated levels, and fits exactly with one level more or fewer** | Chosen. A page that fits neither was [at first](damaged-levels.md) read as before. |
 
 **Fix.** `PageFit` makes that test wherever we decode a page, so compaction and the Java client refuse such a file too. It walks the levels and the lengths of strings once more. That cost was not measured.
 A file that is posted with `trust-footer` is not decoded, and so only its histograms can show the damage.

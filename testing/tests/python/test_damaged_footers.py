@@ -76,12 +76,13 @@ def test_histograms_show_it_even_in_a_trusted_footer(table: NativeTable) -> None
         pytest.param(list(range(30)), "020000003c01", "020000003c03", id="too high"),
         pytest.param(list(range(30)), "020000003c01", "020000003d01", id="cut short"),
         pytest.param([[n % 3] * (n % 3) for n in range(30)], "888888", "888a88", id="too few rows"),
+        pytest.param(["ab"] * 30, "020000006162", "040000006162", id="long dictionary entry"),
     ],
 )
 def test_damaged_levels_are_refused(tenant: Tenant, values: list[Any], sound: str, damaged: str) -> None:
     source = pa.table({"c": values})
     tenant.pyiceberg().create_table(f"{NAMESPACE}.levels", source.schema)
-    file = parquet(source, compression="none", use_dictionary=False, write_statistics=False)
+    file = parquet(source, compression="none", write_statistics=False)
 
     with pytest.raises(AssertionError, match=r"400.*damaged"):
         NativeTable(tenant, "levels").call(

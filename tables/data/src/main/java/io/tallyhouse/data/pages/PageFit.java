@@ -47,6 +47,10 @@ public record PageFit(ColumnDescriptor column, int count, Encoding encoding) {
         return rows(little(repetitions));
     }
 
+    public void requireDictionary(ByteBuffer entries) {
+        requireSound(skipPlain(little(entries), count));
+    }
+
     /** Bytes that are left over may only mean an untidy writer, unless other levels explain them. */
     private void require(IntFunction<Fit> fitWithMaxLevel) {
         int stated = column.getMaxDefinitionLevel();
@@ -107,10 +111,11 @@ public record PageFit(ColumnDescriptor column, int count, Encoding encoding) {
             case DELTA_BINARY_PACKED, DELTA_LENGTH_BYTE_ARRAY, DELTA_BYTE_ARRAY -> {
                 long blockValues = PackedRuns.varint(bytes);
                 long miniblocks = PackedRuns.varint(bytes);
+                long stored = PackedRuns.varint(bytes);
                 yield blockValues > 0
                         && miniblocks > 0
-                        && PackedRuns.varint(bytes) == values
-                        && skip(bytes, bytes.remaining());
+                        && stored >= values
+                        && skip(bytes, stored == values ? bytes.remaining() : 0);
             }
             default -> false;
         };

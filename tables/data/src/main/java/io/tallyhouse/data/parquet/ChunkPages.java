@@ -82,7 +82,9 @@ final class ChunkPages implements PageReader {
             return null;
         }
         DictionaryPageHeader header = dictionary.header().dictionary_page_header;
-        return new DictionaryPage(whole(dictionary), header.num_values, encoding(header.encoding));
+        ByteBuffer entries = held(whole(dictionary));
+        new PageFit(column, header.num_values, header.encoding).requireDictionary(entries);
+        return new DictionaryPage(BytesInput.from(entries), header.num_values, encoding(header.encoding));
     }
 
     @Override
