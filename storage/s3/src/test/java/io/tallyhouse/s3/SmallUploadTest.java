@@ -89,6 +89,22 @@ class SmallUploadTest {
     }
 
     @Test
+    void andTheConnectionOutlivesTheRefusedBody() throws IOException {
+        try (Front patient = new Front(store, Map.of());
+                Socket socket = patient.connect()) {
+            socket.getOutputStream().write(WireRequest.put("elsewhere", HELLO).headBytes());
+            assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 403");
+
+            socket.getOutputStream()
+                    .write(Bytes.concat(
+                            HELLO,
+                            WireRequest.get(KEY).with("Connection: close").bytes()));
+
+            assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("HTTP/1.1 404");
+        }
+    }
+
+    @Test
     void aClientThatNeverReadsItsRepliesIsDropped() throws IOException {
         byte[] request = WireRequest.put(KEY, HELLO).bytes();
         try (Socket socket = front.connect()) {

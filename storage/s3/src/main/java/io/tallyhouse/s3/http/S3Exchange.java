@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * socket's event loop, sending does not wait.
  */
 public final class S3Exchange {
+    /** An unwanted body up to this size is skipped. After a longer one, it is quicker to connect again. */
+    private static final long MAX_SKIPPED_BYTES = 1 << 20;
+
     private static final AsciiString REQUEST_ID = AsciiString.cached("x-amz-request-id");
 
     private final String id = RecentRefusals.newRequestId();
@@ -155,8 +159,7 @@ public final class S3Exchange {
     private void settle(HttpResponseStatus replyStatus) {
         status = replyStatus;
         replyHeaders.set(REQUEST_ID, id);
-        // Skipping the rest could take as long as storing it.
-        if (!wire.hasBodyArrived()) {
+        if (HttpUtil.getContentLength(request(), Long.MAX_VALUE) > MAX_SKIPPED_BYTES && !wire.hasBodyArrived()) {
             wire.closeAfterReply();
         }
     }
