@@ -50,13 +50,14 @@ final class Slowness {
                 .filter(this::isLateBesideMost)
                 .findFirst();
         boolean wasSlow = slow;
-        slow = isMost(liveness.up(), node -> true) && (cause.isPresent() || (slow && sinceLate.compareTo(rest) < 0));
+        slow = isMost(liveness.up(), node -> !isLateBesideThis(node))
+                && (cause.isPresent() || (slow && sinceLate.compareTo(rest) < 0));
         if (slow && !wasSlow) {
             boolean relapsed = sinceLate.compareTo(rest.plus(RELAPSE_WITHIN)) < 0;
             rest = relapsed ? Comparators.min(rest.multipliedBy(REST_GROWTH), LONGEST_REST) : FIRST_REST;
             LOG.warn(
                     "This node is slow: work waits {} ms for its {}. It gives up its leaderships and uploads until it has been prompt for {} s",
-                    usualLatenessUs(cause.orElseThrow()) / 1000,
+                    usualLatenessUs(self, cause.orElseThrow()) / 1000,
                     cause.orElseThrow(),
                     rest.toSeconds());
         } else if (wasSlow && !slow) {
@@ -66,20 +67,28 @@ final class Slowness {
         return slow;
     }
 
-    /** A peer's mean counts against this node's usual wait, so hiccups that strike each in turn accuse nobody. */
     private boolean isLateBesideMost(String probe) {
-        long ownUs = usualLatenessUs(probe);
         List<String> probed = liveness.up().stream()
                 .filter(node -> liveness.of(node).containsLatenessUs(probe))
                 .toList();
-        return ownUs >= LEAST_LATENESS_US
-                && isMost(
-                        probed,
-                        node -> TIMES_ITS_PEERS
-                                        * Math.max(
-                                                meanUs(node, probe, RECENT_BEATS),
-                                                meanUs(node, probe, Liveness.REMEMBERED_BEATS))
-                                < ownUs);
+        return isMost(probed, peer -> isLateBeside(self, peer, probe));
+    }
+
+    /** A node that only rests must not keep one that is late now from being relieved. */
+    private boolean isLateBesideThis(String peer) {
+        return liveness.of(self).getLatenessUsMap().keySet().stream()
+                .anyMatch(probe -> isLateBeside(peer, self, probe));
+    }
+
+    /** The other's mean counts against the node's usual wait, so hiccups that strike each in turn accuse nobody. */
+    private boolean isLateBeside(String node, String other, String probe) {
+        long usualUs = usualLatenessUs(node, probe);
+        return usualUs >= LEAST_LATENESS_US
+                && usualUs
+                        > TIMES_ITS_PEERS
+                                * Math.max(
+                                        meanUs(other, probe, RECENT_BEATS),
+                                        meanUs(other, probe, Liveness.REMEMBERED_BEATS));
     }
 
     private double meanUs(String node, String probe, int beats) {
@@ -87,9 +96,9 @@ final class Slowness {
     }
 
     /** The wait that {@link #LATE_BEATS} of its latest heartbeats reached. */
-    private long usualLatenessUs(String probe) {
+    private long usualLatenessUs(String node, String probe) {
         long[] rising =
-                liveness.latenessUs(self, probe).limit(RECENT_BEATS).sorted().toArray();
+                liveness.latenessUs(node, probe).limit(RECENT_BEATS).sorted().toArray();
         return rising.length < LATE_BEATS ? 0 : rising[rising.length - LATE_BEATS];
     }
 

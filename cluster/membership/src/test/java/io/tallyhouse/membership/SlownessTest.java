@@ -73,6 +73,20 @@ class SlownessTest {
     }
 
     @Test
+    void aNodeThatOnlyRestsMakesWayForOneThatIsLateNow() {
+        for (int relapse = 0; relapse < 3; relapse++) {
+            roundsUntilWell();
+            rounds(5, 100, 1, 1);
+        }
+        rounds(30, 1, 1, 1);
+        assertThat(liveness.slow()).containsExactly("a");
+
+        rounds(7, 1, 100, 1);
+
+        assertThat(liveness.slow()).containsExactly("b");
+    }
+
+    @Test
     void aNodeThatIsLateOnlyUnderLoadIsTriedLessAndLessOften() {
         List<Long> restSeconds = new ArrayList<>();
         for (int relapse = 0; relapse < 6; relapse++) {
