@@ -23,6 +23,7 @@ other nodes. A dead or slow peer answers neither way. One that answers through a
 
 Calls that were already on the lost link can only fail. Closing the connections fails them, so that waits for seven relayed answers in a row, about a second. We first meant to close at once,
 but one starved I/O thread on a crowded machine would then have made commits unknown.
+The first version also closed them when no direct ping was waiting. On a starved machine that cut off a peer which was just connecting, and logged a cut link in four clusters that had none.
 
 A relayed frame uses its own service's connections on both legs, so bulk bytes still delay no vote. Each leg tells "not handled" from "unknown", so the whole call does too.
 A node relays only for the very process that it dials under that id. Without that check, a copy of a node that one original refuses could have reached it through another.

@@ -30,6 +30,11 @@ of three nodes down nobody is.
 **The first rule misfired.** It compared with the peers' last five heartbeats. A test that gives all three nodes random waits, exponential with a mean of 40 ms, made one
 slow within 2,000 rounds. The peers' mean is now the worse of their last 5 and last 20 heartbeats, and that test passes.
 
+**It also misfired on nodes that had just started.** During the whole test suite, at a load average of about 300 on 32 cores, four nodes that no fault had slowed called themselves slow
+within 12 s of their start. They really were late, by 24 ms to 3 s, while they loaded code. A node is now not judged for its first 15 s. In a minute of steady overload of three nodes on four cores, with commits taking 7 s, none was slow and no leader changed.
+
+Torture showed a third fault. A node that was prompt again, and only sitting out a long rest, kept the next slow one from being relieved, since only a minority may be slow. A rest now ends when another node is late.
+
 ## Coming back
 
 A node under a CPU quota is prompt as soon as it has no load, so recovery cannot be told from relief. It is tried again after 10 s of prompt heartbeats. Each relapse within
@@ -40,3 +45,17 @@ three minutes triples that, up to 10 minutes. The balancer's existing pace for c
 Clients already learned from reply headers which front is the home of which keys. A slow node now calls itself the home of none, and each of its groups has its next holder as home.
 That alone would have sent a third of those keys to the slow node anyway: a client that knew no home for a key chose among all fronts. It now leaves out those that are the home of nothing.
 A stock engine keeps the endpoint that it was given until it loads its table again, unless it goes through a load balancer.
+
+## Result
+
+Three nodes and the generator shared 32 quiet cores, at 4,000 whole writes a second to 1,200 new tables. One node then ran for 30 ms in every 300, for 16 s. We ran the old and the new code alternately,
+three times each. The new code also had that day's scheduler. The figures are each second's p99 of all writes, including those that were sent to the slow node.
+
+| | before the fault | its first 6 s | from then on |
+|---|---|---|---|
+| old, commit | 4 to 16 ms | seconds, or over 1% refused | over 1% refused, to the end |
+| new, commit | 4 to 8 ms | over 1% refused | 6 to 23 ms, after one more second of 4.1 s in one run |
+| new, whole write | 11 to 31 ms | over 1% refused | 16 to 36 ms, with the same exception |
+
+Every acknowledged commit was there once. **The target of twice the quiet p99 within 5 s is narrowly missed:** recovery took 6 to 7 s, and the p99 was then up to four times the quiet one for a few seconds before it
+settled at one to three times. We did not time the writes to the other nodes apart, nor a node with late syncs.

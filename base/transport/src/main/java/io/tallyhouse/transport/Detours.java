@@ -31,7 +31,10 @@ final class Detours {
     private static final long TICK_MS = 150;
 
     /** A detour is harmless and is taken at once. Ending the connections fails calls, and so waits for this many pings. */
-    private static final int PINGS_UNTIL_CUT = 7;
+    private static final int PINGS_UNTIL_RESET = 7;
+
+    /** A node that is starting on a busy machine can take seconds to connect to the last of its peers. */
+    private static final int PINGS_UNTIL_REPORTED = 30;
 
     private static final int TRIED_AT_ONCE = 3;
     private static final Duration RELAYED_TIMEOUT = Duration.ofSeconds(1);
@@ -53,6 +56,7 @@ final class Detours {
         CompletableFuture<?> directPing = CompletableFuture.completedFuture(null);
         Map<String, CompletableFuture<ByteString>> relayedPings = Map.of();
         int answeredInARow;
+        int answeredSinceDirectPing;
     }
 
     private final Relay relay;
@@ -72,7 +76,7 @@ final class Detours {
         return viaByPeer.get(peer);
     }
 
-    /** How many peers have been reached only by a detour for over a second. */
+    /** How many peers have been reached only by a detour for several seconds. */
     int cutLinks() {
         return cut.size();
     }
@@ -107,9 +111,11 @@ final class Detours {
                 .findFirst();
         if (answered.isPresent()) {
             viaByPeer.put(peer, answered.get());
-            if (++watch.answeredInARow == PINGS_UNTIL_CUT) {
+            if (++watch.answeredInARow == PINGS_UNTIL_REPORTED) {
                 LOG.warn("The link to node {} is cut; it is reached through node {}", peer, answered.get());
                 cut.add(peer);
+            }
+            if (!watch.directPing.isDone() && ++watch.answeredSinceDirectPing == PINGS_UNTIL_RESET) {
                 direct.reset();
             }
         } else if (watch.relayedPings.values().stream().allMatch(Future::isDone)) {
@@ -126,6 +132,7 @@ final class Detours {
         cut.remove(peer);
         watch.relayedPings = Map.of();
         watch.answeredInARow = 0;
+        watch.answeredSinceDirectPing = 0;
     }
 
     /** At random, which spreads the load when two whole zones have lost each other. */

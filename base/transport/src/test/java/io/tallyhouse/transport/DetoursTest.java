@@ -50,7 +50,7 @@ class DetoursTest extends TransportContract {
 
     @Test
     void aDetourShowsAsACutLinkAndEndsWithTheThirdNode() {
-        await().until(() -> running.get("a").cutLinks() == 1);
+        await().atMost(Duration.ofMinutes(1)).until(() -> running.get("a").cutLinks() == 1);
 
         stop(THIRD);
 

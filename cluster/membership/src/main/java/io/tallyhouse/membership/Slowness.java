@@ -25,6 +25,9 @@ final class Slowness {
     /** Of the recent ones, so that neither one pause nor one lucky round decides. */
     private static final int LATE_BEATS = 4;
 
+    /** A node that has just started is late while it loads its code, and is handed its shards slowly anyway. */
+    private static final Duration WARM_UP = Duration.ofSeconds(15);
+
     private static final Duration FIRST_REST = Duration.ofSeconds(10);
     private static final Duration LONGEST_REST = Duration.ofMinutes(10);
 
@@ -35,6 +38,7 @@ final class Slowness {
 
     private final String self;
     private final Liveness liveness;
+    private Duration served = Duration.ZERO;
     private boolean slow;
     private Duration rest = FIRST_REST;
     private Duration sinceLate = LONGEST_REST.plus(RELAPSE_WITHIN);
@@ -46,6 +50,10 @@ final class Slowness {
 
     /** A node that is only late under load looks well once it has none, so each relapse makes its rest longer. */
     boolean judge(Duration round) {
+        if (served.compareTo(WARM_UP) < 0) {
+            served = liveness.of(self).getLatenessUsCount() == 0 ? served : served.plus(round);
+            return false;
+        }
         Optional<String> cause = liveness.of(self).getLatenessUsMap().keySet().stream()
                 .filter(this::isLateBesideMost)
                 .findFirst();

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that judge themselves, and hear each other's heartbeats in every round. */
@@ -24,6 +25,14 @@ class SlownessTest {
     private final Liveness liveness = new Liveness();
     private final Map<String, Slowness> judges = Maps.toMap(NODES, node -> new Slowness(node, liveness));
     private final Set<String> down = new HashSet<>();
+
+    @BeforeEach
+    void startWithOneNodeLateWhichIsNotHeldAgainstIt() {
+        for (int round = 0; round < 60; round++) {
+            rounds(1, round < 25 ? 200 : 1, 1, 1);
+            assertThat(liveness.slow()).isEmpty();
+        }
+    }
 
     @Test
     void aNodeThatStaysLateIsSlowWithinThreeSecondsAndUntilItHasRested() {
