@@ -129,7 +129,7 @@ class BlindAppendTest {
         DataFile first = lake.append(table, 0);
         Catalog real = lake.catalog;
         Commits overtaken = Reflection.newProxy(Commits.class, (_, method, arguments) -> {
-            if (method.getName().equals("commit") && lake.head(table) == 2) {
+            if (method.getName().equals("commit") && ((Commit) arguments[1]).getBaseSnapshotId() != 1) {
                 lake.append(table, 2);
             }
             try {
