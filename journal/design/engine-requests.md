@@ -28,6 +28,48 @@ The rest was the store, replication, sockets and the nodes' own timers, with no 
 4. **The caches evict what was used least recently.** A full Caffeine cache turns away an entry that has been used once. In a burst every table is used
    once, so a commit could fetch again the history that its load had just fetched, and its reply a third time.
 
+## What each gained
+
+A throwaway program measured its thread's CPU against a catalog and a store in memory, with tables of 30 columns. Old and new ran side by side, twice, on a
+machine with a load average over 200, and the commit's path was not yet fully compiled. The first run of the new code also had a profiler on. Each row
+mostly shows one change, but we did not build the changes apart. Times are in µs.
+
+| | change | before | after |
+|---|---|---|---|
+| an engine's commit | 1 | 2,794, 3,185 | 1,964, 2,239 |
+| an engine's list, with its tail | 1 | 1,273, 1,455 | 1,075, 1,212 |
+| a list after 48 native appends, where puts cost nothing | 1 and 2 | 3,779, 4,225 | 2,946, 3,136 |
+| a node's first load of 1,000 snapshots | 3 | 7,211, 7,754 | 6,684, 4,444 |
+
+The fourth change shows only when the caches overflow. `RenderingCostTest` counts the fetches that it saves, and we did not time it by itself.
+
+## A burst
+
+```
+./tallyhouse bench mixed --steady --rate 200 --burst 2400 --history-every 50 --stagger 5 --warm-up 10 --seconds 20
+```
+
+About 2,450 engines come within 4 s. We ran `5234f054` and `b49df054` alternately on 32 cores. No request was refused, and every run passed its checks.
+Times are in ms.
+
+| | before | after |
+|---|---|---|
+| cores that the host took away | 0.4, 2.3, 0.0 | **3.4**, 0.0, 0.0 |
+| an engine's load and append, p50 | 4,119, 6,500, 4,133 | 4,084, 1,692, 1,765 |
+| its p99, where the target is 1,000 | 8,487, 10,306, 8,708 | 8,724, 5,640, 5,517 |
+| its commit alone, p50 | 118, 272, 183 | 106, 46, 47 |
+| a native commit of one file, p99, where the target is 15 | 19, 28, 15 | 31, 18, 17 |
+| the slowest of 7 to 19 creates | 145, 158, 124 | 178, 43, 46 |
+| cores used by the nodes | 10.6, 9.6, 10.7 | 9.5, 8.5, 8.8 |
+
+**The targets are missed by far.** In the quiet runs the nodes saved about 16 ms of CPU for each engine. All that they used comes to about 68 ms an engine,
+but that includes the native writes, their idle work and compiling, since this is a new cluster's first burst. We have not measured a warm cluster.
+
+Nearly all of an engine's time is its load's wait in the queue. Each load here is a node's first sight of a history, which alone costs more than the target
+of 3 ms, half of it in zlib. The floor for that is copying about 100 KB, and reaching it needs deflated blocks that outlast a node's heap: in the shard, or
+on the node's disk. The next thing to cut is a reader's wait on a busy table. If one more commit lands between its load and its read of the list, the node
+takes it for a client that walks backwards, and may first hold and render several older snapshots.
+
 ## What we tried or considered, and did not keep
 
 **A deflater of our own.** After the third change, zlib was about half of a first load. Snapshots' texts are so alike that we expected a matcher which tries
