@@ -5,6 +5,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="tallyhouse"}', values: 1x30}
+      - {series: 'tallyhouse_backup_age_seconds{job="tallyhouse"}', values: 86400+60x30}
       - {series: 'replication_groups_waiting{job="tallyhouse"}', values: 25 25 0x28}
       - {series: 'tallyhouse_parts_stopped{job="tallyhouse"}', values: 25 0x29}
       - {series: 'replication_elections_total{job="tallyhouse"}', values: 0 25x29}
@@ -29,6 +30,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="tallyhouse"}', values: 0x30}
+      - {series: 'tallyhouse_backup_age_seconds{job="tallyhouse"}', values: 172800+60x30}
       - {series: 'replication_groups_waiting{job="tallyhouse"}', values: 1x30}
       - {series: 'tallyhouse_parts_stopped{job="tallyhouse"}', values: 1x30}
       - {series: 'replication_elections_total{job="tallyhouse"}', values: 0+10x30}
@@ -47,3 +49,6 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
         exp_samples: [{value: 12}]
+      - expr: count(ALERTS{alertname="TallyhouseBackupOld", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{value: 1}]
