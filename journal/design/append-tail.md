@@ -1,5 +1,7 @@
 # The tail of appends
 
+[Chunks](chunks.md) have since replaced this design.
+
 ## The problem
 
 A small file lives a few minutes among rows that are built to last for years. It is appended, replaced by a compaction of about 96

@@ -183,6 +183,7 @@ wait could have been months. A node now checks all its rows after each start, an
 
 We did not make the check a condition of health, since at full size it takes over a minute and a restart should take 15 s. So a window remains in which
 damage is not yet known. The check reads each group whole and then rests, for an average of 100 MiB a second; we have not measured what that does to commits.
+The check became a condition of health later, and [its first round then lost that pace](restart-and-idle.md).
 
 A review, by reading, left these open. A sector that gives an I/O error is not classed as damage, so it is never mended, and the rest of that group goes unchecked that day.
 A stop waits for the group that is being checked. Damaged rows are set aside even while another replica is down, so one bad block that nobody reads can then stop its shard.
