@@ -30,16 +30,16 @@ The rest was the store, replication, sockets and the nodes' own timers, with no 
 
 ## What each gained
 
-A throwaway program measured its thread's CPU against a catalog and a store in memory, with tables of 30 columns. Old and new ran side by side, twice, on a
-machine with a load average over 200, and the commit's path was not yet fully compiled. The first run of the new code also had a profiler on. Each row
+A throwaway program measured its thread's CPU against a catalog and a store in memory, with tables of 30 columns. Old and new ran side by side on a
+machine with a load average over 200, and the commit's path was not yet fully compiled. The first run of the new code also had a profiler on, and we stopped the third of the old before it ended. Each row
 mostly shows one change, but we did not build the changes apart. Times are in µs.
 
 | | change | before | after |
 |---|---|---|---|
-| an engine's commit | 1 | 2,794, 3,185 | 1,964, 2,239 |
-| an engine's list, with its tail | 1 | 1,273, 1,455 | 1,075, 1,212 |
-| a list after 48 native appends, where puts cost nothing | 1 and 2 | 3,779, 4,225 | 2,946, 3,136 |
-| a node's first load of 1,000 snapshots | 3 | 7,211, 7,754 | 6,684, 4,444 |
+| an engine's commit | 1 | 2,794, 3,185 | 1,964, 2,239, 2,406 |
+| an engine's list, with its tail | 1 | 1,273, 1,455 | 1,075, 1,212, 1,353 |
+| a list after 48 native appends, where puts cost nothing | 1 and 2 | 3,779, 4,225 | 2,946, 3,136, 3,428 |
+| a node's first load of 1,000 snapshots | 3 | 7,211, 7,754 | 6,684, 4,444, 5,841 |
 
 The fourth change shows only when the caches overflow. `RenderingCostTest` counts the fetches that it saves, and we did not time it by itself.
 
@@ -65,7 +65,7 @@ Times are in ms.
 **The targets are missed by far.** In the quiet runs the nodes saved about 16 ms of CPU for each engine. All that they used comes to about 68 ms an engine,
 but that includes the native writes, their idle work and compiling, since this is a new cluster's first burst. We have not measured a warm cluster.
 
-Nearly all of an engine's time is its load's wait in the queue. Each load here is a node's first sight of a history, which alone costs more than the target
+Nearly all of an engine's time goes to its load, most likely in the queue. Each load here is a node's first sight of a history, which alone costs more than the target
 of 3 ms, half of it in zlib. The floor for that is copying about 100 KB, and reaching it needs deflated blocks that outlast a node's heap: in the shard, or
 on the node's disk. The next thing to cut is a reader's wait on a busy table. If one more commit lands between its load and its read of the list, the node
 takes it for a client that walks backwards, and may first hold and render several older snapshots.
