@@ -89,7 +89,7 @@ We ran `120c8789` and `b132b1be` alternately on 32 idle cores. They differ by th
 | engines' appends missed, of about 5,400 | 11, 4, 0 | **2,372, 2,395, 2,445** |
 | an engine's append, p50 | 17,187, 16,605, 16,753 | **23,331, 23,347, 24,592** |
 
-Short work was spared, but **the engines were refused in its place.** The first run with the scheduler also failed its check, since one manifest list got a 404. We have not found why.
+Short work was spared, but **the engines were refused in its place.** The first run with the scheduler also failed its check, since one manifest list got a 404. `0f17aab9` has since mended one cause of that, which may have been this one.
 
 One node's metrics showed the pool at its floor of two places for the whole burst, using 1.5 cores, with about 550 jobs waiting. Its network threads waited
 50 to 120 µs for a core at each wake-up outside the burst, and up to 365 in it. So the threshold of 250 does separate the two, although it was a guess.
