@@ -1,6 +1,5 @@
 package io.tallyhouse.postgres.session;
 
-import com.google.common.collect.Lists;
 import io.tallyhouse.postgres.types.ParameterValues;
 import io.tallyhouse.postgres.types.PgColumn;
 import io.tallyhouse.postgres.types.PgType;
@@ -17,9 +16,11 @@ import java.util.Set;
 final class PreparedQuery {
     private static final Set<Integer> OPEN_TYPES = Set.of(0, 705);
 
+    private record Described(String name, PgType type) {}
+
     private final PgStatement statement;
     private final List<PgType> types = new ArrayList<>();
-    private Optional<List<PgType>> told = Optional.empty();
+    private Optional<List<Described>> told = Optional.empty();
 
     /** One that has no parameters. */
     PreparedQuery(PgStatement statement) {
@@ -69,13 +70,19 @@ final class PreparedQuery {
     }
 
     void describedAs(List<PgColumn> columns) {
-        told = Optional.of(columns.stream().map(PgColumn::type).toList());
+        told = Optional.of(described(columns));
     }
 
-    /** A client that does not ask again reads the rows by the types that it was last told. */
+    /** A client that does not ask again reads the rows by the names and types that it was last told. */
     void requireAsDescribed(List<PgColumn> columns) {
-        if (told.isPresent() && !told.get().equals(Lists.transform(columns, PgColumn::type))) {
+        if (told.isPresent() && !told.get().equals(described(columns))) {
             throw SqlState.FEATURE_NOT_SUPPORTED.because(BackendWriter.STALE_PLAN);
         }
+    }
+
+    private static List<Described> described(List<PgColumn> columns) {
+        return columns.stream()
+                .map(column -> new Described(column.name(), column.type()))
+                .toList();
     }
 }

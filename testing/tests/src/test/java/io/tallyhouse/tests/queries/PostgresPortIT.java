@@ -171,6 +171,21 @@ class PostgresPortIT {
     }
 
     @Test
+    void aPreparedQueryFollowsItsColumnsNamesThroughAReplacement() throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS debit, 2 AS credit");
+        try (Connection connection = connect();
+                PreparedStatement all = connection.prepareStatement("SELECT * FROM t")) {
+            // From its sixth run on, the driver no longer asks for the columns.
+            for (int run = 0; run < 7; run++) {
+                assertThat(rows(all.executeQuery(), "debit")).containsExactly("1");
+            }
+            sql.queries().run("CREATE OR REPLACE TABLE t AS SELECT 2 AS credit, 1 AS debit");
+
+            assertThat(rows(all.executeQuery(), "debit")).containsExactly("1");
+        }
+    }
+
+    @Test
     void noRollbackSucceedsWhileAWriteStays() throws Exception {
         sql.queries().run("CREATE TABLE t (id INTEGER)");
         try (Connection connection = connect();
