@@ -238,7 +238,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
                 .setMapVersion(map.version())
                 .setSlow(slowness.judge(ROUND))
                 .setReturning(true)
-                .putAllCommandsPerSecond(rates.advance(ROUND, root.groups().ledHere()));
+                .putAllCommandsPerSecond(rates.advance(ROUND, root.groups().ledHere(), liveness::commandsPerSecond));
         parts.ifPresent(local -> heartbeat
                 .setFit(local.isFit())
                 .setFull(local.isFull())

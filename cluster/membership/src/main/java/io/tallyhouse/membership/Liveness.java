@@ -25,11 +25,13 @@ public final class Liveness {
     private final Map<String, Duration> sinceFit = new HashMap<>();
     private final Map<String, Duration> unexcusedSilences = new HashMap<>();
     private final Map<String, Duration> unableFor = new HashMap<>();
+    private final Map<Integer, Double> commandsPerSecond = new HashMap<>();
     private volatile Set<String> slow = Set.of();
 
     synchronized void hear(String node, Heartbeat heartbeat) {
         Deque<Heartbeat> beats = latest.computeIfAbsent(node, _ -> new ArrayDeque<>());
         beats.addLast(heartbeat);
+        commandsPerSecond.putAll(heartbeat.getCommandsPerSecondMap());
         if (beats.size() > REMEMBERED_BEATS) {
             beats.removeFirst();
         }
@@ -131,11 +133,9 @@ public final class Liveness {
         return isUp(node) ? of(node).getWork() == 0 && of(node).getMapVersion() >= version : isSilent(node);
     }
 
+    /** As a leader last said. It outlasts a handover, during which the group would otherwise look idle. */
     public synchronized double commandsPerSecond(int group) {
-        return latest.keySet().stream()
-                .mapToDouble(node -> of(node).getCommandsPerSecondOrDefault(group, 0))
-                .max()
-                .orElse(0);
+        return commandsPerSecond.getOrDefault(group, 0.0);
     }
 
     private void findSlow() {

@@ -36,6 +36,8 @@ class SickNodeIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(3).with("cluster.shards", 6);
 
+    private static final String ELECTIONS = "replication_elections_total";
+    private static final String UPLOADS = "s3_requests_seconds_count.*PUT_OBJECT";
     private static final Network NETWORK = new Network();
 
     private static TestNode sick;
@@ -110,14 +112,14 @@ class SickNodeIT {
                 assertThat(status()).containsPattern("node1 .* slow");
 
                 load.awaitCommits(5);
-                long elections = CLUSTER.counter("replication_elections_total");
-                long uploads = uploadsTo(sick);
+                long elections = count(sick, ELECTIONS);
+                long uploads = count(sick, UPLOADS);
                 assertThat(uploads).isPositive();
                 Thread.sleep(Duration.ofSeconds(4));
                 load.awaitCommits(20);
-                assertThat(CLUSTER.counter("replication_elections_total")).isEqualTo(elections);
+                assertThat(count(sick, ELECTIONS)).isEqualTo(elections);
                 // Its share would be 60 or more. A client may still try it when another node is silent.
-                assertThat(uploadsTo(sick) - uploads).isLessThan(20);
+                assertThat(count(sick, UPLOADS) - uploads).isLessThan(20);
             }
             load.stopAndVerify();
         }
@@ -140,12 +142,12 @@ class SickNodeIT {
         return CommandRun.of("status --dir", CLUSTER.directory()).out();
     }
 
-    private static long uploadsTo(TestNode node) throws Exception {
+    private static long count(TestNode node, String metric) throws Exception {
         return get(node, "/metrics")
                 .body()
                 .lines()
-                .filter(line -> line.matches("s3_requests_seconds_count.*PUT_OBJECT.*"))
-                .mapToLong(line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)))
+                .filter(line -> line.matches(metric + ".*"))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
                 .sum();
     }
 

@@ -10,6 +10,7 @@ import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.membership.Role;
 import io.tallyhouse.membership.root.Topology;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the moves that one role's groups need next. Each move changes one node of a group. Use it once. */
@@ -32,6 +34,8 @@ final class Balancer {
      */
     record Kind(Role role, int firstWeighed, int arrivalsPerNode, boolean redirectable, IntToDoubleFunction traffic) {}
 
+    private record Offer(int group, String leaver, boolean hasSurplus, double cost) {}
+
     private final Kind kind;
     private final Conditions conditions;
     private final long version;
@@ -39,6 +43,7 @@ final class Balancer {
     private final List<Assignment> groups;
     private final Loads loads = new Loads();
     private final Multiset<String> arrivals = HashMultiset.create();
+    private final Partnerships partnerships = new Partnerships();
     private boolean throttled;
 
     Balancer(Kind kind, List<Assignment> groups, Topology topology, Conditions conditions) {
@@ -53,6 +58,7 @@ final class Balancer {
                 weigh(group, node, loads::add);
                 arrivals.add(node, assignment.isArriving(node) ? 1 : 0);
             }
+            partnerships.add(assignment.target());
         }
     }
 
@@ -66,7 +72,12 @@ final class Balancer {
                 .filter(node -> !conditions.isFull(node.id()))
                 .toList();
         if (!throttled && conditions.areCalm(withRoom)) {
-            forEachGroup(this::improve);
+            if (kind.role() == Role.STORE && withRoom.size() == nodes.size()) {
+                fillFewNewcomers();
+            }
+            if (!throttled) {
+                forEachGroup(this::improve);
+            }
         }
         return groups;
     }
@@ -96,6 +107,50 @@ final class Balancer {
                 && assignment.members().stream().allMatch(member -> node(member).isActive())) {
             successor(group, null).ifPresent(next -> move(group, null, next));
         }
+    }
+
+    /**
+     * Gives the least loaded node the groups that bring it the fewest partners. Taken in order, they would bring it
+     * nearly every node. If most nodes are new, that order is the better, since it keeps the founders' pattern.
+     */
+    private void fillFewNewcomers() {
+        List<String> takers = nodes.values().stream()
+                .filter(node -> conditions.canTakeMore(node) && !conditions.isSlow(node.id()))
+                .map(ClusterNode::id)
+                .toList();
+        double even =
+                Math.floor(takers.stream().mapToDouble(loads::of).average().orElse(0));
+        if (2 * takers.stream().filter(node -> loads.of(node) < even).count() >= takers.size()) {
+            return;
+        }
+        for (boolean moved = true; moved; ) {
+            String next = Collections.min(takers, Comparator.comparingDouble(loads::of));
+            Optional<Offer> best = IntStream.range(0, groups.size())
+                    .boxed()
+                    .flatMap(group -> offers(group, next, even))
+                    .min(Comparator.comparing(Offer::hasSurplus)
+                            .reversed()
+                            .thenComparingDouble(Offer::cost)
+                            .thenComparingDouble(offer -> -loads.of(offer.leaver())));
+            best.ifPresent(offer -> move(offer.group(), offer.leaver(), next));
+            moved = best.filter(offer -> groups.get(offer.group()).isMoving()).isPresent();
+        }
+    }
+
+    private Stream<Offer> offers(int group, String next, double even) {
+        if (groups.get(group).isMoving() || groups.get(group).has(next)) {
+            return Stream.empty();
+        }
+        return groups.get(group).members().stream()
+                .filter(leaver -> isBetter(group, leaver, next))
+                .map(leaver -> {
+                    List<String> staying = staying(group, leaver);
+                    return new Offer(
+                            group,
+                            leaver,
+                            loads.of(leaver) > even,
+                            partnerships.begunBy(next, staying) - partnerships.endedBy(leaver, staying));
+                });
     }
 
     /** A full member is the one to go, since a move waits until those that stay have everything. The one that filled first lacks the most. */
@@ -158,6 +213,8 @@ final class Balancer {
         }
         weigh(group, next, loads::add);
         arrivals.add(next);
+        partnerships.remove(groups.get(group).target());
+        partnerships.add(target);
         groups.set(group, groups.get(group).movingTo(target, version));
     }
 

@@ -1,6 +1,5 @@
 package io.tallyhouse.membership.placement;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntToDoubleFunction;
 
 /** How many commands each replica here applies a second, averaged over minutes so that a burst moves nothing. */
 public final class CommandRates {
@@ -48,14 +48,16 @@ public final class CommandRates {
         return latest.getOrDefault(group, 0.0);
     }
 
-    /** Call once a {@code round}, from one thread. Followers keep count too, so a new leader knows its load at once. */
-    public Map<Integer, Double> advance(Duration round, Set<Integer> wanted) {
+    /** Call once a {@code round}, from one thread. A new leader goes on from the average that it has heard, since its own replica may be new too. */
+    public Map<Integer, Double> advance(Duration round, Set<Integer> led, IntToDoubleFunction heard) {
         double kept = 1 - (double) round.toMillis() / MEMORY.toMillis();
         counts.forEach((group, count) -> {
             double commands = (double) count.sumThenReset();
             latest.put(group, commands * 1000 / round.toMillis());
-            rates.put(group, kept * rates.getOrDefault(group, 0.0) + commands / MEMORY.toSeconds());
+            double before = rates.getOrDefault(group, heard.applyAsDouble(group));
+            rates.put(group, kept * before + commands / MEMORY.toSeconds());
         });
-        return Map.copyOf(Maps.filterKeys(rates, wanted::contains));
+        rates.keySet().retainAll(led);
+        return Map.copyOf(rates);
     }
 }

@@ -8,8 +8,6 @@ import java.util.List;
 
 /** What planning may assume of the nodes. */
 public record Conditions(Liveness liveness, Duration replaceAfter) {
-    /** Commands a second that cost a node about as much as holding one more idle shard. */
-    private static final double COMMANDS_PER_SHARE = 500;
 
     private static final Duration MOVE_PATIENCE = Duration.ofMinutes(1);
     private static final Duration CATCH_UP_PATIENCE = Duration.ofMinutes(20);
@@ -72,11 +70,6 @@ public record Conditions(Liveness liveness, Duration replaceAfter) {
     /** Evening out is optional, so it waits while a node is in trouble from which it may recover. */
     boolean areCalm(List<ClusterNode> nodes) {
         return nodes.stream().allMatch(node -> !node.isActive() || canTakeMore(node) || isDead(node.id()));
-    }
-
-    /** What a replicated group's commands add to its weight. */
-    double traffic(int group) {
-        return liveness.commandsPerSecond(group) / COMMANDS_PER_SHARE;
     }
 
     /** A node deletes the copies of a group that has left it, so only an operator moves one that may have the last. */

@@ -5,8 +5,6 @@ import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.membership.Role;
 import io.tallyhouse.membership.root.Topology;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -76,35 +74,13 @@ public final class Planner {
                 groups.set(group, assignment.settledOn(assignment.target(), now.nextVersion()));
             }
         }
-        Balancer.Kind kind = new Balancer.Kind(Role.CATALOG, 1, ARRIVING_SHARDS, true, conditions::traffic);
+        Traffic traffic = new Traffic(conditions.liveness(), groups.size());
+        Balancer.Kind kind = new Balancer.Kind(Role.CATALOG, 1, ARRIVING_SHARDS, true, traffic::of);
         groups = new Balancer(kind, groups, now, conditions).plan();
         if (groups.stream().noneMatch(Assignment::isMoving) && conditions.areCalm(now.nodesWith(Role.CATALOG))) {
-            spreadLeaders(groups, now.nextVersion());
+            return new LeaderSpread(groups, traffic, conditions::isUp, now.nextVersion()).plan();
         }
         return groups;
-    }
-
-    private void spreadLeaders(List<Assignment> groups, long version) {
-        Loads loads = new Loads();
-        for (int shard = 1; shard < groups.size(); shard++) {
-            loads.add(groups.get(shard).members().getFirst(), conditions.traffic(shard));
-        }
-        for (int shard = 1; shard < groups.size(); shard++) {
-            List<String> members = new ArrayList<>(groups.get(shard).members());
-            String leader = members.getFirst();
-            String lightest = members.stream()
-                    .filter(conditions::isUp)
-                    .min(Comparator.comparingDouble(loads::of))
-                    .orElse(leader);
-            double traffic = conditions.traffic(shard);
-            if (!lightest.equals(leader)
-                    && (!conditions.isUp(leader) || loads.isWorthShifting(traffic, leader, lightest))) {
-                loads.remove(leader, traffic);
-                loads.add(lightest, traffic);
-                Collections.swap(members, 0, members.indexOf(lightest));
-                groups.set(shard, groups.get(shard).settledOn(members, version));
-            }
-        }
     }
 
     /** A version takes a group only one step, so that the quorums of one epoch overlap those of the next. */
