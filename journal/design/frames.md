@@ -117,6 +117,9 @@ In the model, the 30 groups of a node that falls silent have new leaders after 0
 `replication.leader-timeout-ms` at 500 that is 0.48 to 0.69 s, and at 400 it is 0.38 to 0.43. The default stays at 1,000. A follower cannot tell a dead machine
 from a starved one, each needless election makes commits unknown, and we have not counted those on full machines.
 
+Later a follower came to halve the timeout by itself, if for 10 s it had seen no gap of 250 ms between heartbeats and no late tick of its own. A starved machine keeps the whole second. `SilentLeaderTest` has a new leader within 0.7 s in the model.
+Our one timing on real processes showed no gain (1.05 to 1.76 s). It began a few seconds after one follower had been throttled, which rules the shorter wait out, so real figures are still to be taken.
+
 ## A handover to a node that could not serve
 
 Torture on a starved machine showed one shard refusing everything for 13 s after each restart of its preferred leader. We suspected a lost wake-up in the new

@@ -22,8 +22,10 @@ public final class ReplicationSettings {
             "replication.copy-bytes-per-second", 100L << 20, "How fast this node copies rows from others");
     public static final Setting<Long> RESERVED_BYTES = Setting.bytes(
             "replication.reserved-bytes", 256L << 20, "Free space below which the replicas' disk counts as full");
-    public static final Setting<Duration> LEADER_TIMEOUT =
-            Setting.millis("replication.leader-timeout-ms", 1000, "Silence after which a connected leader is replaced");
+    public static final Setting<Duration> LEADER_TIMEOUT = Setting.millis(
+            "replication.leader-timeout-ms",
+            1000,
+            "Silence after which a connected leader is replaced; half of it, if its heartbeats were punctual");
     public static final Setting<Duration> ROUND_GAP = Setting.micros(
             "replication.round-gap-us",
             500,

@@ -27,6 +27,11 @@ final class RaftTimers implements RaftNodeExecutor {
     static final Duration TICK = Duration.ofMillis(50);
     private static final int SPEED_WHEN_LEADER_IS_GONE = 5;
     private static final long DOUBT_MS = 150;
+
+    /** Two and a half heartbeats. */
+    private static final int LATE_AFTER_TICKS = 5;
+
+    private static final long PUNCTUAL_AFTER_TICKS = Duration.ofSeconds(10).dividedBy(TICK);
     private static final int CANDIDACY_MS = 150;
     private static final int MAX_CANDIDACY_FACTOR = 16;
     private static final Duration SLOWEST_VOTES = Duration.ofSeconds(2);
@@ -38,6 +43,8 @@ final class RaftTimers implements RaftNodeExecutor {
     private long nowMs = Duration.ofDays(365).toMillis();
 
     private long heardLeaderMs;
+    private long silentTicks;
+    private long punctualTicks;
     private int candidacies;
     private int askedTerm;
     private long askedNanos;
@@ -68,10 +75,29 @@ final class RaftTimers implements RaftNodeExecutor {
                 && node.get().state().role() != RaftRole.LEADER
                 && !context.transport().isConnected(RaftModels.member(leader).getNode());
         nowMs += elapsedMs * SPEED * (leaderIsGone ? SPEED_WHEN_LEADER_IS_GONE : 1);
+        watchPunctuality(
+                leader != null && node.get().state().role() != RaftRole.LEADER && elapsedMs < 2 * TICK.toMillis());
+    }
+
+    /**
+     * A starved leader looks like a dead one, but starvation mostly shows beforehand, in late heartbeats or in this
+     * loop's own ticks. Where there has been no such sign, half the timeout is enough.
+     */
+    private void watchPunctuality(boolean followsPromptly) {
+        punctualTicks = followsPromptly ? punctualTicks + 1 : 0;
+        long halfTimeoutTicks =
+                Math.max(LATE_AFTER_TICKS, context.leaderTimeout().toMillis() / TICK.toMillis() / 2);
+        if (++silentTicks == halfTimeoutTicks && punctualTicks >= PUNCTUAL_AFTER_TICKS) {
+            nowMs += halfTimeoutTicks * TICK.toMillis() * SPEED;
+        }
     }
 
     void heardLeader() {
         heardLeaderMs = nowMs;
+        if (silentTicks >= LATE_AFTER_TICKS) {
+            punctualTicks = 0;
+        }
+        silentTicks = 0;
     }
 
     /** Once there is a leader, a vote says only that its sender was away. */
