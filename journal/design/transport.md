@@ -40,3 +40,9 @@ both ends and the pacing thread.
 The process used about one core at both rates, so the cost is in waking threads rather than in messages, and batching
 makes five times the load almost free. Native epoll was expected to matter and barely does: the difference is within the
 noise of single runs. In the first round the p99 was about 100 ms, while the JVM warmed up and the connection was made.
+
+## Sockets on demand
+
+With eleven services, a node kept 22 sockets to every other, or 2,178 among 100 nodes. Now only the connection that carries heartbeats is always open. Another is dialled at its first use, and frames wait for its handshake.
+It is closed after two or three minutes without use. The two that are used both ways stay once they are open, since the peer may be calling on them. An empty usage report is no longer sent, so an idle
+pair that shares no group needs 2 sockets, and 2 more if they compare clocks. Under load every gateway still talks to every leader, and usage still goes from all to all.

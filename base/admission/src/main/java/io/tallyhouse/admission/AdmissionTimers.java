@@ -56,8 +56,11 @@ public final class AdmissionTimers implements AutoCloseable {
             }
         });
         repeat(Accounts.REPORT_PERIOD.toMillis(), () -> {
-            ByteString report = admission.accounts().settle(backlogs.get()).toByteString();
-            peers.get().forEach(node -> transport.send(node, Service.USAGE, report));
+            UsageReport news = admission.accounts().settle(backlogs.get());
+            if (news.getTenantsCount() > 0) {
+                ByteString report = news.toByteString();
+                peers.get().forEach(node -> transport.send(node, Service.USAGE, report));
+            }
         });
     }
 

@@ -27,6 +27,7 @@ final class Link {
     private final Side side;
     private final Runnable onEnd;
     private final Tls tls;
+    private final IoThreads threads;
     private final EventLoop thread;
     private final Bootstrap bootstrap;
     private final Semaphore retryNow = new Semaphore(0);
@@ -34,17 +35,32 @@ final class Link {
     private volatile @Nullable DialledConnection usable;
     private volatile boolean connected;
     private volatile boolean leadsToStranger;
+    private volatile boolean used = true;
     /** Where the peer last said that it is. It differs from the given address while the peer is being moved. */
     private volatile HostAndPort announced;
 
     private volatile HostAndPort address;
     private volatile String lastLogged = "";
 
-    Link(String peer, HostAndPort address, Service service, Side side, Runnable onEnd, Tls tls, IoThreads threads) {
+    /** The watched link. */
+    Link(String peer, HostAndPort address, Side side, Runnable onEnd, Tls tls, IoThreads threads) {
+        this(peer, address, address, Service.WATCHED, side, onEnd, tls, threads);
+    }
+
+    private Link(
+            String peer,
+            HostAndPort given,
+            HostAndPort address,
+            Service service,
+            Side side,
+            Runnable onEnd,
+            Tls tls,
+            IoThreads threads) {
+        this.threads = threads;
         this.onEnd = onEnd;
         this.tls = tls;
         this.peer = peer;
-        this.given = address;
+        this.given = given;
         this.announced = address;
         this.address = address;
         this.service = service;
@@ -73,6 +89,33 @@ final class Link {
                 : own;
     }
 
+    /** A link to the same peer, which first tries the address that this one is using. */
+    Link another(Service other) {
+        return new Link(peer, given, address, other, side, () -> {}, tls, threads);
+    }
+
+    boolean isDown() {
+        return usable == null;
+    }
+
+    boolean hasOpenCalls() {
+        PeerConnection connection = usable;
+        return connection != null && connection.hasOpenCalls();
+    }
+
+    void markUsed() {
+        if (!used) {
+            used = true;
+        }
+    }
+
+    /** Whether it has been used since the last call. */
+    boolean takeUsed() {
+        boolean was = used;
+        used = false;
+        return was;
+    }
+
     boolean isConnected() {
         return connected;
     }
@@ -96,8 +139,12 @@ final class Link {
         }
     }
 
-    void close() {
+    void closeSoon() {
         dialler.interrupt();
+    }
+
+    void close() {
+        closeSoon();
         // The I/O thread must outlive the dialler, unless a name server holds that up.
         Uninterruptibles.joinUninterruptibly(dialler, 1, TimeUnit.SECONDS);
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.transport;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,58 +23,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The transport over TCP. Each node dials every peer once for each service, and is answered on that connection. A peer that only a third node reaches is reached through that one. */
+/** The transport over TCP. Each node dials a peer once for each service that it uses, and is answered on that connection. A peer that only a third node reaches is reached through that one. */
 public final class NettyTransport implements Transport, AutoCloseable {
-    private final class Peer implements Detours.Direct {
-        final String node;
-        final HostAndPort address;
-        final Map<Service, Link> links = new EnumMap<>(Service.class);
-
-        Peer(String node, HostAndPort address) {
-            this.node = node;
-            this.address = address;
-            for (Service service : Service.values()) {
-                Runnable onEnd = service == Service.WATCHED ? this::reset : () -> {};
-                links.put(service, new Link(node, address, service, side, onEnd, tls, threads));
-            }
-        }
-
-        @Override
-        public boolean isConnected() {
-            for (Link link : links.values()) {
-                if (!link.isConnected()) {
-                    return false;
-                }
-            }
-            return true;
-        }
-
-        @Override
-        public boolean hasOpenCalls() {
-            return links.keySet().stream()
-                    .map(service -> connectionTo(node, service))
-                    .anyMatch(connection -> connection != null && connection.hasOpenCalls());
-        }
-
-        @Override
-        public void reset() {
-            if (equals(peers.get(node))) {
-                links.values().forEach(Link::reset);
-                links.keySet().stream()
-                        .flatMap(service -> Stream.ofNullable(acceptedTwoWay.get(new Lane(node, service))))
-                        .forEach(PeerConnection::close);
-            }
-        }
-
-        void close() {
-            links.values().forEach(Link::close);
-        }
-    }
-
     private record Lane(String node, Service service) {}
 
     private final String self;
@@ -83,7 +37,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final IoThreads threads = new IoThreads();
     private final Executor selfThread = threads.next();
     private final Handlers handlers = new Handlers();
-    private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+    private final Map<String, PeerLinks> peers = new ConcurrentHashMap<>();
     private final Map<Lane, PeerConnection> acceptedTwoWay = new ConcurrentHashMap<>();
     private final Set<String> callersOfAnotherCluster = ConcurrentHashMap.newKeySet();
     private final Relay relay;
@@ -121,6 +75,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         }
         this.listener = bound.channel();
         detours.tickOn(threads.next());
+        closeUnusedLinksRegularly();
     }
 
     public int port() {
@@ -134,9 +89,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     /** The peers that were of another cluster when they were last dialled. */
     List<String> strangers() {
-        return peers().stream()
-                .filter(node -> linksTo(node).values().stream().anyMatch(Link::leadsToStranger))
-                .toList();
+        return List.copyOf(Maps.filterValues(peers, PeerLinks::leadsToStranger).keySet());
     }
 
     /**
@@ -167,14 +120,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
         Map<String, String> addresses = book.dialled();
         peers.forEach((node, peer) -> {
             String address = addresses.get(node);
-            if (address == null || !HostAndPort.fromString(address).equals(peer.address)) {
+            if (address == null || !HostAndPort.fromString(address).equals(peer.address())) {
                 peers.remove(node);
                 peer.close();
             }
         });
         addresses.forEach((node, address) -> {
             if (!node.equals(self) && !peers.containsKey(node)) {
-                peers.put(node, new Peer(node, HostAndPort.fromString(address)));
+                peers.put(node, dial(node, HostAndPort.fromString(address)));
             }
         });
     }
@@ -245,7 +198,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     @Override
     public boolean isConnected(String node) {
-        Peer peer = peers.get(node);
+        PeerLinks peer = peers.get(node);
         return peer == null ? node.equals(self) : peer.isConnected() || detours.via(node) != null;
     }
 
@@ -261,16 +214,31 @@ public final class NettyTransport implements Transport, AutoCloseable {
         threads.close();
     }
 
-    private Map<Service, Link> linksTo(String node) {
-        Peer peer = peers.get(node);
-        return peer == null ? Map.of() : peer.links;
+    private @Nullable PeerConnection connectionTo(String node, Service service) {
+        PeerLinks peer = peers.get(node);
+        Link link = peer == null ? null : peer.use(service);
+        return link == null ? null : link.connection(accepted(node, service));
     }
 
-    private @Nullable PeerConnection connectionTo(String node, Service service) {
-        Link link = linksTo(node).get(service);
-        return link == null
-                ? null
-                : link.connection(service.isTwoWay() ? acceptedTwoWay.get(new Lane(node, service)) : null);
+    private @Nullable PeerConnection accepted(String node, Service service) {
+        return service.isTwoWay() ? acceptedTwoWay.get(new Lane(node, service)) : null;
+    }
+
+    private PeerLinks dial(String node, HostAndPort address) {
+        return new PeerLinks(
+                address,
+                onEnd -> new Link(node, address, side, onEnd, tls, threads),
+                service -> accepted(node, service));
+    }
+
+    private void closeUnusedLinksRegularly() {
+        long periodMs = PeerLinks.UNUSED_AFTER.toMillis();
+        var _ = threads.next()
+                .scheduleWithFixedDelay(this::closeUnusedLinks, periodMs, periodMs, TimeUnit.MILLISECONDS);
+    }
+
+    void closeUnusedLinks() {
+        peers.values().forEach(PeerLinks::closeUnused);
     }
 
     private void accept(Channel channel) {
@@ -287,7 +255,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     private void authenticated(AcceptedConnection connection, Channel channel) {
         String node = connection.peer();
-        linksTo(node).values().forEach(link -> link.peerSeen(connection.peerAddress()));
+        Optional.ofNullable(peers.get(node)).ifPresent(peer -> peer.seenAt(connection.peerAddress()));
         if (connection.service().isTwoWay() && node.compareTo(self) < 0) {
             Lane lane = new Lane(node, connection.service());
             acceptedTwoWay.put(lane, connection);

@@ -187,6 +187,32 @@ class NettyTransportTest extends TransportContract {
     }
 
     @Test
+    void aServiceHasASocketOnlyWhileItIsUsed() throws IOException {
+        AtomicInteger open = new AtomicInteger();
+        try (NettyTransport c = new NettyTransport("c", loopback(0), SECRET);
+                NettyTransport d = new NettyTransport("d", loopback(0), SECRET);
+                ServerSocket relay = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            d.onCall(Service.QUERY, ECHO);
+            Thread.startVirtualThread(() -> catchThrowable(() -> relayChanging(relay, d.port(), "same", "same", open)));
+            c.setPeers(Map.of("d", "127.0.0.1:" + relay.getLocalPort()));
+            await().until(() -> c.isConnected("d"));
+            assertThat(open).hasValue(1);
+
+            for (int period = 0; period < 3; period++) {
+                assertThat(c.call("d", Service.QUERY, PING, PATIENCE)).succeedsWithin(PATIENCE);
+                c.closeUnusedLinks();
+                assertThat(open).hasValue(2);
+            }
+
+            c.closeUnusedLinks();
+            c.closeUnusedLinks();
+            await().until(() -> open.get() == 1);
+            assertThat(c.isConnected("d")).isTrue();
+            assertThat(c.call("d", Service.QUERY, PING, PATIENCE)).succeedsWithin(PATIENCE);
+        }
+    }
+
+    @Test
     void anUnresolvableAddressIsUnavailable() {
         running.get("a").setPeers(Map.of("c", "[::zz]:1"));
         assertUnavailable(a.call("c", Service.QUERY, PING, PATIENCE));
@@ -215,7 +241,8 @@ class NettyTransportTest extends TransportContract {
                 heard.add(request.toStringUtf8());
                 return ECHO.handle(from, request);
             });
-            Thread.startVirtualThread(() -> catchThrowable(() -> relayChanging(relay, d.port(), "keep it", "drop it")));
+            Thread.startVirtualThread(() ->
+                    catchThrowable(() -> relayChanging(relay, d.port(), "keep it", "drop it", new AtomicInteger())));
             c.setPeers(Map.of("d", "127.0.0.1:" + relay.getLocalPort()));
             await().atMost(Duration.ofMinutes(1))
                     .ignoreExceptions()
@@ -253,9 +280,11 @@ class NettyTransportTest extends TransportContract {
     }
 
     /** Passes on whole frames, so that the text is never split between two reads. */
-    private static void relayChanging(ServerSocket relay, int port, String text, String changed) throws IOException {
+    private static void relayChanging(ServerSocket relay, int port, String text, String changed, AtomicInteger open)
+            throws IOException {
         while (true) {
             Socket dialler = relay.accept();
+            open.incrementAndGet();
             Thread.startVirtualThread(() -> catchThrowable(() -> {
                 try (dialler;
                         Socket listener = new Socket(InetAddress.getLoopbackAddress(), port)) {
@@ -271,6 +300,8 @@ class NettyTransportTest extends TransportContract {
                                 .replace(text, changed)
                                 .getBytes(ISO_8859_1));
                     }
+                } finally {
+                    open.decrementAndGet();
                 }
             }));
         }

@@ -31,6 +31,12 @@ class TortureIT {
 
     @Test
     @Timeout(value = 30, unit = TimeUnit.MINUTES)
+    void norDoSlowNodesAndCutLinks() {
+        assertAllKept("--seconds 30 --seed 4 --faults slow_node,bridge");
+    }
+
+    @Test
+    @Timeout(value = 30, unit = TimeUnit.MINUTES)
     @EnabledOnOs(OS.LINUX)
     void norDoLateCopiesInheritedNamesReplacementsAndAHungDisk() {
         assertAllKept("--seconds 20 --seed 3 --with twins,successions,replacements --faults"
