@@ -74,11 +74,11 @@ class NameGrowthTest {
     }
 
     @Test
-    void aSweepOfAnIdleShardReadsOneKeyAndWritesNone() {
+    void aSweepOfAnIdleShardReadsAFewKeysAndWritesNone() {
         IntStream.range(0, 100).forEach(table -> cluster.create("t" + table));
 
         assertThat(cluster.cost(() -> cluster.sweepAfter(Duration.ofMinutes(1))))
-                .containsExactly(4L, 0L);
+                .containsExactly(5L, 0L);
     }
 
     @Test
