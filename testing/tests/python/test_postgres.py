@@ -2,7 +2,9 @@
 
 import datetime as dt
 import math
+import select
 import subprocess
+from contextlib import ExitStack, closing
 from decimal import Decimal
 
 import pandas as pd
@@ -114,3 +116,16 @@ def test_pandas_writes_and_reads_a_table_that_sqlalchemy_reflects(url: str) -> N
     query = sa.text("SELECT id FROM people WHERE name = :name")
     assert pd.read_sql(query, engine, params={"name": "it's"})["id"].tolist() == [1]
     engine.dispose()
+
+
+def test_unread_rows_count_against_their_tenants_memory(url: str) -> None:
+    """The row takes 59 MB as text, though its page is tiny. A tenant may hold 128 MiB."""
+    query = f"SELECT v, v, v, v, v, v, v, v FROM (SELECT list({{{'k' * 200}: true}}) v FROM range(35000))".encode()
+    with ExitStack() as stack:
+        *idle, last = (stack.enter_context(closing(psycopg.connect(url, autocommit=True))) for _ in range(3))
+        for connection in idle:
+            connection.pgconn.send_query(query)
+            assert select.select([connection], [], [], 120)[0]
+
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            last.execute(query)

@@ -14,6 +14,7 @@ record PgSession(
         TransactionBlock transaction,
         SessionObjects<PreparedQuery> statements,
         SessionObjects<Portal> portals,
+        LongFunction<PortMemory.Reservation> reserve,
         WorkerStatements workers)
         implements AutoCloseable {
 
@@ -38,6 +39,7 @@ record PgSession(
                         reserve,
                         _ -> {}),
                 portals,
+                reserve,
                 new WorkerStatements(tenant, settings, transaction, memory, isCancelled));
     }
 

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 /** Answers the messages of the simple and the extended query protocol, one at a time. */
 record QueryProtocol(PgSession session, BackendWriter out, boolean isFromJdbc) {
     private static final int MAX_ROW_BYTES = 64 << 20;
+    private static final int UNCOUNTED_ROW_BYTES = 16 << 10;
 
     void answer(FrontendMessage message) throws IOException, InterruptedException {
         switch (message) {
@@ -121,10 +122,21 @@ record QueryProtocol(PgSession session, BackendWriter out, boolean isFromJdbc) {
                 out.commandComplete(portal.statement().tag(sent));
                 return;
             }
-            out.dataRow(encoded(cursor, portal.formats, zone));
-            out.flushIfFull();
+            sendRow(encoded(cursor, portal.formats, zone));
         }
         out.signal(Signal.PORTAL_SUSPENDED);
+    }
+
+    /** As text a row can be far larger than its page, and it stays in memory until the client has read it. */
+    private void sendRow(List<Optional<byte[]>> row) throws IOException, InterruptedException {
+        long bytes = 0;
+        for (Optional<byte[]> value : row) {
+            bytes += value.isPresent() ? value.get().length : 0;
+        }
+        try (var _ = bytes > UNCOUNTED_ROW_BYTES ? session.reserve().apply(bytes) : null) {
+            out.dataRow(row);
+            out.flushIfFull();
+        }
     }
 
     private static List<Optional<byte[]>> encoded(RowCursor cursor, FormatCodes formats, ZoneId zone) {
