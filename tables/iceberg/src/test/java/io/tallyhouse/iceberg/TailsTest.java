@@ -2,6 +2,8 @@ package io.tallyhouse.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.reflect.Reflection;
 import io.tallyhouse.iceberg.commit.CommitRequest;
@@ -14,24 +16,31 @@ import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.Settings;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.types.Types;
@@ -101,6 +110,56 @@ class TailsTest {
         lake.collectAfter(MemoryLake.AGES, table);
         assertThat(lake.node.renderedObjects().resolve(table.id(), run.getFirst(), ""))
                 .isEmpty();
+    }
+
+    @Test
+    void theLargestRunOutlivesTheRemovalOfItsFiles() {
+        int fitting = 0;
+        for (int step = 1 << 14; step >= 16; step /= 2) {
+            if (manifestOf(withStatistics(fitting + step)).contains("/run-")) {
+                fitting += step;
+            }
+        }
+        assertThat(manifestOf(withStatistics(fitting + 16))).doesNotContain("/run-");
+        TableRef full = withStatistics(fitting);
+        String run = manifestOf(full);
+        Table engine = lake.engine(full);
+
+        engine.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+
+        assertThat(run).contains("/run-");
+        assertThat(lake.newNode().renderedObjects().resolve(full.id(), run, "")).isPresent();
+    }
+
+    private TableRef withStatistics(int columnsInAll) {
+        int files = 250;
+        TableRef made = lake.create(Map.of());
+        UpdateSchema widening = lake.engine(made).updateSchema();
+        IntStream.range(0, 200).forEach(column -> widening.addColumn("c" + column, Types.LongType.get()));
+        widening.commit();
+        PartitionSpec spec = lake.engine(made).spec();
+        List<DataFile> added = new ArrayList<>();
+        for (int id = 0; id < files; id++) {
+            Set<Integer> columns = ContiguousSet.closedOpen(4, 4 + (columnsInAll + id) / files);
+            Map<Integer, Long> large = Maps.asMap(columns, _ -> 1L << 29);
+            Map<Integer, ByteBuffer> bounds = Maps.asMap(columns, _ -> ByteBuffer.allocate(Long.BYTES));
+            added.add(DataFiles.builder(spec)
+                    .copy(lake.dataFile(made, id))
+                    .withMetrics(new Metrics(
+                            1L << 29, large, large, Maps.asMap(columns, _ -> 1L << 28), null, bounds, bounds))
+                    .build());
+        }
+        lake.commit(made, Operation.APPEND, added, List.of());
+        return made;
+    }
+
+    private String manifestOf(TableRef made) {
+        Table engine = lake.engine(made);
+        return engine.currentSnapshot()
+                .allManifests(engine.io())
+                .getFirst()
+                .path()
+                .substring(engine.location().length() + 1);
     }
 
     @Test

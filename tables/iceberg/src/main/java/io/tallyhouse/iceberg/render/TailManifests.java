@@ -214,7 +214,13 @@ final class TailManifests {
         return series.definition().getView().containsSpecSchemaIds(specId);
     }
 
+    /** A later removal must not change what fits, or a listed manifest could not be derived again. */
     private static long bytes(List<FileEntry> entries) {
-        return entries.stream().mapToLong(FileEntry::getSerializedSize).sum();
+        return entries.stream()
+                .map(entry -> entry.getRemovedSnapshot() == 0
+                        ? entry
+                        : entry.toBuilder().clearRemovedSnapshot().build())
+                .mapToLong(FileEntry::getSerializedSize)
+                .sum();
     }
 }
