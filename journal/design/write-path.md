@@ -153,3 +153,31 @@ What we would try next, in order:
 
 A cluster that was founded again with the same secret, while a generator of the old one still ran, once told a new tenant that its credential was revoked. We think that the old tokens
 named the same tenant ids, and have not checked.
+
+## The third round of changes
+
+```
+./tallyhouse bench commit --steady --skew 0 --rate 4000 --tables 2400 --seconds 40
+```
+
+We ran `f414e311`, which has the write path of 0.3.0, and `f75baf8e` alternately on 32 idle cores. **These runs time all of the round's changes together.** Times are in ms.
+
+| | before | after |
+|---|---|---|
+| nodes' CPU a write | 2.78, 2.57, 2.35 | 2.43, 2.35, 2.25 |
+| commit in its worst 10 s, p50 | 3.36, 2.82, 2.55 | 3.06, 2.71, 2.57 |
+| the same, p99 | 8.59, 7.28, 6.57 | 7.83, 6.99, 6.88 |
+| commit in its worst second, p99 | 10.5, 9.1, 8.1 | 10.2, 8.0, 10.6 |
+| whole write in its worst 10 s, p50 | 10.8, 9.5, 8.9 | 7.8, 7.0, 6.8 |
+| the same, p99 | 21.8, 18.2, 18.0 | 16.9, 15.2, 15.3 |
+| upload, p50 | 6.95, 6.40, 6.10 | 4.21, 4.02, 3.90 |
+| upload, p99 | 14.9, 13.5, 13.2 | 10.7, 10.4, 10.3 |
+| packets a write | 8.0, 8.0, 8.1 | **8.7, 8.7, 8.7** |
+| flushes a write | 1.14, 1.25, 1.31 | **1.38, 1.47, 1.48** |
+| cores that the host took away | 0.42, 0.01, 0.00 | 0.12, 0.00, 0.01 |
+
+No write was missed, and each was there exactly once. We kept only the end of each report, so the percentiles of commits and whole writes are those of the worst 10 s of the 40.
+
+The clear gain is the upload, which is 2.4 ms shorter at the median, and with it the whole write. The commit's latency did not move.
+CPU fell in each pair, by 13%, 8% and 4%, but both sides got cheaper from run to run, and the new median lies just inside the old range. **So a gain in CPU is likely but not established,**
+and a write still costs 4.7 times the target of 0.5 ms. Packets rose by 9% and flushes by 18%. We think that shorter waits make smaller batches, and have not checked.
