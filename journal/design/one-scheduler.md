@@ -68,6 +68,26 @@ burst. The price is that a tenant which floods a node with five kinds of work ge
   along its tenant's standing among those that wait to begin.
 - **The width grew while the pool was the limit,** so 256 jobs were open for six places.
 
+## The bounds of the old tests
+
+Some tests came back looser with the scheduler. A reviewer who had not written it (a model) restored the bounds of `f414e311`, and kept each one that is missed as a known bug.
+All figures are from the models. A pair is for one flooding tenant and for 300.
+
+| | old bound | scheduler |
+|---|---|---|
+| slowest refusal of a commit sent after 2 s of overload | 120 ms | at once |
+| the same from the start, which the old test did not measure | | 2,014 and 2,020 ms |
+| commits done, of those sent from 2 s to 7 s | over 49,500 | 38,285 and 42,586, since the backlog is served first. Met after 4 s |
+| most under way after 2 s | 100, which that test set as the slots | 16,670. After 4 s, 511 and 4,801 |
+| two heavy tenants' commits from 2 s to 12 s | 39,000 to 41,000 each | 38,514 and 34,451. Met after 4 s |
+| CPU of a flood of short commits over that of large ones | 0.5 to 2 | met if the flood fills three threads; 6.4 cores to 1.5 if it fills eight |
+| first refusal in a flood of large commits | within 18 s | after more than 30 s |
+| cores that one tenant's listings use on an idle node | over 90% | three quarters |
+| a light tenant's wait to begin | none | none beside short commits. Beside two floods of long work it waits, up to 4 ms over all its slices |
+
+The model of the cores takes a flood of short commits to be threads that never sleep, and assumes that the kernel shares the cores equally among threads.
+We have not measured how many threads a real flood fills.
+
 ## The first run
 
 ```

@@ -15,8 +15,8 @@ final class LoadSimulation {
     static final class Tally {
         int done;
         int refused;
-        int refusedLate;
         long longestMs;
+        long slowestRefusalMs;
     }
 
     private record Commit(int tenant, Pass pass, long sentMs, Tally tally) {}
@@ -45,7 +45,8 @@ final class LoadSimulation {
             if (nowMs % 20 == 0) {
                 node.admission().tick();
                 for (Commit overdue : running.removeOldest(commit -> nowMs - commit.sentMs > SHARD_PATIENCE_MS)) {
-                    overdue.tally.refusedLate++;
+                    overdue.tally.refused++;
+                    overdue.tally.slowestRefusalMs = Math.max(overdue.tally.slowestRefusalMs, nowMs - overdue.sentMs);
                     overdue.pass.finish(Pass.Outcome.FAILED, 0);
                 }
             }

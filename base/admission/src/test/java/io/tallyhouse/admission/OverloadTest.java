@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.admission.LoadSimulation.Tally;
+import io.tallyhouse.model.KnownBug;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -15,40 +16,91 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** More short work than a node can do. */
 class OverloadTest {
     private static final int HONEST = 1000;
+    private static final int SETTLING_SECONDS = 2;
+    private static final Map<Integer, Integer> UNEQUAL_RATES = Map.of(1, 2000, 2, 6000, 3, 25_000);
 
     private final LoadSimulation simulation = new LoadSimulation();
 
     @ParameterizedTest
     @ValueSource(ints = {1, 300})
-    void atThreeTimesCapacityTheNodeKeepsItsRateAndRefusesOnlyTheHeavy(int offenders) {
-        Map<Integer, Integer> rates = new HashMap<>(Map.of(HONEST, 20));
-        IntStream.rangeClosed(1, offenders).forEach(tenant -> rates.put(tenant, 30_000 / offenders));
-        simulation.run(5, rates);
+    void atThreeTimesCapacityOnlyTheHeavyAreRefusedAndPromptly(int offenders) {
+        simulation.run(SETTLING_SECONDS, threeTimesCapacity(offenders));
 
-        Map<Integer, Tally> overload = simulation.run(5, rates);
-        simulation.run(1, Map.of(HONEST, 20));
+        Map<Integer, Tally> overload = simulation.run(5, threeTimesCapacity(offenders));
+        drain();
         Map<Integer, Tally> after = simulation.run(1, Map.of(HONEST, 20, 1, 5000));
 
-        assertThat(overload.values().stream().mapToInt(tally -> tally.done).sum())
-                .isGreaterThan(5 * LoadSimulation.CAPACITY_PER_SECOND * 99 / 100);
         assertThat(overload.get(HONEST).refused).isZero();
         assertThat(overload.get(HONEST).longestMs).isLessThanOrEqualTo(12);
         assertThat(overload.get(1).refused).isPositive();
-        assertThat(overload.values()).allMatch(tally -> tally.refusedLate == 0);
-        assertThat(simulation.mostRunning()).isLessThanOrEqualTo(Math.max(600, 16 * offenders + 1));
+        assertRefusalsArePrompt(overload);
         assertThat(after.values()).allMatch(tally -> tally.refused == 0 && tally.longestMs == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 300})
+    void refusalsArePromptFromTheStartOfAnOverload(int offenders) {
+        Map<Integer, Tally> overload = simulation.run(5, threeTimesCapacity(offenders));
+
+        KnownBug.stillFails("the slowest refusal", () -> assertRefusalsArePrompt(overload));
+    }
+
+    /** The node aims at 50 ms of work, but lets each tenant have 16 commits. */
+    @ParameterizedTest
+    @CsvSource({"1, 520", "300, 4801"})
+    void afterFourSecondsTheNodeKeepsItsRateAndBoundsWhatIsUnderWay(int offenders, int mostUnderWay) {
+        simulation.run(4, threeTimesCapacity(offenders));
+
+        Map<Integer, Tally> overload = simulation.run(5, threeTimesCapacity(offenders));
+
+        assertThat(simulation.mostRunning()).isLessThanOrEqualTo(mostUnderWay);
+        drain();
+        assertFullRate(overload);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 300})
+    void newCommitsGetTheFullRateAfterTwoSeconds(int offenders) {
+        simulation.run(SETTLING_SECONDS, threeTimesCapacity(offenders));
+
+        Map<Integer, Tally> overload = simulation.run(5, threeTimesCapacity(offenders));
+        drain();
+
+        KnownBug.stillFails("commits done", () -> assertFullRate(overload));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 300})
+    void atMostAHundredCommitsAreUnderWay(int offenders) {
+        simulation.run(SETTLING_SECONDS, threeTimesCapacity(offenders));
+
+        simulation.run(5, threeTimesCapacity(offenders));
+
+        KnownBug.stillFails(
+                "commits under way",
+                () -> assertThat(simulation.mostRunning())
+                        .as("commits under way")
+                        .isLessThanOrEqualTo(100));
     }
 
     @Test
     void whatTheLightLeaveIsSharedEquallyByTheHeavy() {
-        Map<Integer, Integer> rates = Map.of(1, 2000, 2, 6000, 3, 25_000);
-        simulation.run(5, rates);
+        simulation.run(4, UNEQUAL_RATES);
 
-        Map<Integer, Tally> tallies = simulation.run(10, rates);
+        Map<Integer, Tally> tallies = simulation.run(10, UNEQUAL_RATES);
 
         assertThat(tallies.get(1).refused).isZero();
-        assertThat(tallies.get(2).done).isBetween(39_000, 41_000);
-        assertThat(tallies.get(3).done).isBetween(39_000, 41_000);
+        assertEqualShares(tallies);
+    }
+
+    @Test
+    void theHeavyHaveEqualSharesAfterTwoSeconds() {
+        simulation.run(SETTLING_SECONDS, UNEQUAL_RATES);
+
+        Map<Integer, Tally> tallies = simulation.run(10, UNEQUAL_RATES);
+
+        assertThat(tallies.get(1).refused).isZero();
+        KnownBug.stillFails("a heavy tenant's share", () -> assertEqualShares(tallies));
     }
 
     @Test
@@ -82,5 +134,33 @@ class OverloadTest {
         assertThat(others.values()).allMatch(tally -> tally.refused == 0 && tally.longestMs == 0);
         assertThat(simulation.admission().admit(5, Work.UPLOAD, 5000).isLong()).isFalse();
         assertThat(simulation.admission().admit(5, Work.INGEST, 5000).isLong()).isFalse();
+    }
+
+    private void drain() {
+        simulation.run(1, Map.of(HONEST, 20));
+    }
+
+    private static Map<Integer, Integer> threeTimesCapacity(int offenders) {
+        Map<Integer, Integer> rates = new HashMap<>(Map.of(HONEST, 20));
+        IntStream.rangeClosed(1, offenders).forEach(tenant -> rates.put(tenant, 30_000 / offenders));
+        return rates;
+    }
+
+    private static void assertRefusalsArePrompt(Map<Integer, Tally> tallies) {
+        tallies.values()
+                .forEach(tally -> assertThat(tally.slowestRefusalMs)
+                        .as("the slowest refusal")
+                        .isLessThanOrEqualTo(120));
+    }
+
+    private static void assertFullRate(Map<Integer, Tally> fiveSeconds) {
+        assertThat(fiveSeconds.values().stream().mapToInt(tally -> tally.done).sum())
+                .as("commits done")
+                .isGreaterThan(5 * LoadSimulation.CAPACITY_PER_SECOND * 99 / 100);
+    }
+
+    private static void assertEqualShares(Map<Integer, Tally> tenSeconds) {
+        assertThat(tenSeconds.get(2).done).as("a heavy tenant's share").isBetween(39_000, 41_000);
+        assertThat(tenSeconds.get(3).done).as("a heavy tenant's share").isBetween(39_000, 41_000);
     }
 }

@@ -24,6 +24,8 @@ final class ModelledNode {
         /** Before a job began and between its slices, in all. */
         long longestWaitMs;
 
+        long longestWaitToBeginMs;
+
         Sender(int tenant, String kind, int cpuMs) {
             this.line = new WorkLine(tenant, kind);
             this.cpuMs = cpuMs;
@@ -59,7 +61,7 @@ final class ModelledNode {
         final Sender sender;
         final LongJob queued;
         final long sentMs = nowMs;
-        int cpuLeftMs;
+        double cpuLeftMs;
 
         Job(Sender sender) {
             this.sender = sender;
@@ -69,7 +71,10 @@ final class ModelledNode {
 
         @Override
         public void run() {
-            cpuLeftMs--;
+            if (cpuLeftMs == sender.cpuMs) {
+                sender.longestWaitToBeginMs = Math.max(sender.longestWaitToBeginMs, nowMs - sentMs);
+            }
+            cpuLeftMs -= coresPerThread;
         }
 
         TimeSlice slice() {
@@ -81,7 +86,13 @@ final class ModelledNode {
     private final ListMultimap<Long, Job> wakingAtMs = ArrayListMultimap.create();
     private long nowMs;
     private int crowdedMs;
-    /** The cores that short work and other programs use. */
+    /** The kernel shares the cores equally among the running slices and the flooded threads. */
+    private double coresPerThread = 1;
+    /** How many threads a flood of short commits keeps busy. They never enter the queue. */
+    int floodedThreads;
+    /** The CPU time that short commits got, since the last {@link #run} settled. */
+    double shortCommitsCpuMs;
+    /** The cores that steady short work and other programs use. They crowd the node, but slow no slice. */
     int otherCores;
     /** For how long there was more work than cores, since the last {@link #run} settled. */
     int totalCrowdedMs;
@@ -93,7 +104,9 @@ final class ModelledNode {
             sender.done = 0;
             sender.refused = 0;
             sender.longestWaitMs = 0;
+            sender.longestWaitToBeginMs = 0;
         });
+        shortCommitsCpuMs = 0;
         totalCrowdedMs = 0;
         return step(seconds * 1000, senders) / seconds / 1000 / CORES;
     }
@@ -120,7 +133,7 @@ final class ModelledNode {
         return usedMs;
     }
 
-    /** Returns how many slices ran. */
+    /** Returns how many cores the slices and the short commits wanted. */
     private int work() {
         wakingAtMs.removeAll(nowMs).forEach(job -> queue.resume(job.slice(), true));
         List<TimeSlice> running = new ArrayList<>();
@@ -132,6 +145,8 @@ final class ModelledNode {
                 end(job, slice);
             }
         }
+        coresPerThread = Math.min(1, (double) CORES / (floodedThreads + running.size()));
+        shortCommitsCpuMs += floodedThreads * coresPerThread;
         for (TimeSlice slice : running) {
             Job job = (Job) slice.work;
             job.run();
@@ -141,9 +156,9 @@ final class ModelledNode {
             } else {
                 wakingAtMs.put(nowMs + 1 + job.sender.diskMs, job);
             }
-            queue.ran(slice, RunQueue.SLICE_NANOS, nowNanos());
+            queue.ran(slice, Math.round(RunQueue.SLICE_NANOS * coresPerThread), nowNanos());
         }
-        return running.size();
+        return floodedThreads + running.size();
     }
 
     private void end(Job job, TimeSlice slice) {

@@ -2,6 +2,7 @@ package io.tallyhouse.runtime.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.runtime.scheduler.ModelledNode.Sender;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Long work on a {@link ModelledNode}. Short work never enters the queue, so here it is only cores that are taken. */
+/** Long work on a {@link ModelledNode}. Short work never enters the queue, so here it only competes for the cores. */
 class SharedCoresTest {
     private static final int SECONDS = 15;
 
@@ -30,6 +31,14 @@ class SharedCoresTest {
 
     @Test
     void aTenantAloneGetsTheWholeNode() {
+        double used = machine.run(SECONDS, List.of(listings(1).from(50)));
+
+        KnownBug.stillFails(
+                "cores used", () -> assertThat(used).as("cores used").isGreaterThan(0.9));
+    }
+
+    @Test
+    void aTenantAloneGetsTheWholePool() {
         machine.otherCores = 2;
         Sender alone = listings(1).from(50);
 
@@ -110,6 +119,56 @@ class SharedCoresTest {
     }
 
     @Test
+    void aLightRequestBeginsAtOnceBesideAFloodOfItsKind() {
+        Sender light = creates(5).at(5);
+
+        machine.run(SECONDS, List.of(light, creates(1).at(3000), largeCommits(2).at(800)));
+
+        KnownBug.stillFails(
+                "wait to begin",
+                () -> assertThat(light.longestWaitToBeginMs).as("wait to begin").isZero());
+    }
+
+    /** The flood fills the three HTTP threads of such a node, or as many threads as it has cores. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, ModelledNode.CORES})
+    void neitherAFloodOfShortCommitsNorLongWorkStarves(int floodedThreads) {
+        machine.floodedThreads = floodedThreads;
+        Sender large = largeCommits(2).at(800);
+        List<Sender> light = List.of(listings(4).at(5), creates(5).at(5));
+        List<Sender> all = new ArrayList<>(light);
+        all.add(large);
+
+        assertThat(machine.run(SECONDS, all)).isGreaterThan(0.8);
+
+        assertThat(shortCores()).isGreaterThan(0.75 * floodedThreads);
+        assertThat(large.cores(SECONDS)).isGreaterThan(1.4);
+        assertThat(light).allMatch(sender -> sender.refused == 0 && sender.done == 5 * SECONDS);
+        assertThat(light).allMatch(sender -> sender.longestWaitToBeginMs == 0 && sender.longestWaitMs <= 4);
+    }
+
+    @Test
+    void shortCommitsThatFillTheHttpThreadsShareTheNodeWithLargeOnes() {
+        assertFloodsShareTheNode(3);
+    }
+
+    @Test
+    void soDoShortCommitsThatCouldFillEveryCore() {
+        KnownBug.stillFails("short commits' CPU", () -> assertFloodsShareTheNode(ModelledNode.CORES));
+    }
+
+    @Test
+    void aFloodOfLargeCommitsIsRefusedWithinSeconds() {
+        machine.floodedThreads = ModelledNode.CORES;
+        Sender large = largeCommits(2).at(800);
+
+        machine.run(SECONDS, List.of(large));
+
+        KnownBug.stillFails(
+                "refusals", () -> assertThat(large.refused).as("refusals").isPositive());
+    }
+
+    @Test
     void ordinaryTrafficGoesOnWhileAnotherProgramKeepsTheCoresFull() {
         machine.otherCores = ModelledNode.CORES;
         List<Sender> senders =
@@ -170,6 +229,21 @@ class SharedCoresTest {
         machine.run(SECONDS, all);
 
         assertThat(merges.cores(SECONDS)).isGreaterThan(0.5);
+    }
+
+    private void assertFloodsShareTheNode(int floodedThreads) {
+        machine.floodedThreads = floodedThreads;
+        Sender large = largeCommits(2).at(800);
+
+        machine.run(SECONDS, List.of(large));
+
+        assertThat(shortCores() / large.cores(SECONDS))
+                .as("short commits' CPU over large ones'")
+                .isBetween(0.5, 2.0);
+    }
+
+    private double shortCores() {
+        return machine.shortCommitsCpuMs / 1000 / SECONDS;
     }
 
     private static Sender largeCommits(int tenant) {
