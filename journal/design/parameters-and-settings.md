@@ -25,6 +25,13 @@ Two places relied on every statement running in UTC. Both were found by reading,
 No node keeps a session for HTTP or Flight. `SET` answers with the settings, and the client sends them again: the command line from memory, and Flight's in a cookie.
 A client that shows no sign of keeping them is refused, since its `SET` would succeed and do nothing.
 
+## Java and DuckDB each have their own zone rules
+
+An independent tester (a model) saw the two disagree. We compared every zone at three instants of 2026 and 2027. JDK 25.0.3, whose rules are 2026a, differs
+from DuckDB 2.0.1 by an hour for 13 names, in Canada, Cuba and Morocco. By the code, pruning and parameters use none of Java's offsets, and the PostgreSQL port
+prints Java's offset beside the time, so its instant is right. But a post's `timezone` goes by Java: noon in Vancouver is posted, and SQL reads 13:00 there.
+This is open, and is in the known issues with its test. The cure is one set of rules for both.
+
 ## The information schema
 
 Views and macros are created in the child only when a statement names them, and are filled through the ordinary routes with the sender's rights.

@@ -2,14 +2,20 @@ package io.tallyhouse.tests.queries;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tallyhouse.client.Events;
 import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.access.TenantRole;
 import java.math.BigDecimal;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +24,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -72,6 +79,37 @@ class ToolStatementsIT {
         assertThat(TenantSql.rows(query)).containsExactly("[12]");
         assertThat(query.await().filesRead()).isEqualTo(1);
         assertThatThrownBy(() -> rows("FROM ?", "t")).hasMessageContaining("syntax error");
+    }
+
+    @Test
+    void aParameterIsNeverAColumnsPosition() {
+        sql.queries().run("CREATE TABLE t (a INTEGER, b INTEGER) PARTITIONED BY (a)");
+        rows("INSERT INTO t VALUES (1, 9), (2, 8)");
+
+        for (Object two : List.of(2, new BigDecimal("2"))) {
+            assertThat(rows("SELECT a, b FROM t ORDER BY ?, a", two)).containsExactly("[1,9]", "[2,8]");
+        }
+        assertThat(rows("SELECT DISTINCT ON (?) a, b FROM t ORDER BY a", 2)).containsExactly("[1,9]");
+        assertThat(rows("SELECT count(*) FROM t GROUP BY ?", 1)).containsExactly("[2]");
+        assertThat(rows("SELECT $1, $2, INTERVAL $3 DAY = '3 days' ORDER BY $2", Integer.MIN_VALUE, 1L << 40, 3))
+                .containsExactly("[-2147483648,1099511627776,true]");
+        Query pruned = sql.queries().submit("FROM t WHERE a = ?", List.of(2));
+        assertThat(pruned.await().filesRead()).isEqualTo(1);
+    }
+
+    @Test
+    void aPostAndSqlAgreeOnAZoneWhoseRulesChangedAfterTheJdksRelease() {
+        String zone = "America/Vancouver";
+        String noon = "2027-01-01T12:00:00";
+        ZoneOffset inJava = LocalDateTime.parse(noon).atZone(ZoneId.of(zone)).getOffset();
+        assumeTrue(inJava.equals(ZoneOffset.ofHours(-8)), "this JDK knows the change");
+        sql.queries().run("CREATE TABLE t (instant TIMESTAMPTZ)");
+        Events events = sql.tenant().events(TableIdentifier.of("app", "t"));
+        events.with("timezone", zone).post("{\"instant\": \"%s\"}".formatted(noon));
+
+        List<String> hours = TenantSql.rows(sql.queries().inTimeZone(zone).submit("SELECT hour(instant) FROM t"));
+
+        KnownBug.stillFails("[13]", () -> assertThat(hours).containsExactly("[12]"));
     }
 
     @Test

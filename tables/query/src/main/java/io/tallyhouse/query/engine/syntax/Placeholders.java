@@ -118,11 +118,19 @@ public final class Placeholders {
     private static String literal(JsonNode value) {
         return switch (value.getNodeType()) {
             case NULL, BOOLEAN -> "(" + value.asText() + ")";
-            case NUMBER -> (value.isIntegralNumber() ? "(%s)" : "CAST('%s' AS DOUBLE)").formatted(value.asText());
+            case NUMBER -> numberForm(value).formatted(value.asText());
             case STRING -> string(value.asText());
             case ARRAY -> "list_value(" + Sql.list(ImmutableList.copyOf(value), Placeholders::literal) + ")";
             default -> typed(value);
         };
+    }
+
+    /** Without a cast, an integer would be a column's position in ORDER BY, GROUP BY and DISTINCT ON. */
+    private static String numberForm(JsonNode number) {
+        if (!number.isIntegralNumber()) {
+            return "CAST('%s' AS DOUBLE)";
+        }
+        return number.canConvertToInt() ? "('%s'::INT)" : number.canConvertToLong() ? "('%s'::BIGINT)" : "(%s)";
     }
 
     private static String string(String text) {
