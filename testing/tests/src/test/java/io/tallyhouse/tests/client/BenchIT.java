@@ -53,7 +53,8 @@ class BenchIT {
         Path file = directory.resolve("report.json");
 
         CommandRun.of(
-                        "bench query --scale 0.01 --rounds 1 --small-queries 5 --threads 2 --dir",
+                        "bench query --cases TPCH,EVENTS,SMALL,TENANTS --events 100000 --tenants 3"
+                                + " --scale 0.01 --rounds 1 --small-queries 5 --threads 2 --dir",
                         CLUSTER.directory(),
                         "--json",
                         file)
@@ -61,10 +62,12 @@ class BenchIT {
 
         JsonNode report = RestJson.read(Files.readAllBytes(file));
         assertThat(report.path("passed").asBoolean()).isTrue();
-        assertThat(report.path("queries"))
+        assertThat(report.at("/tpch/queries"))
                 .hasSize(22)
                 .allMatch(query -> query.path("warm-ms").asDouble() > 0);
         assertThat(report.at("/small/warm/count").asInt()).isEqualTo(5);
+        assertThat(report.at("/events/queries")).isNotEmpty();
+        assertThat(report.at("/crowd/tenants").asInt()).isEqualTo(3);
     }
 
     @Test
