@@ -1,4 +1,4 @@
-package io.tallyhouse.tests;
+package io.tallyhouse.tests.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
