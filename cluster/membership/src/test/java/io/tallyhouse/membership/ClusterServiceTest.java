@@ -131,6 +131,11 @@ class ClusterServiceTest {
                 .untilAsserted(() -> assertThat(clusters.get("n4").stoppedAnywhere())
                         .anyMatch(reason -> reason.contains("root") && reason.contains("empty or old")));
 
+        // One node can report the stop before the best copy's does. An operator also waits for the plan.
+        await().atMost(PATIENCE)
+                .until(
+                        () -> Futures.await(replication.get("n4").replicas().planRebuild(Groups.ROOT)),
+                        Optional::isPresent);
         assertThat(Futures.await(replication.get("n4").replicas().rebuild(Groups.ROOT)))
                 .isPresent();
 
