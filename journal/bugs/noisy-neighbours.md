@@ -5,7 +5,7 @@
 **How it showed.** In one run of `07626bc`, 236 honest requests failed beside 300 churning tenants, 11 beside backfills and 78 beside all offenders, and the commit's p99 rose
 from 17 ms to 345. In one run of `d9dab73`, overload refused 12% of light tenants' commits. Two causes were then removed ([fair shares](../design/fair-shares.md#old-against-new)), but nobody ran them again.
 
-**What the rerun showed.** Both benchmarks ran three times each on 0.2.0 and on `9c81a13a`, alternately, on a machine that ran nothing else. [Performance](../../docs/reference/performance.md#noisy-neighbours) has the figures.
+**What the rerun showed.** Both benchmarks ran three times each on 0.2.0 and on `9c81a13a`, alternately, on a machine that ran nothing else. [The record of runs](../design/earlier-measurements.md#noisy-neighbours) has the figures.
 
 - We expected the old refusals, and they were already gone in 0.2.0. No honest request was refused beside any one offence, which includes 100,000 tables an hour and 10,000 connections.
 - Beside all offenders together, one run of 0.2.0 had a commit refused, and one run with the fixes had two listings refused as having had their share of the CPU.

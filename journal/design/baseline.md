@@ -8,7 +8,7 @@ the work in [commit-cpu.md](commit-cpu.md) was finished. Speed-ups are measured 
 ```
 
 Three runs at 10,000 commits/s, on an otherwise idle virtual machine with 32 AMD EPYC vCPUs, 125 GiB and ext4. They alternated
-with the runs in [performance](../../docs/reference/performance.md). Times are in ms.
+with the runs in [the record of runs](earlier-measurements.md). Times are in ms.
 
 | | run 1 | run 2 | run 3 |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # Where a commit's time goes
 
 All runs here are `bench commit` at 10,000 commits/s on three nodes of one 32-core virtual machine, one run each, timed
-for 11 to 30 s. They found the bottlenecks; the figures to quote are in [performance](../../docs/reference/performance.md). The
+for 11 to 30 s. They found the bottlenecks; the figures to quote are in [the record of runs](earlier-measurements.md). The
 machine's host took away between 0 and 13 cores from run to run, and that moves p99 more than most changes do, so each
 row gives it where we recorded it.
 

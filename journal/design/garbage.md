@@ -120,7 +120,7 @@ A node's CPU then went 24% to applying the catalog's rows, 15% to RocksDB's flus
 threads and 6% to following feeds. The writer used about three quarters of a core, so it is the next limit: 40% of that inserts edits, and 33% reads rows,
 most of which the round's first phase has just read. Purging trailed by up to 370,000 tombstones.
 
-[Performance](../../docs/reference/performance.md) has the figures.
+[The record of runs](earlier-measurements.md) has the figures.
 
 ## Polling
 

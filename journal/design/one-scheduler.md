@@ -115,7 +115,7 @@ One node's metrics showed the pool at its floor of two places for the whole burs
 50 to 120 µs for a core at each wake-up outside the burst, and up to 365 in it. So the threshold of 250 does separate the two, although it was a guess.
 
 We had guessed 25 ms of CPU for an engine, and so a burst of 10 s. The nodes' totals suggest nearer 150 ms, and the slots too needed over 30 s for their last engines. No order of
-service makes that fit in a patience of 20 s. We changed five things, and **only tests show their effect; the run was not repeated.**
+service makes that fit in a patience of 20 s. We changed five things, and timed them only [with all other changes](#all-changes-together).
 
 - A job may wait 60 s.
 - Kinds of work now take turns, and tenants within each kind. With one level of lines, a large tenant's listings, creates and large commits each had one share in 500.
@@ -127,6 +127,39 @@ service makes that fit in a patience of 20 s. We changed five things, and **only
   We did not prove that the shrinking caused that.
 
 The commit's p99 is still over seven times its target. We have no profile of it.
+
+## All changes together
+
+We ran the command of the first run on `f414e311`, which has the slots of 0.3.0, and on `7fa73c06`, alternately on 32 idle cores. **These runs time all of the round's changes together:**
+the scheduler with the five changes above, the chunks, the write path and the cheaper engine requests. Times are in ms unless marked. All six runs passed their checks, and no manifest list failed on the new code.
+
+| | before | after |
+|---|---|---|
+| cores that the host took away | 1.60, 0.09, 0.08 | 0.46, 0.47, 0.15 |
+| native writes missed, of 180,000 | 9,450, 9,294, 10,002 | 0, 0, 0 |
+| commit, p50 | 18.0, 13.7, 15.6 | 6.2, 5.7, 5.1 |
+| commit, p99, where the target is 15 | a miss | 95, 96, 85 |
+| the same in the worst 10 s | a miss | 129, 127, 105 |
+| whole write, p50 | 188, 113, 135 | 16.2, 14.7, 12.9 |
+| whole write, p99, where the target is 30 | a miss | 187, 176, 172 |
+| nodes' CPU over the acknowledged native writes | 8.54, 7.83, 8.15 | 5.94, 5.95, 5.82 |
+| cores used by the nodes | 21.0, 20.3, 19.9 | 17.8, 17.9, 17.5 |
+| head, p99 | 3,690, 3,346, 3,405 | 59, 46, 47 |
+| listings missed, of about 5,300 | 137, 128, 165 | 0, 29, 1 |
+| creates missed, of about 550 | 16, 17, 18 | 0, 0, 0 |
+| compaction at the end: tables due | 624, 563, 730 | 32, 39, 42 |
+| a reader's load, p99, s | 6.1, 5.1, 5.1 | **23.4, 19.0, 23.0** |
+| the same with its manifest list, s | 17.1, 18.6, 18.0 | **34.4, 29.0, 22.8** |
+| an engine's load, p50, s | 4.0, 2.9, 3.7 | **11.5, 8.7, 10.8** |
+| an engine's load and append, p50, s | 19.2, 16.4, 19.7 | **24.6, 17.9, 20.5** |
+| its p99, s | 31.9, 30.5, 32.4 | **36.0, 35.7, 35.7** |
+| engines' appends missed, of about 5,400 | 55, 12, 0 | 0, 0, **71** |
+
+Native writes are no longer refused, and few engines are. **The price is that Iceberg loads wait longer, readers' as well as the burst's.** CPU for a write fell by 27%, but the cores in use
+fell by only 12%: the old code divided its CPU among fewer acknowledged writes.
+
+Of the 71 engines, 27 had their load refused with 429, 31 got no reply to it, and 12 loads were never sent. One engine's commit got 410 because its key had grown too old. One reader's load in that run also got no reply.
+The 30 missed listings all got 410 because their snapshots had expired. A miss counts as 30 s in the percentiles, which flatters the engines' p99 in the first old run and the third new one.
 
 ## Backfills of events
 

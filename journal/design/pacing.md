@@ -47,7 +47,7 @@ At first each of the three kinds had 15%. One run of each on the quiet machine, 
 
 Together missed its bound of 8.5, with half the machine idle. Entries that took over 2 ms to replicate rose from 2.0% to 6.3%,
 and to apply only from 0.07% to 0.21%. So small parts had done their job, and the rest was the one Raft thread and waits for
-a core. The kinds now divide one share. [Performance](../../docs/reference/performance.md#noisy-neighbours) has the result.
+a core. The kinds now divide one share. [The record of runs](earlier-measurements.md#noisy-neighbours) has the result.
 
 In the gap in which all 10,000 connections closed at once, one second had a p99 of 44 ms, and of 64 with admission off.
 That is not mended.

@@ -98,7 +98,7 @@ CPU fell by 38%, and packets by half. The old code's second run waited 149 s for
 and the median write is a millisecond slower, which is the price of waiting to share packets and syncs. The whole write's p99.9 was worse in two runs: 84 and 110 ms,
 against 34 and 56 in the old code's quiet ones. We suspect the store's checkpoints. Part of the gain is owed to the benchmark's 30 s of retention, at which a busy table is now tidied a tenth as often.
 
-**What it cost elsewhere,** also alternating, three runs each, with the commands in [the manual](../../docs/reference/performance.md#the-commit-alone):
+**What it cost elsewhere,** also alternating, three runs each, with the commands in [the record of runs](earlier-measurements.md#the-commit-alone):
 
 | | `d4018a7` | `f2bf85a` |
 |---|---|---|
