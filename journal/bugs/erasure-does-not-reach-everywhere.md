@@ -21,3 +21,7 @@ age, and the log's segments are also what a lagging replica catches up from. No 
 
 **The catalog's files were fixed later,** because whole small files are to be buffered there. [The design](../design/erasing-the-catalog.md) rewrites the log and the rows by age.
 `ErasureIT#norOnTheCatalogsDisk` now passes, and `ErasedValuesTest` covers followers, restarts and directories that were set aside.
+
+**A third look at the files that are left alone** asked whether they lose data or give a wrong answer. They do neither. The delete file is kept for as long as it applies to a live file, so no reader sees the row again,
+which the test now checks after twelve days of maintenance. What fails is only that the row's bytes stay on the disk. The worker logs each such file with its reason and counts it in a metric, and the manual's
+promise of erasure names the exception. No code of ours could cure all of these files, since we have no key for an encrypted one and no right copy of a damaged one. Their own engine can rewrite them.

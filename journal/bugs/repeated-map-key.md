@@ -59,4 +59,19 @@ On four busy cores, a whole append by PyIceberg with the check took 0.2 s for te
 
 **Tests.** `test_files.py#test_so_it_is_in_a_file_that_an_engine_commits` and `#test_so_it_is_in_a_native_commit_with_a_receipt` failed before the fix. `MapWritersTest` shows which of Java's files are spared.
 
-**What is left.** Spark can copy a repeated key out of a foreign file without looking at it, and its file is believed. So are Avro and ORC files, and files that our decoder cannot read. We found these by reading, and ran none.
+## The files that are still believed
+
+Spark can write a repeated key without looking at it, and its file is believed. So are Avro and ORC files, and files that our decoder cannot read. We had listed this as an open bug,
+saying that SQL and Spark read such a map differently, but had not run it. When we did, that was wrong.
+
+| file | what happens |
+|---|---|
+| Parquet that Spark wrote from `from_json('{"k":1,"j":3,"k":2}', ...)` | It is committed with all three entries. Spark and our SQL both give `m['k'] = 1`, a size of 3, and the same keys and values in the same order. |
+| Avro or ORC | Our SQL refuses the file, whatever it holds, and compaction leaves it alone. Engines read the bytes that were uploaded. This is from reading the code. |
+
+So no entry is lost, and our SQL answers as the writer's own does. The last value wins only where a program turns the entries into a map of its language, as Spark's `collect` and our Java client do.
+That is probably what the tester saw. It happens with any catalog, and is now listed among the faults of other programs.
+
+We could only refuse such a commit by decoding every map that Spark writes, at about a million entries a second, and would then refuse large honest jobs for their size. We did not.
+
+**Test.** `SparkIT#sparkAndSqlAgreeOnAMapThatSparkWroteWithAKeyTwice` passed with no change to the product. Trino was not tried.

@@ -232,6 +232,7 @@ class RowDeletesTest {
         table.deleteIds(7);
         maintainForDays(12);
 
+        assertThat(table.ids()).as("rows that readers see").isEmpty();
         KnownBug.stillFails(
                 "rows still stored",
                 () -> assertThat(table.head().getTotals().getRecords())

@@ -54,6 +54,21 @@ class SparkIT extends SparkNullsContract {
     }
 
     @Test
+    void sparkAndSqlAgreeOnAMapThatSparkWroteWithAKeyTwice() {
+        engine.sql("CREATE TABLE doubled AS SELECT from_json('{\"k\":1,\"j\":3,\"k\":2}', 'map<string,int>') AS m");
+        String query = """
+                SELECT concat_ws(' ', m['k'], cardinality(m), CAST(map_keys(m) AS STRING), CAST(map_values(m) AS STRING))
+                FROM doubled WHERE m['k'] = 1
+                """;
+        String everyEntry = "1 3 [k, j, k] [1, 3, 2]";
+
+        assertThat(engine.sql(query)).containsExactly(everyEntry);
+        assertThat(lake.tenant().queries().in("app").run(query).rows().rows())
+                .map(row -> row.get(0).asText())
+                .containsExactly(everyEntry);
+    }
+
+    @Test
     void changesRowsByCopyingBesideANativeWriterAndCompaction() {
         changeRowsBesideANativeWriterAndCompaction("copy_on_write", "copy-on-write");
     }
