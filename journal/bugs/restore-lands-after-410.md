@@ -31,3 +31,14 @@ One log entry and one row for each such refusal of a keyed request. The same byt
 ## The tests
 `RefusalsTest#aRestoreThatHasPinnedItsSnapshotDoesNotLandOnceItsResendWasRefused` and `BatchingTest#aPostThatWasTooLargeStaysRefusedAndFailsNoOtherInItsBatch`
 failed before the fix. So did `RefusalsTest#aRestoreThatFoundNoTableDoesNotLandOnceTheTableHasItsNameBack` and `#aCommitThatIsRefusedOnceTheNameIsBackStaysRefusedUnderAnyName`.
+
+## A large commit that was landing through an outage
+An independent tester (a model) later found a second way to the same result. It killed the only node while commits of 1,500 files were landing,
+and kept it down for longer than `request-key.seconds`. Each resend got 410, which says to check the request's effect, and the table showed none.
+A few seconds later the shard's own upkeep finished the commit.
+
+A large commit writes its keys in its last step. Until then its key looked unknown, and the shard judged the key's age before it asked whether a commit
+was landing. Commits, look-ups of a key and recorded refusals all share that check, so all three were wrong. `RequestKeys` now judges no key's age
+while a commit is landing. The caller helps that commit to its end and asks again, and so gets the first answer.
+
+`LargeCommitTest#oneThatWasLandingThroughALongOutageIsAnsweredAndNotCalledTooOld` failed in all three ways before the fix.

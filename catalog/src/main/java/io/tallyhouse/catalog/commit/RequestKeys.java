@@ -33,8 +33,8 @@ public final class RequestKeys {
     }
 
     /**
-     * Null if the request is new. It is refused if it was before, or if its key is too old to tell or was used for
-     * another request.
+     * Null if the request is new, or may be the one that is landing. It is refused if it was before, or if its
+     * key is too old to tell or was used for another request.
      */
     public static @Nullable CommitResult firstAnswer(TableView table, List<RequestKey> keys) {
         CommitResult first = firstAnswerUnderAnyName(table, keys);
@@ -63,9 +63,11 @@ public final class RequestKeys {
         if (answer.getKnownKeysCount() > 0) {
             return answer.build();
         }
+        // A large commit's keys are written last. The caller must finish it and ask again, however old the key is.
+        boolean mayBeLanding = table.row.getLandingStage() != 0 && table.follows(CommandRules.RELEASE_0_4);
         for (RequestKey key : keys) {
             requireNotRefused(table, key);
-            if (!KeyLifetimes.isSurelyUnused(key.getKey(), table.row.getForgottenStatementMs())) {
+            if (!mayBeLanding && !KeyLifetimes.isSurelyUnused(key.getKey(), table.row.getForgottenStatementMs())) {
                 KeyLifetimes.requireRecent(key.getKey(), table.now.wallTimeMs(), table.policy.getKeyLifetimeMs());
             }
         }

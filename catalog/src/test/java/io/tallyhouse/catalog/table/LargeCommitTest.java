@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableStatistics;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.Settings;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit of many files takes many commands, and its sender may die after any of them. */
 final class LargeCommitTest {
@@ -71,6 +74,34 @@ final class LargeCommitTest {
         assertThat(table.append(table.data("next"))).isEqualTo(begun ? 3 : 2);
         assertThat(table.commit(commit.toBuilder())).isEqualTo(begun ? 2 : 3);
         assertThat(table.paths(3)).hasSize(FILES + 1).doesNotContain("old").doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"resend", "look-up", "refusal"})
+    void oneThatWasLandingThroughALongOutageIsAnsweredAndNotCalledTooOld(String next) {
+        EventsTable table = new EventsTable(Map.of());
+        Commits commits = table.catalog.commits();
+        List<RequestKey> keys =
+                List.of(key(EventsTable.timedKey(table.memory.groups().clock().millis(), 1)));
+        Commit commit = Commit.newBuilder()
+                .addAllKeys(keys)
+                .addSnapshots(draft(
+                        Operation.APPEND,
+                        IntStream.range(0, FILES)
+                                .mapToObj(each -> table.data("f" + each))
+                                .toList()))
+                .build();
+        assertRefused(Failure.UNKNOWN, "", () -> dyingAfter(5, table).commit(table.ref, commit));
+
+        table.memory.groups().cutPower(Duration.ofDays(2));
+
+        CommitResult answer = switch (next) {
+            case "resend" -> commits.commit(table.ref, commit);
+            case "look-up" -> commits.firstAnswer(table.id, keys).orElseThrow();
+            default -> commits.firstAnswerOrRefuse(table.ref, keys, Failure.CONFLICT.because("overtaken"));
+        };
+        assertThat(answer.getSnapshotId()).isEqualTo(1);
+        assertThat(table.head().getSnapshotId()).isEqualTo(1);
     }
 
     @Test
