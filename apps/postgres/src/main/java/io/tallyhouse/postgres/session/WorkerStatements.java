@@ -37,6 +37,11 @@ record WorkerStatements(
             throw SqlState.READ_ONLY_SQL_TRANSACTION.because(
                     "cannot run %s in a read-only transaction".formatted(statement.verb()));
         }
+        if (transaction.isOpen() && (statement.changesRows() || statement.verb().equals("TRUNCATE"))) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.because(
+                    "%s cannot be undone, so it is refused inside a transaction; turn autocommit on"
+                            .formatted(statement.verb()));
+        }
         try {
             long rows = Objects.requireNonNullElse(
                     await(queries().submit(statement.sql(), parameters)).rowsChanged(), 0L);

@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import io.tallyhouse.cli.local.ClusterFile;
 import io.tallyhouse.client.QueryStatus;
 import io.tallyhouse.harness.TestCluster;
-import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -194,15 +193,15 @@ class PostgresPortIT {
                     .hasMessageContaining("1 write(s) of this transaction are not undone");
             assertState("0A000", () -> connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ));
             connection.setAutoCommit(false);
-            statement.executeUpdate("DELETE FROM t WHERE id < 0");
+            assertState("0A000", () -> statement.executeUpdate("INSERT INTO t VALUES (1)"));
             connection.rollback();
 
-            statement.executeUpdate("INSERT INTO t VALUES (1)");
+            statement.executeUpdate("CREATE TABLE u (id INTEGER)");
             assertThat(statement.getWarnings().getMessage()).contains("ROLLBACK cannot undo");
             assertState("25000", connection::rollback);
 
             Savepoint before = connection.setSavepoint();
-            statement.executeUpdate("INSERT INTO t VALUES (2)");
+            statement.executeUpdate("DROP TABLE u");
             Savepoint after = connection.setSavepoint();
             assertState("42P01", () -> statement.execute("FROM missing"));
             assertState("25P02", () -> statement.execute("SELECT 1"));
@@ -214,19 +213,20 @@ class PostgresPortIT {
             assertState("25006", () -> statement.execute("DROP TABLE t"));
             connection.rollback();
         }
-        assertThat(sql.rows("SELECT count(*) FROM t")).containsExactly("[3]");
+        assertThat(sql.rows("SELECT count(*) FROM t")).containsExactly("[1]");
     }
 
     @Test
     void aLostConnectionUndoesItsTransaction() throws Exception {
-        sql.queries().run("CREATE TABLE t (id INTEGER)");
-        try (Connection connection = connect()) {
-            connection.setAutoCommit(false);
-            connection.createStatement().executeUpdate("INSERT INTO t VALUES (1)");
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
+        for (String write : List.of("INSERT INTO t VALUES (2)", "DELETE FROM t", "TRUNCATE t")) {
+            try (Connection connection = connect()) {
+                connection.setAutoCommit(false);
+                assertState("0A000", () -> connection.createStatement().executeUpdate(write));
+            }
         }
-        List<String> left = sql.rows("SELECT count(*) FROM t");
 
-        KnownBug.stillFails("[1]", () -> assertThat(left).containsExactly("[0]"));
+        assertThat(sql.rows("FROM t")).containsExactly("[1]");
     }
 
     @Test
