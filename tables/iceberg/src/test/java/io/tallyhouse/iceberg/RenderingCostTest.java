@@ -46,6 +46,14 @@ class RenderingCostTest {
     private final TableRef table = lake.create(Map.of());
 
     @Test
+    void aReadAfterSomeCommitsWritesNothing() {
+        bulkLoad();
+        IntStream.range(0, 20).forEach(id -> lake.append(table, id));
+
+        assertThat(writtenBy(() -> lake.newNode().loader().load(table))).isEmpty();
+    }
+
+    @Test
     void aReadAfterManyCommitsWritesOneManifestAndTheList() {
         bulkLoad();
         IntStream.range(0, 260).forEach(id -> lake.append(table, id));
@@ -53,6 +61,9 @@ class RenderingCostTest {
         List<StoredObject> written = writtenBy(() -> lake.newNode().loader().load(table));
 
         assertThat(written).hasSize(2).allMatch(object -> object.size() < 15_000);
+        assertThat(written)
+                .as("the list, which does not grow with the new files")
+                .anyMatch(list -> list.size() < 10_000);
         assertThat(writtenBy(() -> lake.newNode().loader().load(table))).isEmpty();
     }
 
