@@ -59,11 +59,37 @@ Those are also the requests of a client that abandoned the first and runs the re
 But a refusal is better than a loss, so now nothing ends a shared slot but its lapse. The price is that the needless 409 repeats. To leave a way out, such a replacement always lands on a table with no data files, and the message says so.
 That also made one rule of the overtaken and the cookieless case. `EmptyReplacementIT#andThoughASecondWasRefusedAndItsClientBeganAThird` failed before this change.
 
-By reading, the mark is still missed if the second replacement begins before the first one's load is answered. Those requests are the same as a program's that calls `viewExists` before each replacement, which is plain use.
-The rows that can then go are ones that the same client's newest replacement has loaded and means to discard, and the result is that of the replacements run one after another. The manual states it as an exception.
-Only the token for each load would end it. We left that unbuilt, because the client stops renewing a table's token when its cache drops it, which could fail long jobs.
+`EmptyReplacementIT#isRefusedIfTheTableHadRows` failed before the fix. The cost is that such a replacement, too, needs a gap between commits, and that a client may send about 6 KB of cookies.
 
-`EmptyReplacementIT#isRefusedIfTheTableHadRows` failed before the fix. The cost is that such a replacement, too, needs a gap between commits, and that a client may send about 3 KB of cookies.
+## Two replacements that begin together
+By reading, we knew that the mark was missed if the second replacement began before the first one's load was answered. We had put that down as beyond repair, because a program that calls `viewExists` before
+each replacement also asks twice before it loads. That was wrong for all but one order of the requests. Write Q for the question about a view, L for a load and C for a commit. The client loads again before each
+attempt to commit, so one replacement is Q L L C. The plain program sends Q Q L L C, and two replacements send a third L.
+
+The cookies now count. Each question and each load is a cookie with a random name, and a reply removes only the cookies that its own request brought, so no late reply undoes another. Two questions with three
+loads make the table shared. A load that is still on its way during the commit survives the commit's reply, and the next question finds it.
+`EmptyReplacementIT#isRefusedThoughItBeganTogetherWithASecondAndAThirdFollowed` failed in both its orders before this change.
+
+Writing the requests down showed two more ways to the same loss.
+
+- A refusal ended a replacement, although its client sends it again four times. If a second replacement began during that pause, the next attempt landed on the second's load. That needed only two replacements.
+  The cookies now count the attempts down from the table's `commit.retry.num-retries`. `#staysRefusedThoughASecondBeginsBetweenItsAttempts` failed before.
+- A table whose slot had been taken by another could get a fresh one from a second replacement. A load that makes room now leaves a mark, which a thirty-second of the names share, and which counts as a load of
+  the empty table. `#isRefusedThoughItsCookiesMadeRoomForOthersAndASecondBegan` covers that, but it also passed before, so the old hole is known only by reading.
+
+### What is left, and why no rule over these requests closes it
+Let replacement *a* stall after its question until all of *b* has been answered. Rows are then added, *c* begins, and *a* commits.
+
+| | requests |
+|---|---|
+| The race, which should be refused | Qa Qb Lb Lb Cb, La, new rows, Qc Lc, La Ca |
+| A plain job, which must land | `viewExists`, a replacement, a `loadTable` to read or fill the table, new rows, a replacement |
+
+Both are Q Q L L C L, new rows, Q L L C. Each request is sent after the last one's reply, so both carry the same cookies, whatever the server sets. The commits' bodies are equal too, since they name
+nothing of their load. A server therefore answers both alike. Refusing both would stop the plain job for an hour, and we let both land. The rows that go are ones that *c* has loaded and means to discard, and the table ends as
+if *c* had committed. `#andThoughItSentItsLoadOnlyAfterTheSecondHadEnded` is the expected failure, and `#landsEachTimeThoughItsClientAsksForAViewFirst` is the plain job.
+
+Only a token for each load would make the two differ. We left that unbuilt, because the client stops renewing a table's token when its cache drops it, which could fail any long job.
 
 ## The cost
 An engine's replacement of a busy table needs a gap between commits. So did SQL's `CREATE OR REPLACE TABLE`, which then [starved](sql-replacement-starves.md). An overtaken replacement reads the later snapshots' rows.

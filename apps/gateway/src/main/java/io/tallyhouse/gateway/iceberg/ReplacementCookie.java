@@ -1,128 +1,208 @@
 package io.tallyhouse.gateway.iceberg;
 
-import com.google.common.hash.HashCode;
+import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import io.netty.handler.codec.http.cookie.Cookie;
 import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.TableProperties;
 
 /**
  * Has a client carry the snapshot that its replacement loaded to the commit, which may reach another node and does not
- * say it. Iceberg's Java client begins a replacement by asking whether a view has the name. That opens a slot for the table,
- * and the oldest load counts until a replacement has ended and another begins. It grants nothing: a wrong value can only get
- * its own sender's replacement refused, or go unchecked.
+ * say it. It grants nothing: a wrong value can only get its own sender's replacement refused, or go unchecked.
  *
- * <p>A slot is a cookie that names its table. Each noted load is a cookie of its own, so a late reply overwrites nothing.
+ * <p>Iceberg's Java client asks whether a view has the name, loads the table, and loads it again before each attempt to
+ * commit. The cookies count those requests. While they could be those of two replacements, the oldest load counts for all.
+ * Each fact is a cookie with a name of its own, and a reply removes only those that its request brought, so replies may
+ * arrive in any order.
  */
 public final class ReplacementCookie {
-    /** Tables share this many, so that a client's requests stay small. */
-    private static final int SLOTS = 32;
+    /** Keeps a client's requests to about 6 KB. */
+    private static final int MAX_FACTS = 96;
+
+    /** Tables share this many marks of forgotten loads. */
+    private static final int MARKS = 32;
 
     private static final int LIFE_SECONDS = 3600;
+    private static final Pattern FACT =
+            Pattern.compile("tallyhouse-load-(asked|loaded|shared|retries|forgot)-([0-9a-f]{1,16})-\\w+=(\\d{1,18})");
 
-    /** A slot's number follows it, and for a load, a dot and its snapshot. */
-    private static final String PREFIX = "tallyhouse-load-";
+    private enum Kind {
+        /** A replacement may have begun. */
+        ASKED,
+        /** A load gave this snapshot. */
+        LOADED,
+        /** The oldest load of several replacements. It only lapses, as one that was abandoned looks like one that runs. */
+        SHARED,
+        /** How many more times the client will send a refused commit. */
+        RETRIES,
+        /** The load of a table with this mark made room for others. */
+        FORGOT
+    }
 
-    private static final String ENDED = ".ended";
+    private record Fact(String cookie, Kind kind, long table, long number) {
+        static Optional<Fact> of(Cookie cookie) {
+            return Optional.of(FACT.matcher(cookie.name() + "=" + cookie.value()))
+                    .filter(Matcher::matches)
+                    .map(parts -> new Fact(
+                            cookie.name(),
+                            Kind.valueOf(Ascii.toUpperCase(parts.group(1))),
+                            Long.parseUnsignedLong(parts.group(2), 16),
+                            Long.parseLong(parts.group(3))));
+        }
 
-    /** The slot is open, and a replacement began in it while an earlier one had loaded the table and not ended. */
-    private static final String SHARED = ".shared";
+        boolean isLoad() {
+            return kind == Kind.LOADED || kind == Kind.SHARED;
+        }
+    }
 
-    private final Map<String, String> cookies = new HashMap<>();
-    private final String table;
-    private final int firstSlot;
+    private final long table;
+    private final List<Fact> facts;
 
     public ReplacementCookie(Request request) {
-        HashCode hash =
-                Hashing.farmHashFingerprint64().hashBytes(request.tableName().toByteArray());
-        this.table = hash.toString();
-        this.firstSlot = Math.floorMod(hash.asInt(), SLOTS);
-        ServerCookieDecoder.STRICT.decodeAll(request.header("Cookie").orElse("")).stream()
-                .filter(cookie -> cookie.name().startsWith(PREFIX))
-                .forEach(cookie -> cookies.put(cookie.name(), cookie.value()));
+        this.table = Hashing.farmHashFingerprint64()
+                .hashBytes(request.tableName().toByteArray())
+                .asLong();
+        this.facts = ServerCookieDecoder.STRICT
+                .decodeAll(request.header("Cookie").orElse(""))
+                .stream()
+                .flatMap(cookie -> Fact.of(cookie).stream())
+                .toList();
     }
 
     public Response awaitLoad(Response noSuchView) {
-        String slot = ownSlot()
-                .or(() -> findSlot(value -> value.isEmpty() || value.endsWith(ENDED)))
-                .orElse(PREFIX + firstSlot);
-        Optional<Long> running = oldestLoad().filter(_ -> isOpen(slot));
-        running.ifPresent(id -> set(noSuchView, slot + "." + id, table, LIFE_SECONDS));
-        if (!isOpen(slot)) {
-            List<String> outdated = cookies.keySet().stream()
-                    .filter(name -> name.startsWith(slot + ".") || isOwnLoad(name))
-                    .toList();
-            outdated.forEach(name -> set(noSuchView, name, "", 0));
+        makeRoom(noSuchView);
+        Optional<Long> running = loadedSnapshotId();
+        if (running.isPresent()) {
+            return share(noSuchView, running.get());
         }
-        return set(noSuchView, slot, running.isPresent() ? table + SHARED : table, LIFE_SECONDS);
+        remove(noSuchView, own(Kind.ASKED).stream().skip(1).toList());
+        return add(noSuchView, Kind.ASKED, 0);
     }
 
     /** A noted snapshot that is newer than this one was of an earlier table with the name. */
-    Response noteLoad(Response load, long snapshotId) {
-        return ownSlot()
-                .filter(slot -> isOpen(slot)
-                        && oldestLoad().filter(id -> id <= snapshotId).isEmpty())
-                .map(slot -> set(load, slot + "." + snapshotId, table, LIFE_SECONDS))
-                .orElse(load);
+    Response noteLoad(Response load, long snapshotId, Map<String, String> properties) {
+        long oldest = loadedSnapshotId().orElse(Long.MAX_VALUE);
+        int questions = own(Kind.ASKED).size();
+        if (questions < 2 && (snapshotId >= oldest || about(table).isEmpty())) {
+            return load;
+        }
+        if (questions >= 2 && own(Kind.LOADED).size() >= 2) {
+            return share(load, Math.min(oldest, snapshotId));
+        }
+        makeRoom(load);
+        if (own(Kind.RETRIES).isEmpty()) {
+            Long retries = Longs.tryParse(properties.getOrDefault(TableProperties.COMMIT_NUM_RETRIES, ""));
+            add(load, Kind.RETRIES, Objects.requireNonNullElse(retries, (long)
+                    TableProperties.COMMIT_NUM_RETRIES_DEFAULT));
+        }
+        return add(load, Kind.LOADED, snapshotId);
     }
 
-    /**
-     * The loads stay, since the client sends a refused commit again, and may have another under way. A shared slot ends only when it
-     * lapses, since nothing tells a replacement that still runs from one that was abandoned.
-     */
+    /** The replacement still runs until its client has given up. Only this attempt's own load is accounted for. */
+    Response noteRefusal(Response answer) {
+        long retries = own(Kind.RETRIES).stream().mapToLong(Fact::number).max().orElse(0);
+        if (retries == 0 || anotherMayRun()) {
+            return noteEnd(answer);
+        }
+        remove(answer, own(Kind.RETRIES));
+        remove(
+                answer,
+                own(Kind.LOADED).stream()
+                        .sorted(Comparator.comparingLong(Fact::number))
+                        .skip(1)
+                        .toList());
+        return add(answer, Kind.RETRIES, retries - 1);
+    }
+
     Response noteEnd(Response answer) {
-        return ownSlot()
-                .filter(slot -> !isShared(slot))
-                .map(slot -> set(answer, slot, table + ENDED, LIFE_SECONDS))
-                .orElse(answer);
+        if (!anotherMayRun()) {
+            remove(answer, about(table));
+        }
+        return answer;
     }
 
-    /** If another table may have taken its slot, any row may be one that it has not seen. */
+    /** If its load may have been forgotten, any row may be one that it has not seen. */
     Optional<Long> loadedSnapshotId() {
-        return oldestLoad().or(() -> cookies.containsKey(PREFIX + firstSlot) ? Optional.of(0L) : Optional.empty());
+        return isMarked(table)
+                ? Optional.of(0L)
+                : about(table).stream().filter(Fact::isLoad).map(Fact::number).min(Long::compare);
     }
 
-    private Optional<Long> oldestLoad() {
-        return cookies.keySet().stream()
-                .filter(this::isOwnLoad)
-                .map(name -> Longs.tryParse(name.substring(name.indexOf('.') + 1)))
-                .filter(Objects::nonNull)
-                .filter(id -> id >= 0)
-                .min(Long::compare);
+    /** A commit accounts for one question and two loads. */
+    private boolean anotherMayRun() {
+        return !own(Kind.SHARED).isEmpty()
+                || (own(Kind.ASKED).size() > 1 && own(Kind.LOADED).size() > 2);
     }
 
-    private boolean isOwnLoad(String name) {
-        return name.contains(".") && table.equals(cookies.get(name));
+    private Response share(Response response, long oldestLoad) {
+        remove(response, about(table));
+        return add(response, Kind.SHARED, oldestLoad);
     }
 
-    private boolean isOpen(String slot) {
-        return table.equals(cookies.get(slot)) || isShared(slot);
+    /** Forgets another table, and if possible one that was only asked about. */
+    private void makeRoom(Response response) {
+        List<Long> others = facts.stream()
+                .filter(fact -> fact.kind() != Kind.FORGOT && fact.table() != table)
+                .map(Fact::table)
+                .toList();
+        int excess = others.size() - MAX_FACTS;
+        if (excess < 0) {
+            return;
+        }
+        for (long other : others.stream()
+                .distinct()
+                .sorted(Comparator.comparing(this::wasLoaded))
+                .limit(excess + 1L)
+                .toList()) {
+            remove(response, about(other));
+            if (wasLoaded(other)) {
+                set(response, "tallyhouse-load-forgot-%x-0".formatted(mark(other)), 0, LIFE_SECONDS);
+            }
+        }
     }
 
-    private boolean isShared(String slot) {
-        return (table + SHARED).equals(cookies.get(slot));
+    private boolean wasLoaded(long subject) {
+        return about(subject).stream().anyMatch(Fact::isLoad);
     }
 
-    private Optional<String> ownSlot() {
-        return findSlot(value -> value.startsWith(table));
+    private boolean isMarked(long subject) {
+        return facts.stream().anyMatch(fact -> fact.kind() == Kind.FORGOT && fact.table() == mark(subject));
     }
 
-    private Optional<String> findSlot(Predicate<String> byValue) {
-        return IntStream.range(0, SLOTS)
-                .mapToObj(step -> PREFIX + (firstSlot + step) % SLOTS)
-                .filter(slot -> byValue.test(cookies.getOrDefault(slot, "")))
-                .findFirst();
+    private static int mark(long subject) {
+        return Math.floorMod(subject, MARKS);
     }
 
-    private static Response set(Response response, String name, String value, int lifeSeconds) {
-        return response.cookie("%s=%s; Path=/; Max-Age=%d".formatted(name, value, lifeSeconds));
+    private List<Fact> about(long subject) {
+        return facts.stream().filter(fact -> fact.table() == subject).toList();
+    }
+
+    private List<Fact> own(Kind kind) {
+        return about(table).stream().filter(fact -> fact.kind() == kind).toList();
+    }
+
+    private Response add(Response response, Kind kind, long number) {
+        int distinction = ThreadLocalRandom.current().nextInt();
+        String name = "tallyhouse-load-%s-%x-%x".formatted(Ascii.toLowerCase(kind.name()), table, distinction);
+        return set(response, name, number, LIFE_SECONDS);
+    }
+
+    private static void remove(Response response, List<Fact> outdated) {
+        outdated.forEach(fact -> set(response, fact.cookie(), 0, 0));
+    }
+
+    private static Response set(Response response, String name, long value, int lifeSeconds) {
+        return response.cookie("%s=%d; Path=/; Max-Age=%d".formatted(name, value, lifeSeconds));
     }
 }

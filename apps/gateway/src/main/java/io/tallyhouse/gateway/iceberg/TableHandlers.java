@@ -87,7 +87,11 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                         snapshots.equals("refs") ? listing::writeReferencedMetadata : listing::writeMetadata,
                         access(request.client(), listing, true, now));
         retry.set(response, retry.state().afterLoad());
-        return new ReplacementCookie(request).noteLoad(response.header("ETag", tag), listing.snapshotId());
+        return new ReplacementCookie(request)
+                .noteLoad(
+                        response.header("ETag", tag),
+                        listing.snapshotId(),
+                        listing.definition().getPropertiesMap());
     }
 
     Response commit(Request request) {
@@ -97,16 +101,16 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 .afterLoading(cookie.loadedSnapshotId())
                 .byPyIceberg(PyIceberg.namedIn(request::header));
         RetryCookie retry = RetryCookie.of(request);
-        Response answer;
         try {
-            answer = retry.set(apply(request, retry.state().applyTo(commit)), PlainRetry.OFF);
+            Response answer = retry.set(apply(request, retry.state().applyTo(commit)), PlainRetry.OFF);
+            return commit.replacesAnyHead() || commit.createsTable() ? cookie.noteEnd(answer) : answer;
         } catch (RequestException refusal) {
             if (refusal.failure() != Failure.CONFLICT) {
                 throw refusal;
             }
-            answer = retry.set(Response.error(refusal), PlainRetry.afterConflict(commit));
+            Response answer = retry.set(Response.error(refusal), PlainRetry.afterConflict(commit));
+            return commit.replacesAnyHead() ? cookie.noteRefusal(answer) : answer;
         }
-        return commit.replacesAnyHead() || commit.createsTable() ? cookie.noteEnd(answer) : answer;
     }
 
     private Response apply(Request request, CommitRequest commit) {

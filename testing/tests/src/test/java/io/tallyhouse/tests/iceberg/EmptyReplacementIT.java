@@ -8,6 +8,7 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.net.HttpCookie;
 import java.net.URI;
@@ -19,6 +20,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.expressions.Expressions;
@@ -129,6 +131,83 @@ class EmptyReplacementIT {
         assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
     }
 
+    /** The slower one's load is answered before the other's commit is sent, or while that is under way. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void isRefusedThoughItBeganTogetherWithASecondAndAThirdFollowed(boolean loadsFirst) throws Exception {
+        Cookies cookies = twoBeginTogether();
+        String sentByBoth = cookies.header();
+        send("GET", "tables", sentByBoth, "", cookies);
+        if (loadsFirst) {
+            send("GET", "tables", sentByBoth, "", cookies);
+        }
+        send("GET", "tables", cookies.header(), "", cookies);
+        String sentWithTheCommit = cookies.header();
+        if (!loadsFirst) {
+            send("GET", "tables", sentByBoth, "", cookies);
+        }
+        assertThat(send("POST", "tables", sentWithTheCommit, EMPTY_REPLACEMENT, cookies))
+                .isEqualTo(200);
+
+        assertThat(commitAfterAThirdHasLoadedNewRows(cookies)).isEqualTo(409);
+        assertThat(Clicks.readIds(table)).containsExactly(2L);
+    }
+
+    /** These are also the requests of {@link #landsEachTimeThoughItsClientAsksForAViewFirst}, which must land. */
+    @Test
+    void andThoughItSentItsLoadOnlyAfterTheSecondHadEnded() throws Exception {
+        Cookies cookies = twoBeginTogether();
+        send("GET", "tables", cookies.header(), "", cookies);
+        assertThat(refreshAndCommit(cookies)).isEqualTo(200);
+        send("GET", "tables", cookies.header(), "", cookies);
+
+        int status = commitAfterAThirdHasLoadedNewRows(cookies);
+        KnownBug.stillFails("200", () -> assertThat(status).isEqualTo(409));
+    }
+
+    @Test
+    void staysRefusedThoughASecondBeginsBetweenItsAttempts() throws Exception {
+        Cookies cookies = new Cookies();
+        send("HEAD", "views", cookies.header(), "", cookies);
+        send("GET", "tables", cookies.header(), "", cookies);
+        table.append(Clicks.rows(1));
+        assertThat(refreshAndCommit(cookies)).isEqualTo(409);
+
+        assertThat(commitAfterAThirdHasLoadedNewRows(cookies)).isEqualTo(409);
+        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+    }
+
+    @Test
+    void isRefusedThoughItsCookiesMadeRoomForOthersAndASecondBegan() {
+        Transaction overtaken = replacement();
+        for (int other = 0; other < OTHER_NAMES; other++) {
+            createOrReplaceOther(other);
+            catalog.buildTable(StockClient.name("other" + other), Clicks.SCHEMA).replaceTransaction();
+        }
+        table.append(Clicks.rows(1));
+        replacement();
+
+        assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
+        assertThat(Clicks.readIds(table)).containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "2"})
+    void landsWhenItIsRunAgainHoweverOftenItWasTried(String retries) {
+        catalog.loadTable(table.name())
+                .updateProperties()
+                .set(TableProperties.COMMIT_NUM_RETRIES, retries)
+                .commit();
+        catalog.viewExists(table.name());
+        Transaction overtaken = replacement();
+        table.append(Clicks.rows(1));
+        assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
+
+        catalog.viewExists(table.name());
+        replacement().commitTransaction();
+        assertThat(Clicks.readIds(table)).isEmpty();
+    }
+
     /** As when a proxy drops them, or they have lapsed. */
     @Test
     void withoutCookiesLandsOnlyOnATableWithNoRows() throws Exception {
@@ -209,6 +288,7 @@ class EmptyReplacementIT {
 
             replacement().commitTransaction();
             assertThat(Clicks.readIds(table)).isEmpty();
+            assertThat(StockClient.readIds(catalog.loadTable(table.name()))).isEmpty();
         }
     }
 
@@ -242,6 +322,26 @@ class EmptyReplacementIT {
 
         replacement().commitTransaction();
         assertThat(Clicks.readIds(table)).isEmpty();
+    }
+
+    private Cookies twoBeginTogether() throws Exception {
+        table.append(Clicks.rows(1));
+        Cookies cookies = new Cookies();
+        send("HEAD", "views", "", "", cookies);
+        send("HEAD", "views", "", "", cookies);
+        return cookies;
+    }
+
+    private int commitAfterAThirdHasLoadedNewRows(Cookies cookies) throws Exception {
+        table.append(Clicks.rows(2));
+        send("HEAD", "views", cookies.header(), "", cookies);
+        send("GET", "tables", cookies.header(), "", cookies);
+        return refreshAndCommit(cookies);
+    }
+
+    private int refreshAndCommit(Cookies cookies) throws Exception {
+        send("GET", "tables", cookies.header(), "", cookies);
+        return send("POST", "tables", cookies.header(), EMPTY_REPLACEMENT, cookies);
     }
 
     private void deleteAllRows() {
@@ -289,7 +389,9 @@ class EmptyReplacementIT {
         private final Map<String, String> byName = new TreeMap<>();
 
         void set(String header) {
-            HttpCookie.parse(header).forEach(cookie -> byName.put(cookie.getName(), cookie.getValue()));
+            HttpCookie.parse(header)
+                    .forEach(cookie ->
+                            byName.compute(cookie.getName(), (_, _) -> cookie.hasExpired() ? null : cookie.getValue()));
         }
 
         String header() {
