@@ -5,13 +5,15 @@
 **How it showed.** A post without `table-uuid` waited in a paused node, and its resend got 404, since there was no table. The sender made the table and posted under a new key.
 The node woke, and the row was there twice. When the sender kept its key, the row was there once.
 
-**Cause.** A 404 for a table that is given only by name is kept nowhere. By the code, the same holds for a posted file, and for an engine's change that asserts no UUID.
+**Cause.** A 404 for a table that is given only by name was kept nowhere. The same held for a posted file, and for an engine's change that asserts no UUID.
 
-**Fix.** It is open. The home shard could keep the 404 [as it keeps a table's refusal](refused-post-lands-in-the-next-table.md), and that was rejected without being built.
-The late copy has the same bytes and key as the request of a sender that has made the table and tries again, and a node that wakes cannot tell how long a request has waited in its socket.
-So whatever shuts out the one shuts out the other. A sender whose keys name its batches would get a final refusal for each batch that it sent before its table existed, which risks a loss in plain use
-to prevent a repeat that takes a paused node and a change of key.
+**Fix.** The home shard keeps the 404 [as it keeps a table's refusal](refused-post-lands-in-the-next-table.md), provided that no table has the name at that point in its log. If one has taken it meanwhile,
+the post starts over. A post that had landed before its table lost the name still gets its first answer once the table has the name back.
 
-A sender is safe if it keeps its key after a 404, gives `table-uuid`, or posts with `create=true` from the start.
+We first rejected this fix. The late copy has the same bytes and key as the request of a sender that has made the table and tries again, so whatever shuts out the one shuts out the other.
+We feared for a sender whose keys name its batches. But that sender gets a 404 that tells it to use a new key, as it already did for a missing namespace or a 400, while the repeated rows were silent.
+It can also keep its key and add `create=true`, since the table then has the key, and answers the late copy with the first answer.
 
-**Test.** `ResendsIT#aPostThatFoundNoTableDoesNotLandBesideItsReplacement` is expected to fail.
+**Cost.** A keyed 404 takes one command on the home shard. Keyed posts by name to a table that is made afterwards take two more reads, until the refused keys end. Neither was measured.
+
+**Tests.** `ResendsIT#aPostThatFoundNoTableDoesNotLandBesideItsReplacement` and `#norDoesAnEnginesChangeThatAssertsNoUuid` failed before the fix.

@@ -11,6 +11,7 @@ import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,14 +44,19 @@ public record Backend(Catalog catalog, Home home, StorageAccess storage, Instant
     public <T> T onPostedTable(
             Request request, Optional<RequestKey> key, Optional<RequestKey> binding, Function<TableRef, T> call) {
         Optional<TableRef> byUuid = tableByUuid(request);
-        if (byUuid.isEmpty()) {
-            Predicate<TableId> hasLanded = table ->
-                    catalog.commits().firstAnswer(table, key.stream().toList()).isPresent();
-            return binding.isEmpty()
-                    ? onTable(request, call)
-                    : home.names().postTo(request.tenant(), request.tableName(), binding.get(), hasLanded, call);
-        }
-        return call.apply(byUuid.get());
+        return byUuid.isEmpty()
+                ? onNamedTable(request, key.stream().toList(), binding, call)
+                : call.apply(byUuid.get());
+    }
+
+    /** As {@link #onTable}, but with a binding, a refusal holds for every later table of the name. */
+    public <T> T onNamedTable(
+            Request request, List<RequestKey> keys, Optional<RequestKey> binding, Function<TableRef, T> call) {
+        Predicate<TableId> hasLanded =
+                table -> catalog.commits().firstAnswer(table, keys).isPresent();
+        return binding.isEmpty()
+                ? onTable(request, call)
+                : home.names().postTo(request.tenant(), request.tableName(), binding.get(), hasLanded, call);
     }
 
     /** Empty unless the query has a {@code table-uuid}. It never blocks. */

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** {@link Names} on the home shards. */
 public final class HomeNames implements Names {
+    /** A post starts over only if a table takes the name just after it found none. */
+    private static final int POST_ATTEMPTS = 3;
+
     private final HomeShards shards;
     private final TableLifecycle lifecycle;
     private final Settler settler;
@@ -73,7 +76,17 @@ public final class HomeNames implements Names {
             RequestKey key,
             Predicate<TableId> hasLanded,
             Function<TableRef, T> call) {
-        return onTable(tenant, Kind.TABLE, name, table -> posts.post(tenant, table, name, key, hasLanded, call));
+        for (int attempt = 0; attempt < POST_ATTEMPTS; attempt++) {
+            try {
+                return onTable(
+                        tenant, Kind.TABLE, name, table -> posts.post(tenant, table, name, key, hasLanded, call));
+            } catch (RequestException refusal) {
+                if (refusal.failure() != Failure.NO_SUCH_TABLE || posts.keepMissing(tenant, name, key, refusal)) {
+                    throw refusal;
+                }
+            }
+        }
+        throw Failure.UNAVAILABLE.because("the table's name keeps passing from one table to another");
     }
 
     @Override

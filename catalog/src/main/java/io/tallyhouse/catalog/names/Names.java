@@ -41,7 +41,8 @@ public interface Names {
     <T> T onTable(TenantAccount tenant, Kind kind, TableName name, Function<TableRef, T> call);
 
     /**
-     * As {@link #onTable}, for a keyed post. One that a table has refused is refused by every later table of the name.
+     * As {@link #onTable}, for a keyed post. One that a table has refused, or that has found no table, is refused by
+     * every later table of the name.
      *
      * @param key tells this post from every other of the tenant's
      * @param hasLanded whether a table has the post already, in which case no other's refusal counts

@@ -7,6 +7,7 @@ import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.NameBinding;
 import io.tallyhouse.catalog.home.proto.RefusedPostLookup;
+import io.tallyhouse.catalog.home.proto.TableHandle;
 import io.tallyhouse.catalog.names.Names.Kind;
 import io.tallyhouse.catalog.names.TableLifecycle.Naming;
 import io.tallyhouse.catalog.tenants.TenantAccount;
@@ -22,7 +23,7 @@ import java.util.function.Predicate;
 
 /**
  * Makes a table's refusal of a post by name hold for the name's later tables too. The home shard keeps it before the
- * name can pass on, so a node need ask only once for each table that inherits no refusals.
+ * name can pass on, as it keeps the 404 of a post that found no table before one can take the name. So a node need ask only once for each table that inherits no refusals.
  */
 final class PostsByName {
     private static final int MAX_REMEMBERED_TABLES = 100_000;
@@ -44,7 +45,11 @@ final class PostsByName {
             RequestKey key,
             Predicate<TableId> hasLanded,
             Function<TableRef, T> call) {
-        Post post = new Post(tenant, table.id(), name, key);
+        TableHandle handle = TableHandle.newBuilder()
+                .setShard(table.id().shard())
+                .setSerial(table.id().serial())
+                .build();
+        Post post = new Post(tenant, handle, name, key);
         Long known = clean.getIfPresent(table);
         if (known != null) {
             try {
@@ -69,11 +74,17 @@ final class PostsByName {
             }
         } catch (RequestException refusal) {
             // It may have landed here before the name passed to the table that refused it.
-            if (!refusal.failure().isKept() || !hasLanded.test(table.id())) {
+            boolean isInherited = refusal.failure().isKept() || refusal.failure() == Failure.NO_SUCH_TABLE;
+            if (!isInherited || !hasLanded.test(table.id())) {
                 throw refusal;
             }
         }
         return keepingRefusal(post, table.atNameVersion(naming.version()), call);
+    }
+
+    /** Makes a post's 404 final. False, and nothing is kept, if a table has taken the name meanwhile. */
+    boolean keepMissing(TenantAccount tenant, TableName name, RequestKey key, RequestException missing) {
+        return keep(new Post(tenant, RefusedPostRows.NO_TABLE, name, key), missing);
     }
 
     private <T> T keepingRefusal(Post post, TableRef table, Function<TableRef, T> call) {
@@ -93,10 +104,8 @@ final class PostsByName {
         NameBinding.Builder binding = NameBinding.newBuilder()
                 .setName(post.name())
                 .setFailure(refusal.failure().name())
-                .setMessage(refusal.asRepeated().getMessage());
-        binding.getRefusedByBuilder()
-                .setShard(post.table().shard())
-                .setSerial(post.table().serial());
+                .setMessage(refusal.asRepeated().getMessage())
+                .setRefusedBy(post.table());
         HomeCommand.Builder command = HomeCommand.newBuilder()
                 .setTenant(post.tenant().id())
                 .setKey(RequestKey.newBuilder().setKey(RefusedPostRows.requestKey(post.lookup())))
@@ -107,9 +116,9 @@ final class PostsByName {
         return reply.hasTable();
     }
 
-    private record Post(TenantAccount tenant, TableId table, TableName name, RequestKey key) {
+    private record Post(TenantAccount tenant, TableHandle table, TableName name, RequestKey key) {
         RefusedPostLookup lookup() {
-            return RefusedPostRows.lookup(name, table.serial(), key.getKey());
+            return RefusedPostRows.lookup(name, table.getSerial(), key.getKey());
         }
     }
 }

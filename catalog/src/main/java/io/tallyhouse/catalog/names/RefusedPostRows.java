@@ -9,6 +9,7 @@ import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.KeyRow;
 import io.tallyhouse.catalog.home.proto.NameRow;
 import io.tallyhouse.catalog.home.proto.RefusedPostLookup;
+import io.tallyhouse.catalog.home.proto.TableHandle;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
@@ -20,6 +21,9 @@ import java.util.Optional;
 
 /** The refusals of posts by name. They are request keys, ordered by the name and then by the table that refused. */
 public final class RefusedPostRows {
+    /** Stands for the time in which no table has the name. */
+    static final TableHandle NO_TABLE = TableHandle.newBuilder().setSerial(-1).build();
+
     private RefusedPostRows() {}
 
     /** No header can hold a line break, so no client's key starts like this. */
@@ -37,15 +41,17 @@ public final class RefusedPostRows {
 
     /** Replies with the table if it still has the name. If not, a copy may already have landed in the next one. */
     static HomeReply keep(HomeCommand command, Optional<NameRow> holder, LogPosition position, WritableRows rows) {
-        if (holder.isEmpty()
-                || !holder.get().getTable().equals(command.getBind().getRefusedBy())) {
-            return HomeReply.getDefaultInstance();
-        }
-        if (holder.get().hasPending()) {
+        TableHandle refuser = command.getBind().getRefusedBy();
+        boolean hasName = holder.map(NameRow::getTable).orElse(NO_TABLE).equals(refuser);
+        // A pending change may yet leave the name to no table.
+        if (holder.filter(NameRow::hasPending).isPresent() && (hasName || refuser.equals(NO_TABLE))) {
             return NameRows.blockedBy(holder.get().getPending());
         }
+        if (!hasName) {
+            return HomeReply.getDefaultInstance();
+        }
         KeyRows.rememberRefusal(command, position, rows);
-        return HomeReply.newBuilder().setTable(holder.get().getTable()).build();
+        return HomeReply.newBuilder().setTable(refuser).build();
     }
 
     /** It seeks once for each table that has had the name, however many posts those refused. */

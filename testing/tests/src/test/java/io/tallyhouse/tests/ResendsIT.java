@@ -13,7 +13,6 @@ import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.RawHttp;
 import io.tallyhouse.harness.TestCluster;
-import io.tallyhouse.model.KnownBug;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.util.List;
@@ -332,6 +331,7 @@ class ResendsIT {
         Keyed landed = post(TABLES + "/t/events" + query, "{'id':5000000000}");
         JsonNode first = landed.answer();
         tenant.renameTable(NAME, away);
+        landed.send();
         createWithId("t", "int");
         landed.send();
         tenant.dropTable(NAME);
@@ -346,18 +346,46 @@ class ResendsIT {
     }
 
     /** The last request is the copy that has waited in a paused node. */
-    @Test
-    void aPostThatFoundNoTableDoesNotLandBesideItsReplacement() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPostThatFoundNoTableDoesNotLandBesideItsReplacement(boolean tableWasOnlyAway) throws Exception {
+        TableIdentifier away = TableIdentifier.of("app", "away");
+        if (tableWasOnlyAway) {
+            createWithId("t", "long");
+            post(TABLES + "/t/events", "{'id':0}").answer();
+            tenant.renameTable(NAME, away);
+        }
         Keyed refused = post(TABLES + "/t/events", "{'id':1}");
         assertThat(refused.send().statusCode()).isEqualTo(404);
-        createWithId("t", "long");
+        if (tableWasOnlyAway) {
+            tenant.renameTable(away, NAME);
+        } else {
+            createWithId("t", "long");
+        }
         post(TABLES + "/t/events", "{'id':1}").answer();
 
-        HttpResponse<String> late = refused.send();
+        assertRefusedAgain(refused, 404);
+    }
 
-        KnownBug.stillFails(
-                "the late copy",
-                () -> assertThat(late.statusCode()).as("the late copy").isNotEqualTo(200));
+    @Test
+    void norDoesAnEnginesChangeThatAssertsNoUuid() throws Exception {
+        Keyed refused =
+                post(TABLES + "/t", "{'requirements':[],'updates':[{'action':'set-properties','updates':{'a':'b'}}]}");
+        assertThat(refused.send().statusCode()).isEqualTo(404);
+        createWithId("t", "long");
+
+        assertRefusedAgain(refused, 404);
+    }
+
+    @Test
+    void aPostThatFoundNoTableCanMakeItUnderTheSameKey() throws Exception {
+        Keyed refused = post(TABLES + "/t/events", "{'id':1}");
+        assertThat(refused.send().statusCode()).isEqualTo(404);
+
+        URI creating = url(TABLES + "/t/events?create=true&partition-by=none");
+        JsonNode landed = new Keyed(creating, refused.token(), refused.body(), refused.key()).answer();
+
+        assertThat(refused.answer()).isEqualTo(landed);
     }
 
     @Test

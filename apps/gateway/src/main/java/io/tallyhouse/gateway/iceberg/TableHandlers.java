@@ -12,6 +12,7 @@ import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
+import io.tallyhouse.gateway.writes.BindingKeys;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.iceberg.commit.CommitRequest;
@@ -27,6 +28,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Head;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
@@ -147,7 +149,14 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
 
     private Applied change(Request request, CommitRequest commit, Optional<TableId> meant) {
         try {
-            return backend.onTable(request, table -> iceberg.committer().commit(table, commit));
+            Optional<RequestKey> binding = meant.isPresent()
+                    ? Optional.empty()
+                    : request.requestKey().map(key -> BindingKeys.of(request, key, "change"));
+            return backend.onNamedTable(
+                    request,
+                    commit.keys(),
+                    binding,
+                    table -> iceberg.committer().commit(table, commit));
         } catch (RequestException refusal) {
             // The table may have lost the name since an earlier copy of this request landed.
             TableId table = meant.filter(_ -> refusal.failure() == Failure.NO_SUCH_TABLE)
