@@ -59,11 +59,11 @@ final class CommitCostTest {
     void aTablesHistoryDoesNotChangeWhatACommitCosts() {
         EventsTable table = new EventsTable(KEEP_ALL);
         appendMany(table, FEW);
-        MemoryRows.Cost young = costOfCommit(table, "a");
+        List<MemoryRows.Cost> young = costsOfACycle(table, "a");
 
-        appendMany(table, (MANY - FEW) / CYCLE * CYCLE - 1);
+        appendMany(table, Math.ceilDiv(MANY - FEW, CYCLE) * CYCLE);
 
-        assertThat(costOfCommit(table, "b")).isEqualTo(young);
+        assertThat(costsOfACycle(table, "b")).isEqualTo(young);
     }
 
     @Test
@@ -117,7 +117,11 @@ final class CommitCostTest {
         EventsTable large = new EventsTable(memory, KEEP_ALL);
         appendMany(small, 2);
         appendMany(large, 5_000);
+        // A drop moves a table in the queue for tidying, unless it is due there already, which only makes it cheaper.
         memory.tidy();
+        EventsTable untidy = new EventsTable(memory, KEEP_ALL);
+        appendMany(untidy, 5_000);
+        MemoryRows.Cost ofUntidy = costOf(untidy, () -> memory.drop(untidy.id));
 
         MemoryRows.Cost ofSmall = costOf(small, () -> memory.drop(small.id));
         MemoryRows.Cost ofLarge = costOf(large, () -> memory.drop(large.id));
@@ -125,6 +129,9 @@ final class CommitCostTest {
         assertThat(ofLarge.keysRead()).isEqualTo(ofSmall.keysRead());
         assertThat(ofLarge.keysWritten()).isEqualTo(ofSmall.keysWritten());
         assertThat(ofLarge.seeks()).isZero();
+        assertThat(ofUntidy.keysRead()).isLessThanOrEqualTo(ofSmall.keysRead());
+        assertThat(ofUntidy.keysWritten()).isLessThanOrEqualTo(ofSmall.keysWritten());
+        assertThat(ofUntidy.seeks()).isZero();
     }
 
     @Test
@@ -167,6 +174,14 @@ final class CommitCostTest {
                 table,
                 () -> table.commit(
                         Commit.newBuilder().addKeys(key(name)).addSnapshots(draft(Operation.APPEND, List.of(file)))));
+    }
+
+    /** Of the second of two cycles, so that the commit which seals reads only files that are named alike. */
+    private static List<MemoryRows.Cost> costsOfACycle(EventsTable table, String name) {
+        return IntStream.range(0, 2 * CYCLE)
+                .mapToObj(each -> costOfCommit(table, name + each))
+                .toList()
+                .subList(CYCLE, 2 * CYCLE);
     }
 
     private static MemoryRows.Cost costOf(EventsTable table, Runnable request) {

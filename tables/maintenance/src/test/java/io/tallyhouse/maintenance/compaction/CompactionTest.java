@@ -289,6 +289,8 @@ class CompactionTest {
         // Both counts leave as many appends in the open chunk, which is sealed after 256.
         assertThat(keysReadByATurnAfterFullFiles(300 + 11 * 256)).isLessThan(fewFullFiles + 20);
         assertThat(table.dataFiles()).hasSize(600 + 11 * 256 + 2);
+        // Until then, an append is read for the changes, for the listing and for the seal.
+        assertThat(keysReadByATurnAfterFullFiles(300 + 140)).isLessThan(fewFullFiles + 3 * 140 + 20);
     }
 
     private long keysReadByATurnAfterFullFiles(int count) {
