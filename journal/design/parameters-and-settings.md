@@ -11,8 +11,8 @@ Each piece would need its values, and pruning reads constants from the plan. So 
 The ledger and the workers did not change. The price is that values count in the statement's 256 KiB.
 
 The first version only doubled quotes. A test with 500 random strings showed that wrong: a no-break space came back as two plain spaces.
-DuckDB replaces unusual spaces before it parses, and that pass seems to lose track of strings after an `e'\''` or a comment. Such characters are now written with `chr`.
-A constant that a user types after such an escape is probably still open to this.
+DuckDB replaces unusual spaces before it parses, and that pass seems to lose track of strings after an `e'\''` or a comment. We first wrote such characters with `chr`.
+That left typed constants open, so [the pass is now switched off](../bugs/sql-no-break-space.md).
 
 ## A time zone could have hidden rows
 

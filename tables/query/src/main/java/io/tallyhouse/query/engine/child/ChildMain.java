@@ -49,6 +49,7 @@ public final class ChildMain {
         scans = new ScanFunction(database, worker);
         scans.register(connection);
         JsonLabel.register(connection);
+        DrawNumbers.register(connection);
         gate.register(connection);
     }
 

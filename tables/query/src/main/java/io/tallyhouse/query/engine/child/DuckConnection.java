@@ -3,9 +3,11 @@ package io.tallyhouse.query.engine.child;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 
+import io.tallyhouse.query.engine.syntax.UnusualSpaces;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A connection to the child's database. A text that could be several statements is prepared first, which refuses them. */
 final class DuckConnection implements AutoCloseable {
@@ -40,6 +42,22 @@ final class DuckConnection implements AutoCloseable {
         return execute(sql, CApi.EXECUTE_PREPARED_STREAMING);
     }
 
+    /** Adds a scalar function to the database. Its body gets the call, the arguments' chunk and the result's vector. */
+    void register(
+            String name,
+            MemorySegment resultType,
+            Consumer<MemorySegment> setUp,
+            Callbacks.OfThree<MemorySegment> body) {
+        MemorySegment function = CApi.CREATE_SCALAR_FUNCTION.pointer();
+        CApi.SCALAR_FUNCTION_SET_NAME.call(function, Arena.global().allocateFrom(name));
+        CApi.SCALAR_FUNCTION_SET_RETURN_TYPE.call(function, resultType);
+        CApi.SCALAR_FUNCTION_SET_FUNCTION.call(function, Callbacks.ofThree(body));
+        setUp.accept(function);
+        if (CApi.REGISTER_SCALAR_FUNCTION.number(handle, function) != 0) {
+            throw new DuckException("cannot register " + name);
+        }
+    }
+
     /** Any thread may ask. */
     double progress() {
         try (Arena arena = Arena.ofConfined()) {
@@ -52,10 +70,14 @@ final class DuckConnection implements AutoCloseable {
         CApi.DISCONNECT.destroy(handle);
     }
 
+    private static MemorySegment text(String sql, Arena arena) {
+        return arena.allocateFrom(UnusualSpaces.shield(sql) + sql);
+    }
+
     /** It takes half the time, since a prepared statement is bound twice. */
     private Result executeAtOnce(String sql) {
         try (Arena arena = Arena.ofConfined()) {
-            return new Result(result -> CApi.QUERY.call(handle, arena.allocateFrom(sql), result));
+            return new Result(result -> CApi.QUERY.call(handle, text(sql, arena), result));
         }
     }
 
@@ -63,7 +85,7 @@ final class DuckConnection implements AutoCloseable {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment prepared = arena.allocate(ADDRESS);
             try {
-                if (CApi.PREPARE.number(handle, arena.allocateFrom(sql), prepared) != 0) {
+                if (CApi.PREPARE.number(handle, text(sql, arena), prepared) != 0) {
                     throw new DuckException(CApi.text(CApi.PREPARE_ERROR.pointer(prepared.get(ADDRESS, 0))));
                 }
                 return new Result(result -> how.call(prepared.get(ADDRESS, 0), result));

@@ -9,6 +9,8 @@ import io.tallyhouse.query.engine.scan.ParallelSteps;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
 import io.tallyhouse.query.engine.statement.Sources.Found;
+import io.tallyhouse.query.engine.syntax.FaultyForms;
+import io.tallyhouse.query.engine.syntax.NestedWith;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.References.Reference;
 import io.tallyhouse.query.engine.syntax.ShortForms;
@@ -62,10 +64,14 @@ final class Binder {
 
     /** @param home where a name with no namespace is looked for */
     String bind(String query, Namespace home) {
-        SqlTokens tokens = withoutShortForms(
-                SystemNames.resolved(SqlTokens.of(SqlTokens.of(query).text())));
-        String text = tokens.source();
+        SqlTokens tokens = withoutShortForms(NestedWith.separated(
+                SystemNames.resolved(SqlTokens.of(SqlTokens.of(query).text()))));
         JsonNode tree = tree(tokens);
+        String text = FaultyForms.respelled(tokens, tree);
+        if (!text.equals(tokens.source())) {
+            tokens = SqlTokens.of(text);
+            tree = tree(tokens);
+        }
         List<Reference> references = References.in(tokens, tree).stream()
                 .filter(reference -> !Sql.isHidden(reference.name().last()))
                 .toList();
@@ -124,7 +130,7 @@ final class Binder {
     }
 
     private JsonNode tree(SqlTokens query) {
-        JsonNode tree = Sql.json(sandbox.run(References.treeOf(query.source())));
+        JsonNode tree = References.parseTree(query.source(), sandbox.run(References.treeOf(query.source())));
         FaultyJoins.avoid(tree, sandbox);
         return tree;
     }

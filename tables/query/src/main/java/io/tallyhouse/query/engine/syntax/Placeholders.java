@@ -24,9 +24,6 @@ public final class Placeholders {
 
     private static final Pattern TYPE = Pattern.compile("(?i)[a-z]\\w{0,31}(\\(\\d{1,3}(, ?\\d{1,3})?\\))?(\\[]){0,8}");
 
-    /** DuckDB takes no NUL, and after some escapes and comments it turns unusual spaces into plain ones, even in a string. */
-    private static final Pattern UNSAFE = Pattern.compile("[\\x00\\p{Z}\\u200B-\\u200F\\u2060\\uFEFF&&[^ ]]");
-
     private final String sql;
     private final List<Place> places;
 
@@ -133,10 +130,10 @@ public final class Placeholders {
         return number.canConvertToInt() ? "('%s'::INT)" : number.canConvertToLong() ? "('%s'::BIGINT)" : "(%s)";
     }
 
+    /** DuckDB takes no NUL in a statement. */
     private static String string(String text) {
         String quoted = Sql.string(text);
-        String spelled = UNSAFE.matcher(quoted)
-                .replaceAll(sign -> "', chr(%d), '".formatted(sign.group().codePointAt(0)));
+        String spelled = quoted.replace("\0", "', chr(0), '");
         return (spelled.equals(quoted) ? "(" : "concat(") + spelled + ")";
     }
 

@@ -1,10 +1,12 @@
 package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.graph.Traverser;
 import io.tallyhouse.model.Failure;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +44,19 @@ public final class References {
     /** The query that gives a statement's tree. */
     public static String treeOf(String sql) {
         return "SELECT json_serialize_sql(%s, skip_null := true, skip_empty := true, skip_default := true)"
-                .formatted(Sql.string(sql));
+                .formatted(Sql.string(UnusualSpaces.shield(sql) + sql));
+    }
+
+    /** Reads the answer to {@link #treeOf}, so that its places count from the start of the statement. */
+    public static JsonNode parseTree(String sql, String answer) {
+        JsonNode tree = Sql.json(answer);
+        int shield = UnusualSpaces.shield(sql).length();
+        for (JsonNode node : Traverser.<JsonNode>forTree(parent -> parent).breadthFirst(tree)) {
+            if (node.path("query_location").isInt() && node instanceof ObjectNode placed) {
+                placed.put("query_location", node.path("query_location").asInt() - shield);
+            }
+        }
+        return tree;
     }
 
     public static void checkSyntax(JsonNode tree) {
