@@ -217,6 +217,9 @@ class QueriesIT {
         List<Query> flood = IntStream.range(0, 12)
                 .mapToObj(_ -> sql.queries().submit(TenantSql.ENDLESS))
                 .toList();
+        await().atMost(TestCluster.PATIENCE).until(() -> running(flood) >= 3);
+        assertThat(TenantSql.newTenant(CLUSTER).rows("SELECT 41")).containsExactly("[41]");
+        // More than three run until each has had its short trial.
         await().atMost(TestCluster.PATIENCE)
                 .until(() -> flood.stream().allMatch(query -> query.status().attempts() >= 1) && running(flood) == 3);
 

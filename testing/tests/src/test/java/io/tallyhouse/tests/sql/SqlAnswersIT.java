@@ -208,8 +208,10 @@ class SqlAnswersIT extends SqlTest {
             }
 
             running.join();
-            assertThat(small.fetchedBytes()).isGreaterThanOrEqualTo(6 * cacheBytes);
+            // The second scan may find one cache's worth left by the first.
+            assertThat(small.fetchedBytes()).isGreaterThanOrEqualTo(7 * cacheBytes);
             assertThat(query.rows()).isEqualTo(plain.rows(join));
+            // One statement may take only half the cache. The lower bound shows that the files were seen.
             assertThat(peakBytes).isBetween(cacheBytes / 4, cacheBytes);
         }
     }
