@@ -43,8 +43,17 @@ One turn later it planned one, each table had one `replace`, SQL gave the same r
 
 **Cost.** Each turn of a table from 0.1.0, or with a retyped column, that is partitioned by time takes one more pin and lists its new files' statistics. We did not measure that.
 
+## Engines are refused until then
+
+An engine still missed these rows until that turn, and for good in earlier snapshots. We had declined to refuse such a snapshot, since one row then shuts engines out of it. But a wrong answer that nobody notices is worse.
+So a manifest list is now refused, with the file's name and the cure, if its snapshot has a file that compaction would suspect. SQL, the Java client and server-side planning still read it rightly.
+
+Refusing while rendering would have been shorter, but would have passed the lists that earlier releases stored. The check is made when a list is served, and only for a table above edition 0 that is partitioned by time.
+A node lists such a table's files once, and then only those added since a snapshot that it found sound. We did not measure that.
+`MixedErasTest#anEngineThatReadsManifestsIsRefusedWhileTheFileIsLive` replaces the expected failure.
+
 ## What is still open
 
-An engine misses these rows until that turn, and for good in earlier snapshots. `MixedErasTest#soDoesAnEngineThatReadsManifests` shows such a snapshot, and is expected to fail.
+Only a file's bounds can show that it is misfiled, short of reading every old file, so one whose bounds show nothing is neither refiled nor refused.
 The changelog's `UPDATE` is still needed for an integer whose `truncate` overflowed, an hour that wrapped around as in Java's library, a file with no bounds or with rows of over 16 partitions, and a table whose compaction is off.
 A table whose edits overtake every attempt is tried again each quarter of an hour. An equality delete under the row's former partition still misses it if the move was that `UPDATE` or an engine's rewrite, or if an engine sends the delete, since its commit does not say what it read.

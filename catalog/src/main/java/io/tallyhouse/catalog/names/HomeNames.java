@@ -134,6 +134,15 @@ public final class HomeNames implements Names {
     }
 
     @Override
+    public Optional<TableId> formerTable(TenantAccount tenant, TableName name) {
+        HomeCommand.Builder question =
+                HomeCommand.newBuilder().setTenant(tenant.id()).setKey(KeyRows.ofFormerTable(name));
+        question.getReserveBuilder().setTenant(tenant.id());
+        HomeReply reply = shards.rehearse(tenant.homeShard(), question);
+        return reply.hasTable() ? Optional.of(Settler.table(tenant.id(), reply.getTable())) : Optional.empty();
+    }
+
+    @Override
     public TableId bindOrRefuse(TenantAccount tenant, TableName name, RequestKey key, RequestException refusal) {
         NameBinding.Builder binding = NameBinding.newBuilder()
                 .setName(name)

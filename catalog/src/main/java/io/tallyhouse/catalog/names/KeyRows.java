@@ -1,6 +1,8 @@
 package io.tallyhouse.catalog.names;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.ChoreRows;
 import io.tallyhouse.catalog.home.HomeKeys;
@@ -12,6 +14,7 @@ import io.tallyhouse.catalog.home.proto.KeyRow;
 import io.tallyhouse.catalog.home.proto.NameChange;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
@@ -74,6 +77,24 @@ public final class KeyRows {
                 .setMessage(command.getBind().getMessage())
                 .build();
         remember(command, refusal, position, rows);
+    }
+
+    /** No header can hold a line break, so no client's key starts like this. */
+    static RequestKey ofFormerTable(TableName name) {
+        return RequestKey.newBuilder()
+                .setKey("\nformer/" + Hashing.sha256().hashBytes(name.toByteArray()))
+                .build();
+    }
+
+    /** Keeps a way from a name to the table that is about to lose it, for as long as that table keeps its keys. */
+    static void rememberFormerTable(HomeCommand command, LogPosition position, WritableRows rows) {
+        NameChange change = command.getReserve();
+        RequestKey key = ofFormerTable(change.getFrom());
+        if (command.getRules() >= CommandRules.RELEASE_0_4
+                && !change.getIsView()
+                && rows.get(HomeKeys.requestKey(command.getTenant(), key.getKey())) == null) {
+            answer(command, key, HomeReply.newBuilder().setTable(change.getTable()), position, rows);
+        }
     }
 
     static void start(NameChange change, WritableRows rows) {

@@ -77,6 +77,7 @@ public final class NameRows {
                 .build();
         if (change.hasFrom()) {
             rows.put(key(change, change.getFrom()), row.toByteArray());
+            KeyRows.rememberFormerTable(command, position, rows);
         }
         if (change.hasTo()) {
             rows.put(key(change, change.getTo()), row.toByteArray());

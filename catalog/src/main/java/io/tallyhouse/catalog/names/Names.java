@@ -75,6 +75,9 @@ public interface Names {
      */
     Optional<TableId> bind(TenantAccount tenant, TableName name, RequestKey key);
 
+    /** The first table to have lost this name within a request key's lifetime. */
+    Optional<TableId> formerTable(TenantAccount tenant, TableName name);
+
     /** As {@link #bind}, but if there is no table, it keeps this refusal under the key and throws it. */
     TableId bindOrRefuse(TenantAccount tenant, TableName name, RequestKey key, RequestException refusal);
 

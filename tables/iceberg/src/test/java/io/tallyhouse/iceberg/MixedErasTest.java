@@ -4,15 +4,16 @@ import static org.apache.iceberg.expressions.Expressions.equal;
 import static org.apache.iceberg.expressions.Expressions.greaterThan;
 import static org.apache.iceberg.expressions.Expressions.lessThan;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.data.partition.Partition;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
@@ -28,7 +29,6 @@ import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.DateTimeUtil;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,6 +40,7 @@ class MixedErasTest {
     private static final long AD = micros("0044-03-15T12:00Z");
 
     private final MemoryLake lake = new MemoryLake();
+    private final List<DataFile> added = new ArrayList<>();
 
     @ParameterizedTest
     @CsvSource({"true,true", "true,false", "false,true", "false,false"})
@@ -54,15 +55,19 @@ class MixedErasTest {
         assertThat(listed(table, greaterThan("t", AD))).isZero();
     }
 
-    @Test
-    void soDoesAnEngineThatReadsManifests() {
-        TableRef table = tableWithFile(true, AD);
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void anEngineThatReadsManifestsIsRefusedWhileTheFileIsLive(boolean byMonth, boolean isFiledAsBc) {
+        TableRef table = tableWithFile(byMonth, isFiledAsBc ? BC : AD);
+        long misfiledIn = lake.engine(table).currentSnapshot().snapshotId();
+        assertThatThrownBy(() -> MemoryLake.paths(lake.engine(table).newScan().filter(equal("t", BC))))
+                .hasStackTraceContaining("'data/both.parquet' has rows of another partition");
 
-        KnownBug.stillFails(
-                "the misfiled row",
-                () -> assertThat(MemoryLake.paths(lake.engine(table).newScan().filter(equal("t", BC))))
-                        .as("the file of the misfiled row")
-                        .hasSize(1));
+        lake.commit(table, Operation.DELETE, List.of(), added);
+
+        assertThat(MemoryLake.paths(lake.engine(table).newScan())).isEmpty();
+        assertThatThrownBy(() -> MemoryLake.paths(lake.engine(table).newScan().useSnapshot(misfiledIn)))
+                .hasStackTraceContaining("has rows of another partition");
     }
 
     private int listed(TableRef table, Expression filter) {
@@ -95,7 +100,8 @@ class MixedErasTest {
                         Map.of(1, Conversions.toByteBuffer(TIME, BC)),
                         Map.of(1, Conversions.toByteBuffer(TIME, AD))))
                 .build();
-        lake.commit(table, Operation.APPEND, List.of(file), List.of());
+        added.add(file);
+        lake.commit(table, Operation.APPEND, added, List.of());
         return table;
     }
 

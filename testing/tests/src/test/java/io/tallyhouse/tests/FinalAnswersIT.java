@@ -7,7 +7,6 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.RawHttp;
 import io.tallyhouse.harness.TestCluster;
-import io.tallyhouse.model.KnownBug;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Map;
@@ -142,9 +141,19 @@ class FinalAnswersIT {
         assertLands(post("/events", "k", EVENT));
         tenant.dropTable(NAME);
 
-        int status = post(CREATING, "k", EVENT).statusCode();
+        assertRefused(post(CREATING, "k", EVENT), 410, "key 'k'");
+        assertThat(tenant.tables(Clicks.NAMESPACE)).isEmpty();
+        assertLands(post(CREATING, "new", EVENT));
+    }
 
-        KnownBug.stillFails("but was: 200", () -> assertThat(status).isEqualTo(410));
+    @Test
+    void norIfItsTableWasRenamed() throws Exception {
+        Clicks.create(tenant, "t");
+        assertLands(post("/events", "k", EVENT));
+        tenant.renameTable(NAME, OTHER_NAME);
+
+        assertRefused(post(CREATING, "k", EVENT), 410, "key 'k'");
+        assertThat(tenant.tables(Clicks.NAMESPACE)).hasSize(1);
     }
 
     @Test

@@ -36,7 +36,7 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
             Optional<Receipt> receipt;
             if (binding.isEmpty()) {
                 receipt = append(binding).or(() -> create(binding));
-            } else if (hasMetTable(binding.get())) {
+            } else if (hasMetTable(binding.get()) || hasLandedInFormerTable()) {
                 return append(binding).orElseThrow(() -> takenByView().orElseGet(this::tableIsGone));
             } else {
                 receipt = create(binding);
@@ -56,6 +56,23 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
                         () -> names().bind(request.tenant(), request.tableName(), binding)
                                 .isPresent())
                 .orElse(true);
+    }
+
+    /** Release 0.2.0 noted no post at home, so only the table knows the key. A dropped table outlives its keys. */
+    private boolean hasLandedInFormerTable() {
+        try {
+            return names().formerTable(request.tenant(), request.tableName())
+                    .flatMap(table -> backend.catalog()
+                            .commits()
+                            .firstAnswer(table, post.key().stream().toList()))
+                    .isPresent();
+        } catch (RequestException failure) {
+            // The table refused this post, or had its key for another request.
+            if (failure.failure().isKept()) {
+                return false;
+            }
+            throw failure;
+        }
     }
 
     private Optional<Receipt> append(Optional<RequestKey> binding) {

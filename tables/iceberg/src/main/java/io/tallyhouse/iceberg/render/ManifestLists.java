@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
 import com.google.common.primitives.Ints;
+import io.tallyhouse.data.pruning.Misfiling;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.avro.ManifestInput;
 import io.tallyhouse.iceberg.compat.ListReader;
@@ -79,6 +80,7 @@ public final class ManifestLists {
             CacheBuilder.newBuilder().maximumSize(NOTES).build();
 
     private final Map<TableId, Lock> turns = new MapMaker().weakValues().makeMap();
+    private final MisfiledSnapshots misfiled = new MisfiledSnapshots();
     private final LargeWork largeRenderings = new LargeWork(LARGE_RENDERINGS);
 
     public ManifestLists(
@@ -160,6 +162,7 @@ public final class ManifestLists {
         }
         Series series = new Series(table, now.getDefinition(), name.edition(), isGuarded);
         ManifestList list = ofAnyAge(series, now, name.snapshotId());
+        requireRightPartitions(table, now.getDefinition(), name.snapshotId());
         FoundObject file = isGuarded && reader == ListReader.MAYBE_SPARK
                 ? served.getIfPresent(list.file().object())
                 : list.file();
@@ -176,6 +179,18 @@ public final class ManifestLists {
             served.put(list.file().object(), file);
         }
         return file;
+    }
+
+    private void requireRightPartitions(TableId table, Definition definition, long snapshotId) {
+        if (Definitions.edition(definition) == 0) {
+            return;
+        }
+        TableLayout layout = layouts.of(table, definition);
+        if (Misfiling.isPossibleIn(layout)) {
+            try (ChangePages changes = new ChangePages(catalog.tables(), table, largeRenderings)) {
+                misfiled.requireSound(table, layout, snapshotId, changes);
+            }
+        }
     }
 
     /**

@@ -3,6 +3,7 @@ package io.tallyhouse.maintenance.compaction;
 import com.google.common.collect.Comparators;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.data.decoder.ReaderProcesses;
+import io.tallyhouse.data.pruning.Misfiling;
 import io.tallyhouse.maintenance.PinnedHead;
 import io.tallyhouse.maintenance.WorkerSettings;
 import io.tallyhouse.maintenance.compaction.PartitionCompaction.Outcome;
@@ -207,7 +208,7 @@ public final class Compactor {
             return Outcome.SETTLED;
         }
         TableLayout layout = catalog.tables().layout(table, head.getDefinitionVersion());
-        if (isDisabled(layout) || !Refiling.concerns(layout)) {
+        if (isDisabled(layout) || !Misfiling.isPossibleIn(layout)) {
             return Outcome.SETTLED;
         }
         return refiling.lookIfDue(

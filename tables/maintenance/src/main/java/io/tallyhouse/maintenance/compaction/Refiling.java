@@ -3,14 +3,13 @@ package io.tallyhouse.maintenance.compaction;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.data.deletes.DeleteScope;
+import io.tallyhouse.data.pruning.Misfiling;
 import io.tallyhouse.maintenance.Pages;
 import io.tallyhouse.maintenance.compaction.PartitionCompaction.Outcome;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Head;
-import io.tallyhouse.model.catalog.TableLayout;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -39,12 +38,6 @@ final class Refiling {
         this.lister = lister;
         this.rest = rest;
         this.clock = clock;
-    }
-
-    /** A table that a later release created starts at edition 0. */
-    static boolean concerns(TableLayout layout) {
-        return Definitions.edition(layout.definition()) > 0
-                && layout.specs().values().stream().anyMatch(spec -> new Misfiling(spec, layout.schema()).isPossible());
     }
 
     Outcome lookIfDue(TableId table, Head head, Supplier<Outcome> look) {

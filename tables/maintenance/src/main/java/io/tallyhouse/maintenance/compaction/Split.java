@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.data.decoder.RowFile;
 import io.tallyhouse.data.deletes.DeleteScope;
+import io.tallyhouse.data.pruning.Misfiling;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.PartitionId;
 import java.util.ArrayList;

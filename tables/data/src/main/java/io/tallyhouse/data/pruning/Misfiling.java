@@ -1,11 +1,12 @@
-package io.tallyhouse.maintenance.compaction;
+package io.tallyhouse.data.pruning;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.data.partition.Derivation;
-import io.tallyhouse.data.pruning.TrustedMetrics;
 import io.tallyhouse.model.catalog.ColumnMetrics;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Partitions;
+import io.tallyhouse.model.catalog.TableLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +23,7 @@ import org.apache.iceberg.types.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the rows that release 0.1.0 filed under a wrong year, month, day or hour of one spec. */
-final class Misfiling {
+public final class Misfiling {
     /** That release filed the times from 1970 up to here rightly. */
     private static final long ORDINARY_DAYS = 190_000L * 365;
 
@@ -48,7 +49,7 @@ final class Misfiling {
     private final List<Field> fields = new ArrayList<>();
 
     @SuppressWarnings("unchecked")
-    Misfiling(PartitionSpec spec, Schema schema) {
+    public Misfiling(PartitionSpec spec, Schema schema) {
         this.spec = spec;
         for (int position = 0; position < spec.fields().size(); position++) {
             PartitionField field = spec.fields().get(position);
@@ -68,12 +69,15 @@ final class Misfiling {
         }
     }
 
-    boolean isPossible() {
-        return !fields.isEmpty();
+    /** A table that a later release created starts at edition 0. */
+    public static boolean isPossibleIn(TableLayout layout) {
+        return Definitions.edition(layout.definition()) > 0
+                && layout.specs().values().stream()
+                        .anyMatch(spec -> !new Misfiling(spec, layout.schema()).fields.isEmpty());
     }
 
     /** By its bounds. A file whose rows all belong in its partition is never suspect, so refiling ends. */
-    boolean suspects(FileEntry file) {
+    public boolean suspects(FileEntry file) {
         StructLike partition = Partitions.values(spec, file.getPartition());
         // The value of a dropped column does not decode, and so could not be given to another partition.
         return fields.stream().anyMatch(field -> suspects(file, field, partition.get(field.position(), Object.class)))
@@ -95,7 +99,7 @@ final class Misfiling {
     }
 
     /** The partition of a row that is filed in this one. */
-    ByteString rightPartition(StructLike row, ByteString filedIn) {
+    public ByteString rightPartition(StructLike row, ByteString filedIn) {
         StructLike partition = Partitions.values(spec, filedIn);
         for (Field field : fields) {
             Object time = field.source().get(row);
