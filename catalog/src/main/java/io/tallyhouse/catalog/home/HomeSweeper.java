@@ -26,6 +26,9 @@ record HomeSweeper(HomeShards shards, Settler settler, TenantChores tenants, Ope
                     .filter(group -> group != Groups.ROOT)
                     .forEach(shard -> threads.execute(() -> sweep(shard)));
         }
+        if (shards.groups().ledHere().contains(HomeShards.REGISTRY)) {
+            tolerating(HomeShards.REGISTRY, limits::moveAllHome);
+        }
     }
 
     void sweep(int shard) {
@@ -40,9 +43,6 @@ record HomeSweeper(HomeShards shards, Settler settler, TenantChores tenants, Ope
                 due = claimed.getMore();
             }
         });
-        if (shard == HomeShards.REGISTRY) {
-            tolerating(shard, limits::moveAllHome);
-        }
     }
 
     private void work(int shard, Chore chore) {
@@ -62,6 +62,7 @@ record HomeSweeper(HomeShards shards, Settler settler, TenantChores tenants, Ope
                 yield true;
             }
             case ASK_FOR_REVIEW -> {
+                limits.lookAgain();
                 shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setAskForReview(true));
                 yield true;
             }

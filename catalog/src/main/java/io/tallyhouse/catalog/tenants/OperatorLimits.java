@@ -50,6 +50,9 @@ public final class OperatorLimits {
     private final Tenants tenants;
     private final InForce inForce;
 
+    /** Nothing puts limits into the registry any more, so one that was found empty stays so until it is rebuilt. */
+    private volatile boolean allAreHome;
+
     public OperatorLimits(HomeShards shards, Tenants tenants, InForce inForce) {
         this.shards = shards;
         this.tenants = tenants;
@@ -87,7 +90,11 @@ public final class OperatorLimits {
 
     /** Moves what an earlier release left in the registry. A home that is out of reach holds up no other's tenants. */
     public void moveAllHome() {
+        if (allAreHome) {
+            return;
+        }
         Map<Integer, TenantLimits> unmoved = unmoved();
+        allAreHome = unmoved.isEmpty();
         Set<Integer> outOfReach = new HashSet<>();
         for (Optional<String> after = Optional.of(""); after.isPresent() && !unmoved.isEmpty(); ) {
             Page<TenantAccount> page = tenants.listWithIds(after.get(), Page.MAX_ITEMS);
@@ -102,6 +109,11 @@ public final class OperatorLimits {
             }
             after = page.resumeAfter();
         }
+    }
+
+    /** The registry may have gone back to a time before the move. */
+    public void lookAgain() {
+        allAreHome = false;
     }
 
     private Map<Integer, TenantLimits> unmoved() {

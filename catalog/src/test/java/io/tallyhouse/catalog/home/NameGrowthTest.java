@@ -78,7 +78,7 @@ class NameGrowthTest {
         IntStream.range(0, 100).forEach(table -> cluster.create("t" + table));
 
         assertThat(cluster.cost(() -> cluster.sweepAfter(Duration.ofMinutes(1))))
-                .containsExactly(5L, 0L);
+                .containsExactly(4L, 0L);
     }
 
     @Test

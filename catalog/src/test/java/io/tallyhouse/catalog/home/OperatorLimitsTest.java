@@ -30,11 +30,15 @@ class OperatorLimitsTest {
     void whatAnEarlierReleaseSetMovesToTheHomeShardByItself() {
         setAsReleased(Map.of("ddl", 5L), NO_KEY);
 
-        cluster.sweepAfter(Duration.ofSeconds(1));
+        cluster.home.sweeper().sweep();
 
         assertThat(withKeyring().getLimitsMap()).isEqualTo(Map.of("ddl", 5L));
         assertThat(cluster.groups.rows(HomeShards.REGISTRY).get(HomeKeys.limits(tenant.id())))
                 .isNull();
+        cluster.home.sweeper().sweep();
+        assertThat(cluster.cost(cluster.home.sweeper()::sweep))
+                .as("once the registry has been found empty, a key for each shard")
+                .containsExactly(4L, 0L);
     }
 
     @Test
@@ -43,7 +47,7 @@ class OperatorLimitsTest {
 
         limits.change(tenant.name(), Map.of("ddl", 0L), NO_KEY);
         limits.change(tenant.name(), Map.of("ddl", 5L, "pins", 7L), MemoryHome.key("first"));
-        cluster.sweepAfter(Duration.ofSeconds(1));
+        cluster.home.sweeper().sweep();
 
         assertThat(limits.of(tenant.name())).isEqualTo(Map.of("pins", 7L));
     }
