@@ -1410,7 +1410,7 @@ paths:
                   additionalProperties: {type: integer}
       responses:
         '200':
-          description: The parts that were still stopped, and have been rebuilt
+          description: The parts that were still stopped, and have been rebuilt. The other confirmed parts serve; if one has no plan and does not serve, the answer is 409
           content: {application/json: {schema: {$ref: '#/components/schemas/Rebuild'}}}
         default: {$ref: '#/components/responses/Error'}
   /admin/v1/shards:

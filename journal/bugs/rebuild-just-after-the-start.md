@@ -11,3 +11,17 @@
 **Cost.** A plan takes those seconds if some group has no copy that answers.
 
 **Test.** `ClusterServiceTest#aPlanThatIsAskedForJustAfterTheStartNamesEveryStoppedGroup`.
+
+## It also said "Rebuilt." of parts that it had not rebuilt
+
+**Found by** a reviewer (a model), who asked why a test had been made to wait for a plan.
+
+**How it showed.** If a part's nodes stopped or restarted between the plan and the order, the command printed "Rebuilt." and exited 0, though the part was still down. A misspelt part sent to the API was ignored too.
+
+**Cause.** The same mistake, one step later: a part without a plan was taken to be healthy. The command did not read the answer either.
+
+**Fix.** A confirmed part that has no plan must have a leader, or for the store a current majority of every group. Otherwise the answer is 409. The command names what it rebuilt and what was serving already.
+Reading for more of the kind found two narrow races. The accepted time was checked against the plan and not against the copy that the order went to, so it now travels with the order.
+And a shard that resumed by itself after the plan was not told that the store had been rebuilt, so the store now goes after the shards.
+
+**Test.** `ClusterServiceTest#aConfirmedPartThatHasLostItsPlanAndDoesNotServeFailsTheRebuild`, and `AbsenceTest#aDiskThatIsKnownToBeOldStaysSoThroughRebootsUntilARebuild` for the store.

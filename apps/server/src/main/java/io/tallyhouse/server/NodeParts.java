@@ -16,6 +16,7 @@ import io.tallyhouse.store.StoreService;
 import io.tallyhouse.store.StoreSettings;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,15 +127,20 @@ record NodeParts(
     }
 
     @Override
+    public CompletableFuture<Boolean> storeServes() {
+        return store.serves();
+    }
+
+    @Override
     public CompletableFuture<Optional<RebuildPlan>> planStoreRebuild() {
         return store.planRebuild();
     }
 
     /** The shards go first, so that a rebuild that is cut short leaves the store stopped, and is repeated whole. */
     @Override
-    public CompletableFuture<Optional<RebuildPlan>> rebuildStore(List<Integer> otherShards) {
+    public CompletableFuture<Optional<RebuildPlan>> rebuildStore(List<Integer> otherShards, Instant accepted) {
         return CompletableFuture.runAsync(() -> otherShards.forEach(tables::beginEra), Thread::startVirtualThread)
-                .thenCompose(_ -> store.rebuild());
+                .thenCompose(_ -> store.rebuild(accepted));
     }
 
     private static boolean timesCommits(Meter.Id timer) {

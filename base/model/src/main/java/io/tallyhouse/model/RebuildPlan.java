@@ -16,4 +16,14 @@ public record RebuildPlan(String part, List<String> sources, Instant lastWrite, 
         sources = List.copyOf(sources);
         unheard = List.copyOf(unheard);
     }
+
+    /** Refuses to lose more than the operator has accepted. */
+    public RebuildPlan noOlderThan(Instant accepted) {
+        if (lastWrite.isBefore(accepted)) {
+            throw Failure.CONFLICT.because(
+                    "the best copy of %s is now older than in the plan that was confirmed, so nothing was rebuilt from it"
+                            .formatted(part));
+        }
+        return this;
+    }
 }

@@ -3,6 +3,7 @@ package io.tallyhouse.membership;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,9 +41,12 @@ public interface LocalParts {
     /** Why the store does not serve, as this node sees it. It never blocks. */
     List<Stoppage> storeStoppages();
 
+    /** Whether most holders of every placement group answer, and have caught up. */
+    CompletableFuture<Boolean> storeServes();
+
     /** Empty unless the store is stopped. */
     CompletableFuture<Optional<RebuildPlan>> planStoreRebuild();
 
     /** @param otherShards those that are not being rebuilt, and so must be told that the store may lack their files */
-    CompletableFuture<Optional<RebuildPlan>> rebuildStore(List<Integer> otherShards);
+    CompletableFuture<Optional<RebuildPlan>> rebuildStore(List<Integer> otherShards, Instant accepted);
 }

@@ -18,12 +18,7 @@ import io.tallyhouse.membership.wire.StoredMap;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RebuildPlan;
-import io.tallyhouse.replication.Groups;
-import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.ReplicationService;
-import io.tallyhouse.replication.Rows;
-import io.tallyhouse.replication.StateMachine;
-import io.tallyhouse.replication.WritableRows;
 import io.tallyhouse.runtime.DiskMark;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.transport.InProcessNetwork;
@@ -55,18 +50,6 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterServiceTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final ByteString HELLO = ByteString.copyFromUtf8("hello");
-
-    private static final class Echo implements StateMachine {
-        @Override
-        public ByteString apply(ByteString command, LogPosition position, WritableRows rows) {
-            return command;
-        }
-
-        @Override
-        public ByteString query(ByteString query, LogPosition position, Rows rows) {
-            return query;
-        }
-    }
 
     @TempDir
     Path directory;
@@ -131,13 +114,11 @@ class ClusterServiceTest {
                 .untilAsserted(() -> assertThat(clusters.get("n4").stoppedAnywhere())
                         .anyMatch(reason -> reason.contains("root") && reason.contains("empty or old")));
 
-        // One node can report the stop before the best copy's does. An operator also waits for the plan.
-        await().atMost(PATIENCE)
-                .until(
-                        () -> Futures.await(replication.get("n4").replicas().planRebuild(Groups.ROOT)),
-                        Optional::isPresent);
-        assertThat(Futures.await(replication.get("n4").replicas().rebuild(Groups.ROOT)))
-                .isPresent();
+        clusters.get("n4").attach(new FitParts());
+        ClusterAdmin admin = clusters.get("n4").admin();
+        List<RebuildPlan> plan = admin.planRebuild();
+        assertThat(plan).extracting(RebuildPlan::part).startsWith("root");
+        assertThat(admin.rebuild(Map.of("root", plan.getFirst().lastWrite()))).containsExactly(plan.getFirst());
 
         await().atMost(PATIENCE).until(() -> clusters.get("n3").map().version() > lostVersion);
         clusters.get("n3").admin().add(TestMembers.node("later", 7000, Set.of(Role.WORKER)), Optional.empty());
@@ -197,6 +178,25 @@ class ClusterServiceTest {
         assertThat(clusters.get("n1").admin().planRebuild())
                 .extracting(RebuildPlan::part)
                 .containsExactly("root", "shard 1", "shard 2");
+    }
+
+    @Test
+    void aConfirmedPartThatHasLostItsPlanAndDoesNotServeFailsTheRebuild() throws Exception {
+        configured = TestMembers.numbered(4, 7000);
+        shards = 1;
+        start("n1", "n2", "n3", "n4");
+        awaitLeaders("n1");
+        clusters.get("n4").attach(new FitParts());
+        ClusterAdmin admin = clusters.get("n4").admin();
+        Map<String, Instant> confirmed = Map.of("root", Instant.EPOCH, "shard 1", Instant.EPOCH);
+        assertThat(admin.rebuild(confirmed)).as("of parts that serve").isEmpty();
+
+        stop("n1", "n2", "n3");
+
+        assertThatThrownBy(() -> admin.rebuild(confirmed))
+                .hasMessageContainingAll("root", "shard 1", "could not be rebuilt", "does not serve");
+        assertThatThrownBy(() -> admin.rebuild(Map.of("shard 2", Instant.EPOCH)))
+                .hasMessageContaining("no part named shard 2");
     }
 
     @Test
@@ -468,7 +468,7 @@ class ClusterServiceTest {
                             transport,
                             service.groups(),
                             service.replicas(),
-                            _ -> new Echo(),
+                            _ -> new EchoMachine(),
                             settings)));
         }
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

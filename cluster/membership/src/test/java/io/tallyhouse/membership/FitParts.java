@@ -3,6 +3,7 @@ package io.tallyhouse.membership;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,12 +60,17 @@ final class FitParts implements LocalParts {
     }
 
     @Override
+    public CompletableFuture<Boolean> storeServes() {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
     public CompletableFuture<Optional<RebuildPlan>> planStoreRebuild() {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 
     @Override
-    public CompletableFuture<Optional<RebuildPlan>> rebuildStore(List<Integer> otherShards) {
+    public CompletableFuture<Optional<RebuildPlan>> rebuildStore(List<Integer> otherShards, Instant accepted) {
         return planStoreRebuild();
     }
 }

@@ -2,6 +2,7 @@ package io.tallyhouse.replication;
 
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.Stoppage;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,7 +66,9 @@ public interface Replicas {
 
     /**
      * Starts a stopped group again from the best copy that answers, and gives up every command that this copy lacks.
-     * The group serves once a second node has copied the rows.
+     * The group serves once a second node has copied the rows. Empty if there is no plan.
+     *
+     * @param accepted a copy that was last written before this is refused
      */
-    CompletableFuture<Optional<RebuildPlan>> rebuild(int group);
+    CompletableFuture<Optional<RebuildPlan>> rebuild(int group, Instant accepted);
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +71,7 @@ class DamagedCopyTest {
         cluster.node("b").platform.diskWorkDelay = Duration.ofSeconds(31);
 
         CompletableFuture<Optional<RebuildPlan>> rebuilt =
-                cluster.node("c").replicas().rebuild(GROUP);
+                cluster.node("c").replicas().rebuild(GROUP, Instant.MIN);
         Thread.sleep(Duration.ofSeconds(5));
         cluster.node("b").platform.diskWorkDelay = Duration.ZERO;
 
@@ -86,7 +87,7 @@ class DamagedCopyTest {
 
         eventually()
                 .untilAsserted(() -> assertThatThrownBy(
-                                () -> Futures.await(cluster.node("c").replicas().rebuild(GROUP)))
+                                () -> Futures.await(cluster.node("c").replicas().rebuild(GROUP, Instant.MIN)))
                         .hasMessageContaining("every copy that answers has damaged rows"));
     }
 
@@ -143,7 +144,12 @@ class DamagedCopyTest {
     private RebuildPlan rebuild() {
         return eventually()
                 .ignoreExceptions()
-                .until(() -> cluster.node("c").replicas().rebuild(GROUP).join(), Optional::isPresent)
+                .until(
+                        () -> cluster.node("c")
+                                .replicas()
+                                .rebuild(GROUP, Instant.MIN)
+                                .join(),
+                        Optional::isPresent)
                 .orElseThrow();
     }
 }

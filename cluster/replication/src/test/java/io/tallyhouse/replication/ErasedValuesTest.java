@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -133,8 +134,11 @@ class ErasedValuesTest {
             eventually().until(() -> Files.exists(directory.resolve("b/groups/1/rows.damaged")));
             eventually()
                     .ignoreExceptions()
-                    .until(() ->
-                            cluster.node("c").replicas().rebuild(GROUP).join().isPresent());
+                    .until(() -> cluster.node("c")
+                            .replicas()
+                            .rebuild(GROUP, Instant.MIN)
+                            .join()
+                            .isPresent());
             assertThat(cluster.countOn("c")).isEqualTo(41 + LedgerMachine.JUMP);
         }
     }

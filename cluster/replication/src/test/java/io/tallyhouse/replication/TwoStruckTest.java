@@ -16,6 +16,7 @@ import io.tallyhouse.model.Stoppage.Cause;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +115,7 @@ class TwoStruckTest {
         }
         cluster.assertFilled("a", 5);
         assertThat(a.replicas().stoppages()).isEmpty();
-        assertThat(Futures.await(a.replicas().rebuild(GROUP))).isEmpty();
+        assertThat(Futures.await(a.replicas().rebuild(GROUP, Instant.MIN))).isEmpty();
     }
 
     /** Placement has gone from C to D, so only the members on A's old disk lead to C. */
@@ -176,7 +177,8 @@ class TwoStruckTest {
         cluster.fill("a", 20);
         a.crash();
         awaitStoppage(Cause.MEMBERS_SILENT, List.of("a"), List.of());
-        assertThat(ReplicationTest.failureOf(b.replicas().rebuild(GROUP))).isEqualTo(Failure.CONFLICT);
+        assertThat(ReplicationTest.failureOf(b.replicas().rebuild(GROUP, Instant.MIN)))
+                .isEqualTo(Failure.CONFLICT);
         cluster.start("c");
 
         RebuildPlan plan = rebuild(c);
@@ -238,7 +240,7 @@ class TwoStruckTest {
     private static RebuildPlan rebuild(ReplicaNode via) {
         return eventually()
                 .ignoreExceptions()
-                .until(() -> via.replicas().rebuild(GROUP).join(), Optional::isPresent)
+                .until(() -> via.replicas().rebuild(GROUP, Instant.MIN).join(), Optional::isPresent)
                 .orElseThrow();
     }
 }

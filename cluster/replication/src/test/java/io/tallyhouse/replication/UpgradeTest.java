@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -103,7 +104,8 @@ class UpgradeTest {
         cluster.start("a", "b", "c");
         awaitStoppageFor("b");
 
-        assertThat(Futures.await(cluster.node("c").replicas().rebuild(GROUP))).isPresent();
+        assertThat(Futures.await(cluster.node("c").replicas().rebuild(GROUP, Instant.MIN)))
+                .isPresent();
 
         assertAllAgree();
     }
@@ -159,7 +161,8 @@ class UpgradeTest {
         cluster.start("b", "c");
         awaitStoppageFor("a");
 
-        assertThat(Futures.await(cluster.node("c").replicas().rebuild(GROUP))).isPresent();
+        assertThat(Futures.await(cluster.node("c").replicas().rebuild(GROUP, Instant.MIN)))
+                .isPresent();
         assertThat(cluster.awaitCount("c")).isEqualTo(COMMANDS + LedgerMachine.JUMP);
         cluster.start("a");
 

@@ -15,6 +15,7 @@ import io.tallyhouse.store.disk.Syncer;
 import io.tallyhouse.store.repair.StoreRebuilder;
 import io.tallyhouse.transport.Transport;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -105,9 +106,14 @@ public final class StoreService implements AutoCloseable {
         return CompletableFuture.supplyAsync(rebuilder::plan, Thread::startVirtualThread);
     }
 
-    /** Has the stopped groups go on from all the copies that are left, and returns what it did. */
-    public CompletableFuture<Optional<RebuildPlan>> rebuild() {
-        return CompletableFuture.supplyAsync(rebuilder::rebuild, Thread::startVirtualThread);
+    /** Has the stopped groups go on from all the copies that are left, unless those end before {@code accepted}. */
+    public CompletableFuture<Optional<RebuildPlan>> rebuild(Instant accepted) {
+        return CompletableFuture.supplyAsync(() -> rebuilder.rebuild(accepted), Thread::startVirtualThread);
+    }
+
+    /** Whether most holders of every group answer, and have caught up. */
+    public CompletableFuture<Boolean> serves() {
+        return CompletableFuture.supplyAsync(rebuilder::serves, Thread::startVirtualThread);
     }
 
     @Override

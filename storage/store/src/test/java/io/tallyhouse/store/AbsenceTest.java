@@ -8,6 +8,7 @@ import static io.tallyhouse.store.StoreCluster.assertFails;
 import static io.tallyhouse.store.StoreCluster.bytes;
 import static io.tallyhouse.store.StoreCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.tallyhouse.model.Failure;
@@ -240,7 +241,7 @@ class AbsenceTest {
         cluster.awaitStoppage("a", WITNESSES_SILENT, List.of("c"), List.of("a", "b"));
         cluster.start("c");
         cluster.awaitStoppage("c", MAJORITY_LOST, List.of("a", "b"), List.of());
-        cluster.service("c").rebuild().join();
+        cluster.service("c").rebuild(Instant.MIN).join();
         assertAllThere();
     }
 
@@ -291,9 +292,14 @@ class AbsenceTest {
         RebuildPlan plan = new RebuildPlan("store", cluster.holders, lastWrite, List.of());
         assertThat(cluster.service("a").planRebuild().join()).contains(plan);
         assertThat(cluster.service("a").isCaughtUp()).isFalse();
-        assertThat(cluster.service("c").rebuild().join()).contains(plan);
+        assertThat(cluster.service("c").serves().join()).isFalse();
+        assertThatThrownBy(() ->
+                        cluster.service("c").rebuild(lastWrite.plusMillis(1)).join())
+                .hasMessageContaining("is now older");
+        assertThat(cluster.service("c").rebuild(lastWrite).join()).contains(plan);
 
         cluster.awaitRepaired();
+        assertThat(cluster.service("c").serves().join()).isTrue();
         assertAllThere();
         eventually(() -> assertThat(cluster.service("a").planRebuild().join()).isEmpty());
     }
@@ -349,7 +355,7 @@ class AbsenceTest {
                 "too few",
                 () -> cluster.via("c").stat(byStopped.get(true).getFirst().key()));
 
-        cluster.service("d").rebuild().join();
+        cluster.service("d").rebuild(Instant.MIN).join();
         cluster.awaitRepaired();
         assertAllThere();
     }
@@ -366,7 +372,11 @@ class AbsenceTest {
         }
 
         cluster.awaitStoppage("a", MAJORITY_LOST, cluster.holders, List.of());
-        assertThat(cluster.service("a").rebuild().join().orElseThrow().sources())
+        assertThat(cluster.service("a")
+                        .rebuild(Instant.MIN)
+                        .join()
+                        .orElseThrow()
+                        .sources())
                 .isEmpty();
         objects.clear();
         assertAllThere();

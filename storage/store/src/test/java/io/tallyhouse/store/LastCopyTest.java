@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -73,7 +74,7 @@ class LastCopyTest extends ThreeNodeTest {
         cluster.wipe("b");
         List.of("b", "c").forEach(node -> cluster.restartWith(node, StoreSettings.REQUEST_TIMEOUT, 1_000));
         cluster.awaitStoppage("c", Cause.MEMBERS_SILENT, List.of("a"), List.of());
-        assertThat(cluster.service(CLIENT).rebuild().join()).isPresent();
+        assertThat(cluster.service(CLIENT).rebuild(Instant.MIN).join()).isPresent();
         cluster.awaitCaughtUp("b");
         cluster.restart("b");
         StoreCluster.eventually(
@@ -137,8 +138,8 @@ class LastCopyTest extends ThreeNodeTest {
 
     private void rebuildOn(String... nodes) {
         List.of(nodes).forEach(node -> cluster.restartWith(node, StoreSettings.REQUEST_TIMEOUT, 1_000));
-        StoreCluster.eventually(
-                () -> assertThat(cluster.service(CLIENT).rebuild().join()).isPresent());
+        StoreCluster.eventually(() ->
+                assertThat(cluster.service(CLIENT).rebuild(Instant.MIN).join()).isPresent());
         List.of(nodes).forEach(cluster::awaitCaughtUp);
     }
 

@@ -24,6 +24,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -161,7 +162,7 @@ class StoreRecoveryTest extends ThreeNodeTest {
         down.forEach(cluster::start);
         if (down.size() > 1) {
             cluster.awaitStoppage("c", MAJORITY_LOST, List.of("c"), List.of("a", "b"));
-            cluster.service("c").rebuild().join();
+            cluster.service("c").rebuild(Instant.MIN).join();
         }
         cluster.awaitRepaired();
 

@@ -13,6 +13,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -180,13 +181,13 @@ class TwoFaultsTest {
     private static void rebuild(StoreCluster cluster, Case each, List<StoredObject> objects) throws IOException {
         cluster.restartWith(CLIENT, StoreSettings.REQUEST_TIMEOUT, 60_000);
         if (each.a() == Fault.DEAD && each.b() == Fault.DEAD) {
-            assertThat(cluster.service(CLIENT).rebuild())
+            assertThat(cluster.service(CLIENT).rebuild(Instant.MIN))
                     .failsWithin(Duration.ofMinutes(1))
                     .withThrowableThat()
                     .withMessageContaining("a majority of a, b, c");
             return;
         }
-        assertThat(cluster.service(CLIENT).rebuild().join()).isPresent();
+        assertThat(cluster.service(CLIENT).rebuild(Instant.MIN).join()).isPresent();
         if (each.third() == Third.EVERYTHING || each.a() == Fault.INTACT || each.a() == Fault.REBOOTED) {
             assertServes(cluster, objects);
         } else {

@@ -9,6 +9,7 @@ import io.tallyhouse.runtime.DiskMark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,8 @@ class WrongDisksTest extends ThreeNodeTest {
 
         assertThat(servesInTheEnd("a")).as(SERVING).isFalse();
         cluster.awaitStoppage("a", Stoppage.Cause.MAJORITY_LOST, cluster.holders, List.of());
-        eventually(() -> assertThat(cluster.service("a").rebuild().join()).isPresent());
+        eventually(() ->
+                assertThat(cluster.service("a").rebuild(Instant.MIN).join()).isPresent());
         cluster.holders.forEach(cluster::awaitCaughtUp);
         assertThat(cluster.via("a").list("", "", 100)).isEmpty();
     }

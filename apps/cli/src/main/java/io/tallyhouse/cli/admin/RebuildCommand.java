@@ -65,8 +65,18 @@ public final class RebuildCommand extends ClientCommand {
                 out.println("Nothing has changed. If no newer disk can be put back, run this again with --confirm.");
                 return ExitCodes.FAILED;
             }
-            admin.rebuild(plan);
-            out.println("Rebuilt. Once `tallyhouse status` finds all well, run `tallyhouse check` to find lost files.");
+            List<String> rebuilt = Lists.transform(admin.rebuild(plan), PartRebuild::part);
+            List<String> serving = plan.stream()
+                    .map(PartRebuild::part)
+                    .filter(part -> !rebuilt.contains(part))
+                    .toList();
+            if (!serving.isEmpty()) {
+                out.println("Serving again already, and left alone: %s.".formatted(PartNames.together(serving)));
+            }
+            if (!rebuilt.isEmpty()) {
+                out.print("Rebuilt %s. ".formatted(PartNames.together(rebuilt)));
+            }
+            out.println("Once `tallyhouse status` finds all well, run `tallyhouse check` to find lost files.");
             return 0;
         }
     }

@@ -26,10 +26,10 @@ record GroupRebuilder(int group, List<String> nodes, Transport transport) {
         return hear().thenApply(this::planFrom);
     }
 
-    CompletableFuture<Optional<RebuildPlan>> rebuild() {
+    CompletableFuture<Optional<RebuildPlan>> rebuild(Instant accepted) {
         Probe order = Probe.newBuilder().setGroup(group).setRebuild(true).build();
         return hear().thenCompose(heard -> {
-            Optional<RebuildPlan> plan = planFrom(heard);
+            Optional<RebuildPlan> plan = planFrom(heard).map(found -> found.noOlderThan(accepted));
             return plan.isEmpty()
                     ? completedFuture(plan)
                     : transport

@@ -16,6 +16,7 @@ import io.tallyhouse.replication.wire.Members;
 import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.wire.Standing;
 import io.tallyhouse.transport.Transport;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,8 +106,8 @@ public final class ReplicaControl implements Replicas {
     }
 
     @Override
-    public CompletableFuture<Optional<RebuildPlan>> rebuild(int group) {
-        return new GroupRebuilder(group, router.nodes(group), transport).rebuild();
+    public CompletableFuture<Optional<RebuildPlan>> rebuild(int group, Instant accepted) {
+        return new GroupRebuilder(group, router.nodes(group), transport).rebuild(accepted);
     }
 
     public void close() {

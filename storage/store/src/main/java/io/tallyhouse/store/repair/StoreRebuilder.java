@@ -14,6 +14,7 @@ import io.tallyhouse.store.format.Rebuild;
 import io.tallyhouse.store.format.Report;
 import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
+import io.tallyhouse.store.format.Standing;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Map;
@@ -30,10 +31,18 @@ public record StoreRebuilder(Coordinator coordinator) {
         return planFrom(survey());
     }
 
+    public boolean serves() {
+        Map<String, Report> current = Maps.filterValues(survey(), report -> report.getStanding() == Standing.CURRENT);
+        Placement placement = coordinator.placement();
+        return placement.nodes().stream()
+                .flatMap(node -> placement.holderSetsOf(node).stream())
+                .allMatch(holders -> holders.isQuorum(current::containsKey));
+    }
+
     /** Returns once every node that answered has taken the order. They then catch up as after any restart. */
-    public Optional<RebuildPlan> rebuild() {
+    public Optional<RebuildPlan> rebuild(Instant accepted) {
         Map<String, Report> reports = survey();
-        Optional<RebuildPlan> plan = planFrom(reports);
+        Optional<RebuildPlan> plan = planFrom(reports).map(found -> found.noOlderThan(accepted));
         plan.ifPresent(chosen -> {
             Request order = Request.newBuilder()
                     .setRebuild(Rebuild.newBuilder()

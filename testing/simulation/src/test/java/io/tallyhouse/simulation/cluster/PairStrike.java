@@ -7,6 +7,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.simulation.world.Chance;
 import io.tallyhouse.simulation.world.World;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -161,7 +162,7 @@ public final class PairStrike {
                                 .filter(fate -> fate.losesData() || fate == Fate.DEAD)
                                 .count()
                         > 1);
-        while (!succeeds(() -> world.await(third.ask(node -> node.replicas().rebuild(1), VERDICT))
+        while (!succeeds(() -> world.await(third.ask(node -> node.replicas().rebuild(1, Instant.MIN), VERDICT))
                 .orElseThrow(() -> Failure.UNAVAILABLE.because("not stopped for long enough")))) {
             world.sleep(chance.nanos(100, 1_000));
         }
