@@ -1176,6 +1176,7 @@ paths:
                 time-zone: {type: string, description: A name such as Europe/Berlin. The default is UTC.}
                 namespace: {type: string, description: Where tables named without one are looked for}
                 describe-only: {type: boolean, description: Give the result's columns and run nothing}
+                transaction: {type: string, description: 'Makes the statement part of a transaction: `new`, or the token in the result of its last statement'}
                 timeout-ms: {type: integer, minimum: 1, description: The query fails with 410 unless it has finished or begun to commit this long after its submission}
       responses:
         '200':
@@ -1660,6 +1661,7 @@ components:
             pages: {type: integer}
             bytes: {type: integer}
             rows-changed: {type: integer, description: Absent if the statement only reads}
+            transaction: {type: string, description: The token to send with the transaction's next statement}
             files-read: {type: integer}
             bytes-read: {type: integer}
         error:

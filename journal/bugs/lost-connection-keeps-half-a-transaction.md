@@ -7,6 +7,6 @@
 **Cause.** The port accepted `BEGIN`, since drivers send it unasked, but committed each write at once. It made a later `ROLLBACK` an error.
 A client that is gone cannot be given that error.
 
-**Fix.** A change of rows that cannot be undone is refused inside a transaction.
+**Fix.** At first, a change of rows was refused inside a transaction. Now it is [held back until `COMMIT`](../design/transactions.md), and what cannot be held back is refused once rows have been changed.
 
 **Test.** `PostgresPortIT#aLostConnectionUndoesItsTransaction`.

@@ -20,7 +20,9 @@ so a state machine on the event loop would have bought nothing.
 
 ## Transactions
 
-psycopg and SQLAlchemy send `BEGIN` unasked, and the engine cannot yet hold a write back. These options were weighed, and only the last was built.
+[Real transactions](transactions.md) have since replaced this for changes of rows.
+
+psycopg and SQLAlchemy send `BEGIN` unasked, and the engine could not yet hold a write back. These options were weighed, and only the last was built.
 
 | option | outcome |
 |---|---|
@@ -31,7 +33,7 @@ psycopg and SQLAlchemy send `BEGIN` unasked, and the engine cannot yet hold a wr
 
 A rollback hides in four places: `ROLLBACK`, `ROLLBACK TO`, a `COMMIT` after an error, and an error halfway through a script or pipeline.
 A conflict after a write is not given the code 40001, since clients answer that by running the whole transaction again.
-A lost connection cannot be told anything, and remains a known issue.
+A lost connection cannot be told anything.
 
 ## What the clients needed
 

@@ -97,14 +97,14 @@ def test_psycopg_reads_through_a_cursor_and_is_told_what_went_wrong(url: str) ->
             connection.rollback()
 
         connection.execute("CREATE TABLE t (n INTEGER)")
-        with pytest.raises(psycopg.errors.FeatureNotSupported):
-            connection.cursor().executemany("INSERT INTO t VALUES (%s)", [[1], [2]])
+        connection.cursor().executemany("INSERT INTO t VALUES (%s)", [[1], [2]])
         with pytest.raises(psycopg.errors.InvalidTransactionState, match=r"1 write\(s\) stay"):
             connection.rollback()
+        assert connection.execute("FROM t").fetchall() == []
 
 
 def test_pandas_writes_and_reads_a_table_that_sqlalchemy_reflects(url: str) -> None:
-    engine = sa.create_engine(url.replace("postgresql:", "postgresql+psycopg:"), isolation_level="AUTOCOMMIT")
+    engine = sa.create_engine(url.replace("postgresql:", "postgresql+psycopg:"))
     frame = pd.DataFrame(
         {"id": [1, 2], "name": ["it's", None], "score": [0.5, None], "seen": pd.to_datetime(["2027-01-05 12:00", None])}
     )

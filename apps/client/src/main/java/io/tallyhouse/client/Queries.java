@@ -25,22 +25,33 @@ public final class Queries {
     private final RoutePath route;
     private final String namespace;
     private final String timeZone;
+    private final String transaction;
 
-    Queries(Rest rest, RoutePath route, String namespace, String timeZone) {
+    Queries(Rest rest, RoutePath route) {
+        this(rest, route, "", "", "");
+    }
+
+    private Queries(Rest rest, RoutePath route, String namespace, String timeZone, String transaction) {
         this.rest = rest;
         this.route = route;
         this.namespace = namespace;
         this.timeZone = timeZone;
+        this.transaction = transaction;
     }
 
     /** Makes statements look here for the tables that they name without a namespace. */
     public Queries in(String defaultNamespace) {
-        return new Queries(rest, route, defaultNamespace, timeZone);
+        return new Queries(rest, route, defaultNamespace, timeZone, transaction);
     }
 
     /** Makes statements work in this time zone instead of UTC. It also lets them be SET or USE; see {@link #after}. */
     public Queries inTimeZone(String zone) {
-        return new Queries(rest, route, namespace, zone);
+        return new Queries(rest, route, namespace, zone, transaction);
+    }
+
+    /** Makes a statement part of the transaction whose last result had this token. The token {@code new} begins one. */
+    public Queries inTransaction(String token) {
+        return new Queries(rest, route, namespace, timeZone, token);
     }
 
     /** Waits for a SET, RESET or USE, and returns a handle with its settings. Any other statement leaves them as they are. */
@@ -50,7 +61,7 @@ public final class Queries {
         }
         JsonNode settings = query.rows().rows().findFirst().orElseThrow();
         return new Queries(
-                rest, route, settings.required(0).asText(), settings.required(1).asText());
+                rest, route, settings.required(0).asText(), settings.required(1).asText(), transaction);
     }
 
     public static boolean changesSettings(String sql) {
@@ -104,6 +115,9 @@ public final class Queries {
         }
         if (!timeZone.isEmpty()) {
             body.put("time-zone", timeZone);
+        }
+        if (!transaction.isEmpty()) {
+            body.put("transaction", transaction);
         }
         RoutePath waiting = wait.isZero() ? route : route.with("wait-ms", wait.toMillis());
         return new Query(rest, route, rest.allowing(wait).send("POST", waiting, body, Resend.WITH_KEY));

@@ -26,10 +26,19 @@ public record QueryStatus(
         @Nullable Long endedAtMs,
         @Nullable Result result,
         @Nullable Problem error) {
-    /** @param rowsChanged null if the statement only reads */
+    /**
+     * @param rowsChanged null if the statement only reads
+     * @param transaction see {@link Queries#inTransaction}
+     */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Result(
-            long rows, int pages, long bytes, @Nullable Long rowsChanged, long filesRead, long bytesRead) {}
+            long rows,
+            int pages,
+            long bytes,
+            @Nullable Long rowsChanged,
+            long filesRead,
+            long bytesRead,
+            @Nullable String transaction) {}
 
     public record Problem(String message, String type, int code) {}
 

@@ -48,7 +48,7 @@ public final class Tenant {
     }
 
     public Queries queries() {
-        return new Queries(rest, prefix().to("queries"), "", "");
+        return new Queries(rest, prefix().to("queries"));
     }
 
     public void createNamespace(Namespace namespace) {

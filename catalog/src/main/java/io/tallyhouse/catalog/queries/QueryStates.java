@@ -49,7 +49,7 @@ public final class QueryStates {
             erased.getProblemBuilder().setMessage("the error's text has expired");
         }
         if (query.hasResult()) {
-            erased.getResultBuilder().clearInlinePage();
+            erased.getResultBuilder().clearInlinePage().clearTransaction();
         }
         return erased;
     }

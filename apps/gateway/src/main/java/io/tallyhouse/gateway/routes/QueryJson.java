@@ -44,6 +44,10 @@ final class QueryJson {
         if (query.hasResult()) {
             putResult(query.getResult(), json.putObject("result"));
         }
+        if (withText && !query.getResult().getTransaction().isEmpty()) {
+            json.withObjectProperty("result")
+                    .put("transaction", query.getResult().getTransaction());
+        }
         if (query.hasProblem()) {
             Failure failure = Failure.valueOf(query.getProblem().getFailure());
             json.putObject("error")

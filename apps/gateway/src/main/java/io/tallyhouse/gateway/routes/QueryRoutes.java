@@ -52,6 +52,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     private static final String ONE = "/{query-id}";
     private static final Pattern UUID_FORM = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
     private static final int MAX_SQL_BYTES = 256 << 10;
+    private static final int MAX_TRANSACTION_CHARS = 128 << 10;
     private static final int MAX_NAMESPACE_CHARS = 1024;
     private static final long MAX_WAIT_MS = 30_000;
     private static final Duration STOP_CHECK = Duration.ofMillis(200);
@@ -71,7 +72,8 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
 
     private Response submit(Request request) {
         Fields body = new Fields(request.json())
-                .allowing(Set.of("sql", "parameters", "namespace", "time-zone", "describe-only", "timeout-ms"));
+                .allowing(Set.of(
+                        "sql", "parameters", "namespace", "time-zone", "describe-only", "timeout-ms", "transaction"));
         Job job = job(body);
         var _ = waitMs(request);
         TenantAccount tenant = request.tenant();
@@ -120,6 +122,10 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
             throw Failure.TOO_LARGE.because(
                     "a namespace or time zone has at most %d characters".formatted(MAX_NAMESPACE_CHARS));
         }
+        String transaction = body.optionalText("transaction").orElse("");
+        if (transaction.length() > MAX_TRANSACTION_CHARS) {
+            throw Failure.TOO_LARGE.because("the transaction has used too many tables with long names");
+        }
         if (body.has("parameters")) {
             sql = queries.withParameters(sql, body.list("parameters", _ -> true, "values"), MAX_SQL_BYTES);
             requireShort(sql);
@@ -128,6 +134,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                 .setSql(sql)
                 .setNamespace(namespace)
                 .setTimeZone(timeZone)
+                .setTransaction(transaction)
                 .setDescribeOnly(body.flag("describe-only"))
                 .build();
     }

@@ -4,6 +4,7 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.postgres.wire.BackendWriter;
 import io.tallyhouse.postgres.wire.SqlState;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
+import io.tallyhouse.query.engine.transaction.TransactionHandle;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
@@ -27,8 +28,8 @@ record PgSession(
         LongFunction<PortMemory.Reservation> reserve = bytes -> memory.reserve(tenant, bytes);
         SessionObjects<Portal> portals = new SessionObjects<>(
                 "cursor", SqlState.INVALID_CURSOR_NAME, SqlState.DUPLICATE_CURSOR, reserve, Portal::close);
-        TransactionBlock transaction =
-                new TransactionBlock(settings, out, () -> portals.closeAll(portal -> !portal.isHeld));
+        TransactionBlock transaction = new TransactionBlock(
+                new TransactionHandle(tenant), settings, out, () -> portals.closeAll(portal -> !portal.isHeld));
         return new PgSession(
                 settings,
                 transaction,
@@ -53,7 +54,8 @@ record PgSession(
             portal.product = Optional.of(
                     switch (statement.kind()) {
                         case EMPTY -> new Portal.Done("");
-                        case QUERY -> new Portal.Rows(workers.query(statement.sql(), portal.parameters));
+                        case QUERY ->
+                            new Portal.Rows(workers.query(statement.sql(), portal.prepared.types(), portal.parameters));
                         case WRITE -> new Portal.Done(statement.tag(workers.write(statement, portal.parameters)));
                         case SESSION -> new SessionStatements(this, SqlTokens.of(statement.sql())).run(portal);
                     });
@@ -63,6 +65,11 @@ record PgSession(
 
     @Override
     public void close() {
+        transaction.abandon();
+        closeObjects();
+    }
+
+    void closeObjects() {
         portals.closeAll(_ -> true);
         statements.closeAll(_ -> true);
     }

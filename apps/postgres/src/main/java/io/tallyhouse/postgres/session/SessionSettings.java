@@ -29,6 +29,9 @@ final class SessionSettings {
     static final String DEFAULT_READ_ONLY = "default_" + READ_ONLY;
     static final String ISOLATION = "transaction_isolation";
 
+    /** A client that asks for a weaker level gets the only one there is, as the standard allows. */
+    private static final String ISOLATION_LEVELS = "read\\s+(un)?committed|repeatable\\s+read";
+
     private static final String TIMEOUT = "statement_timeout";
     private static final int MAX_VALUE_CHARS = 1024;
     private static final Pattern TIME_SPAN = Pattern.compile("(\\d{1,10}) *(|ms|s|min|h|d)");
@@ -56,8 +59,8 @@ final class SessionSettings {
                     fixed("standard_conforming_strings", "on", true, "on|true"),
                     fixed("bytea_output", "hex", false, "hex"),
                     fixed("max_identifier_length", "63", false, "63"),
-                    fixed(ISOLATION, "read committed", false, "read\\s+(un)?committed"),
-                    fixed("default_" + ISOLATION, "read committed", false, "read\\s+(un)?committed")),
+                    fixed(ISOLATION, "repeatable read", false, ISOLATION_LEVELS),
+                    fixed("default_" + ISOLATION, "repeatable read", false, ISOLATION_LEVELS)),
             known -> Ascii.toLowerCase(known.name()));
 
     private final Map<String, String> initial = new HashMap<>();

@@ -51,7 +51,7 @@ record SessionStatements(PgSession session, SqlTokens tokens) {
             }
             case "COMMIT", "END" -> {
                 tokens.expectEnd();
-                return transaction.commit() ? "COMMIT" : "ROLLBACK";
+                return transaction.commit(session.workers()::commit) ? "COMMIT" : "ROLLBACK";
             }
             case "SAVEPOINT" -> transaction.savepoint(lastName());
             case "RELEASE" -> transaction.release(savepoint());
@@ -175,7 +175,7 @@ record SessionStatements(PgSession session, SqlTokens tokens) {
     private String discard() {
         tokens.expect("ALL");
         tokens.expectEnd();
-        session.close();
+        session.closeObjects();
         session.settings().resetAll();
         return "DISCARD ALL";
     }

@@ -1,32 +1,39 @@
 package io.tallyhouse.postgres.session;
 
 import com.google.common.collect.Lists;
+import io.tallyhouse.client.QueryStatus;
 import io.tallyhouse.postgres.wire.BackendWriter;
 import io.tallyhouse.postgres.wire.SqlState;
 import io.tallyhouse.postgres.wire.SqlStateException;
+import io.tallyhouse.query.engine.transaction.TransactionHandle;
+import io.tallyhouse.query.engine.transaction.WrittenTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * What lies between BEGIN and its end. Each write commits by itself, so this counts them, and any attempt to undo one is
- * an error. See journal/design/postgres-port.md.
+ * What lies between BEGIN and its end. Changes of rows wait for COMMIT. Any other write commits at once, so this counts
+ * those, and an attempt to undo one is an error. See journal/design/transactions.md.
  */
 final class TransactionBlock {
-    private record Mark(String name, int writes, SessionSettings.Saved settings) {}
+    private record Mark(
+            String name, int committedWrites, Optional<WrittenTable> heldWrites, SessionSettings.Saved settings) {}
 
     private static final int MAX_SAVEPOINTS = 64;
 
+    private final TransactionHandle handle;
     private final SessionSettings settings;
     private final BackendWriter out;
     private final Runnable onEnd;
     /** The block's start, and then its savepoints. It is empty outside a block. */
     private final List<Mark> marks = new ArrayList<>();
-    /** Outside a block, those of one script or pipeline, which PostgreSQL would undo together too. */
-    private int writes;
+    /** They cannot be undone. Outside a block, they are those of one script or pipeline, which PostgreSQL would undo together too. */
+    private int committedWrites;
 
     private boolean hasFailed;
 
-    TransactionBlock(SessionSettings settings, BackendWriter out, Runnable onEnd) {
+    TransactionBlock(TransactionHandle handle, SessionSettings settings, BackendWriter out, Runnable onEnd) {
+        this.handle = handle;
         this.settings = settings;
         this.out = out;
         this.onEnd = onEnd;
@@ -34,6 +41,21 @@ final class TransactionBlock {
 
     boolean isOpen() {
         return !marks.isEmpty();
+    }
+
+    /** What a statement is sent with; empty outside a block. */
+    String token() {
+        return isOpen() ? handle.token() : "";
+    }
+
+    /** Takes in what a statement that was sent with the token has read and written. */
+    void advance(QueryStatus.Result result) {
+        Optional.ofNullable(result.transaction()).ifPresent(handle::advanceTo);
+    }
+
+    /** Whether rows have been changed, and wait for COMMIT. */
+    boolean holdsWrites() {
+        return handle.writes().isPresent();
     }
 
     /** Call it when the client's script or pipeline has ended. It returns the status to send. */
@@ -46,15 +68,28 @@ final class TransactionBlock {
 
     void begin() {
         if (!isOpen()) {
-            marks.add(new Mark("", 0, settings.save()));
+            marks.add(new Mark("", 0, Optional.empty(), settings.save()));
         }
     }
 
-    /** False if the block had failed, which makes this a rollback. */
-    boolean commit() {
+    /**
+     * False if the block had failed, which makes this a rollback. The block ends even if this fails.
+     *
+     * @param land commits the writes that are held
+     */
+    boolean commit(Runnable land) {
         if (hasFailed) {
             rollBack();
             return false;
+        }
+        try {
+            if (holdsWrites()) {
+                land.run();
+            }
+        } catch (RuntimeException problem) {
+            SqlStateException error = failedWith(SqlStateException.of(problem));
+            abandon();
+            throw error;
         }
         end();
         return true;
@@ -62,10 +97,15 @@ final class TransactionBlock {
 
     /** The block ends even if this fails. */
     void rollBack() {
-        int committed = writes;
+        int committed = committedWrites;
+        abandon();
+        requireNoneToUndo(committed);
+    }
+
+    /** Ends the block, and undoes all that can be undone. */
+    void abandon() {
         marks.stream().findFirst().ifPresent(start -> settings.restore(start.settings()));
         end();
-        requireNoneToUndo(committed);
     }
 
     void savepoint(String name) {
@@ -74,7 +114,7 @@ final class TransactionBlock {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.because(
                     "a transaction has at most %d savepoints".formatted(MAX_SAVEPOINTS));
         }
-        marks.add(new Mark(name, writes, settings.save()));
+        marks.add(new Mark(name, committedWrites, handle.writes(), settings.save()));
     }
 
     void release(String savepoint) {
@@ -83,26 +123,28 @@ final class TransactionBlock {
 
     void rollBackTo(String savepoint) {
         marks.subList(indexOf(savepoint) + 1, marks.size()).clear();
-        requireNoneToUndo(writes - marks.getLast().writes());
+        requireNoneToUndo(committedWrites - marks.getLast().committedWrites());
+        handle.rollBackTo(marks.getLast().heldWrites());
         settings.restore(marks.getLast().settings());
         hasFailed = false;
     }
 
-    /** A write has landed, or may have. */
+    /** A write has landed, or may have. The block's snapshots would not show it, so later statements take new ones. */
     void wrote() {
-        if (writes++ == 0 && isOpen()) {
-            out.warning("this write is committed already, as each later one will be; ROLLBACK cannot undo them");
+        handle.reset();
+        if (committedWrites++ == 0 && isOpen()) {
+            out.warning("this statement is committed already, and ROLLBACK cannot undo it");
         }
     }
 
     /** Notes an error, and returns it as the client is to see it. Code 40001 would make it run the whole block again. */
     SqlStateException failedWith(SqlStateException error) {
         hasFailed = isOpen();
-        return writes == 0 || error.state() == SqlState.INVALID_TRANSACTION_STATE
+        return committedWrites == 0 || error.state() == SqlState.INVALID_TRANSACTION_STATE
                 ? error
                 : (error.state() == SqlState.SERIALIZATION_FAILURE ? SqlState.INVALID_TRANSACTION_STATE : error.state())
                         .because("%s (%d write(s) of this transaction are not undone)"
-                                .formatted(error.getMessage(), writes));
+                                .formatted(error.getMessage(), committedWrites));
     }
 
     void requireUsable() {
@@ -119,7 +161,8 @@ final class TransactionBlock {
 
     private void end() {
         marks.clear();
-        writes = 0;
+        handle.reset();
+        committedWrites = 0;
         hasFailed = false;
         settings.endTransaction();
         onEnd.run();
@@ -136,7 +179,7 @@ final class TransactionBlock {
     private static void requireNoneToUndo(int writes) {
         if (writes > 0) {
             throw SqlState.INVALID_TRANSACTION_STATE.because(
-                    "cannot roll back: each statement commits by itself, so %d write(s) stay".formatted(writes));
+                    "only changes of rows after BEGIN can be rolled back, so %d write(s) stay".formatted(writes));
         }
     }
 }

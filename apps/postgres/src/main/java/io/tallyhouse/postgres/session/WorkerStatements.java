@@ -27,8 +27,24 @@ record WorkerStatements(
         BooleanSupplier isCancelled) {
     private static final Duration CANCEL_CHECK = Duration.ofMillis(250);
 
-    RowCursor query(String sql, List<?> parameters) {
-        return rows(queries().submit(sql, parameters));
+    /**
+     * A null that the client declared as text is text where that fits, or else {@code SELECT ?} would change its type from run to run.
+     * Elsewhere it stands for a date or a number, as any other text can.
+     */
+    RowCursor query(String sql, List<PgType> types, List<?> parameters) {
+        List<?> typed = ParameterValues.withTextNulls(types, parameters);
+        try {
+            return query(sql, typed);
+        } catch (RequestException refused) {
+            if (refused.failure() != Failure.INVALID || typed.equals(parameters)) {
+                throw refused;
+            }
+            return query(sql, parameters);
+        }
+    }
+
+    private RowCursor query(String sql, List<?> parameters) {
+        return rows(queries().inTransaction(transaction.token()).submit(sql, parameters));
     }
 
     /** Returns how many rows it changed. */
@@ -38,13 +54,15 @@ record WorkerStatements(
                     "cannot run %s in a read-only transaction".formatted(statement.verb()));
         }
         if (transaction.isOpen() && (statement.changesRows() || statement.verb().equals("TRUNCATE"))) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.because(
-                    "%s cannot be undone, so it is refused inside a transaction; turn autocommit on"
+            return rowsChanged(queries().inTransaction(transaction.token()).submit(statement.sql(), parameters));
+        }
+        if (transaction.holdsWrites()) {
+            throw SqlState.ACTIVE_SQL_TRANSACTION.because(
+                    "%s cannot be undone, so it is refused in a transaction that has changed rows; commit first"
                             .formatted(statement.verb()));
         }
         try {
-            long rows = Objects.requireNonNullElse(
-                    await(queries().submit(statement.sql(), parameters)).rowsChanged(), 0L);
+            long rows = rowsChanged(queries().submit(statement.sql(), parameters));
             if (rows > 0 || !statement.changesRows()) {
                 transaction.wrote();
             }
@@ -55,6 +73,11 @@ record WorkerStatements(
             }
             throw failed;
         }
+    }
+
+    /** Lands the transaction's writes as one commit. As a query, that happens once even if its worker dies. */
+    void commit() {
+        await(queries().inTransaction(transaction.token()).submit("COMMIT"));
     }
 
     /** A null for text would make {@code SELECT $1} a number. Empty text does not, but a LIMIT refuses it. */
@@ -79,14 +102,20 @@ record WorkerStatements(
     }
 
     private List<PgColumn> columns(String sql, List<?> parameters) {
-        RowCursor none = rows(queries().describe(sql, parameters));
+        RowCursor none = rows(queries().inTransaction(transaction.token()).describe(sql, parameters));
         none.close();
         return none.columns();
     }
 
     private RowCursor rows(Query query) {
-        await(query);
+        transaction.advance(await(query));
         return new ResultCursor(tenant, query, memory);
+    }
+
+    private long rowsChanged(Query write) {
+        QueryStatus.Result result = await(write);
+        transaction.advance(result);
+        return Objects.requireNonNullElse(result.rowsChanged(), 0L);
     }
 
     private Queries queries() {

@@ -8,6 +8,7 @@ import io.tallyhouse.postgres.wire.FrontendParser;
 import io.tallyhouse.postgres.wire.SqlState;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,17 @@ public final class ParameterValues {
         return isUntyped(type)
                 ? NullNode.getInstance()
                 : typed(type.scalar().sqlName + (type.isArray() ? "[]" : ""), NullNode.getInstance());
+    }
+
+    /** Gives a type to each null that was declared as {@code varchar}. A type that is left open is {@code text}. */
+    public static List<?> withTextNulls(List<PgType> types, List<?> values) {
+        List<Object> typed = new ArrayList<>(values);
+        for (int index = 0; index < types.size(); index++) {
+            if (types.get(index).scalar() == PgScalar.VARCHAR && values.get(index) instanceof NullNode none) {
+                typed.set(index, typed(PgScalar.VARCHAR.sqlName, none));
+            }
+        }
+        return typed;
     }
 
     private static Object ofText(PgScalar type, String text) {

@@ -15,7 +15,7 @@ import org.apache.iceberg.types.Type;
 import org.jspecify.annotations.Nullable;
 
 /** A file's column statistics, between Iceberg's six maps and the catalog's one list. */
-final class FileMetrics {
+public final class FileMetrics {
     /** Leaving a bound out is always safe, and keeps an entry small. This much holds a whole file path. */
     private static final int MAX_BOUND_BYTES = 1100;
 
@@ -25,7 +25,7 @@ final class FileMetrics {
     private FileMetrics() {}
 
     /** Those of the given columns that the file says anything about. */
-    static List<ColumnMetrics> of(ContentFile<?> file, Map<Integer, Type> columns) {
+    public static List<ColumnMetrics> of(ContentFile<?> file, Map<Integer, Type> columns) {
         List<ColumnMetrics> all = new ArrayList<>(columns.size());
         columns.forEach((fieldId, type) -> {
             ColumnMetrics.Builder column = ColumnMetrics.newBuilder();

@@ -4,10 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.statement.TargetBinding;
+import io.tallyhouse.query.engine.transaction.TransactionToken;
 import java.util.Map;
 
 /** The stored form of a {@link Checkpoint}. */
-final class Checkpoints {
+public final class Checkpoints {
     private static final int FORMAT_VERSION = 1;
 
     private Checkpoints() {}
@@ -17,6 +18,16 @@ final class Checkpoints {
                 .setFormatVersion(FORMAT_VERSION)
                 .putAllSources(sources)
                 .setTargetUuid(target.uuid());
+    }
+
+    /** The checkpoint without the pins that its statement has handed to a transaction. */
+    public static ByteString withoutPinsOf(String transaction, ByteString saved) {
+        if (transaction.isEmpty()) {
+            return saved;
+        }
+        Checkpoint.Builder own = parse(saved).toBuilder();
+        TransactionToken.parse(transaction).getPinsMap().keySet().forEach(own::removeSources);
+        return own.build().toByteString();
     }
 
     static Checkpoint parse(ByteString saved) {

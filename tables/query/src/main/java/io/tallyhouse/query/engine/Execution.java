@@ -14,6 +14,7 @@ import io.tallyhouse.query.engine.statement.StatementContext;
 import io.tallyhouse.query.engine.statement.StatementPlan;
 import io.tallyhouse.query.engine.statement.Statements;
 import io.tallyhouse.query.engine.statement.TargetBinding;
+import io.tallyhouse.query.engine.transaction.SqlTransaction;
 import io.tallyhouse.query.engine.write.StatementCommits;
 import java.time.Duration;
 import java.util.Map;
@@ -64,7 +65,9 @@ final class Execution {
             try {
                 return roundOrItsCause(sandboxes);
             } catch (RequestException failure) {
+                // Only its client can run a transaction again, since it may have acted on what it read.
                 if (!failure.equals(conflict)
+                        || !statement.transaction().isEmpty()
                         || (round >= MIN_ROUNDS && trying.elapsed().compareTo(MIN_PERSISTENCE) > 0)) {
                     throw failure;
                 }
@@ -102,16 +105,20 @@ final class Execution {
         if (saved.hasChange()) {
             return count(send(saved.getChange()), sandbox, scans);
         }
-        try (Sources sources = new Sources(tenant, saved.getSourcesMap(), this::save);
+        SqlTransaction transaction = new SqlTransaction(statement.transaction());
+        try (Sources sources = new Sources(tenant, transaction, saved.getSourcesMap(), this::save);
                 Ticker _ = new Ticker(FIRST_RENEWAL, RENEWAL_INTERVAL, sources::renew)) {
             StatementContext session = new StatementContext(statement, tenant, sandbox, scans, sources, target);
             try {
-                return switch (StatementCommits.checked(() -> Statements.plan(session))) {
+                StatementOutcome outcome = switch (StatementCommits.checked(() -> Statements.plan(session))) {
                     case StatementPlan.Query query ->
                         new StatementOutcome(true, answer(query, sandbox), scans.filesRead(), scans.bytesRead());
                     case StatementPlan.Write _ when statement.describeOnly() -> new StatementOutcome(false, 0, 0, 0);
                     case StatementPlan.Write write -> count(land(write), sandbox, scans);
                 };
+                return statement.describeOnly()
+                        ? outcome
+                        : outcome.continuing(transaction.next(sources.lasting(), scans));
             } catch (RequestException failure) {
                 if (failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN) {
                     sources.renewInBackground();
@@ -154,7 +161,7 @@ final class Execution {
                 throw conflict;
             }
             if (change.getMethod().isEmpty()) {
-                return 0;
+                return change.getRows();
             }
             last = change;
             Checkpoint next = Checkpoints.of(saved.getSourcesMap(), target)

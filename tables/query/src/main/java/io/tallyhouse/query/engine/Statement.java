@@ -11,6 +11,7 @@ import java.util.UUID;
  * @param timeZone empty if the sender keeps no session, which means UTC
  * @param readOnly whether to refuse a statement that would change anything
  * @param describeOnly whether to give a query's columns with no rows, and for any other statement nothing
+ * @param transaction the token of the transaction that it is part of, or empty if it commits by itself
  */
 public record Statement(
         UUID id,
@@ -19,4 +20,5 @@ public record Statement(
         String namespace,
         String timeZone,
         boolean readOnly,
-        boolean describeOnly) {}
+        boolean describeOnly,
+        String transaction) {}

@@ -7,13 +7,13 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /** Repeats a step on a thread of its own, through failures. No step runs once it has been closed. */
-final class Ticker implements AutoCloseable {
+public final class Ticker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
 
     private final Thread thread;
     private volatile boolean closed;
 
-    Ticker(Duration first, Duration interval, Runnable step) {
+    public Ticker(Duration first, Duration interval, Runnable step) {
         thread = Thread.ofVirtual().name("sql-ticker").start(() -> {
             for (Duration pause = first; sleep(pause); pause = interval) {
                 try {

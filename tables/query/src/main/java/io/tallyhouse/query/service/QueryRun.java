@@ -231,7 +231,8 @@ final class QueryRun {
                 job.getNamespace(),
                 job.getTimeZone(),
                 !QuerySubmitters.clientOf(query).role().includes(TenantRole.WRITE),
-                job.getDescribeOnly());
+                job.getDescribeOnly(),
+                job.getTransaction());
         try {
             StatementOutcome outcome =
                     workshop.engine().run(workshop.submitters().actingFor(query), statement, new Try(pages));
@@ -255,7 +256,9 @@ final class QueryRun {
     }
 
     private static Result result(StatementOutcome outcome, Result.Builder pages) {
-        Result.Builder result = pages.setFilesRead(outcome.filesRead()).setBytesRead(outcome.bytesRead());
+        Result.Builder result = pages.setFilesRead(outcome.filesRead())
+                .setBytesRead(outcome.bytesRead())
+                .setTransaction(outcome.transaction());
         if (!outcome.isQuery()) {
             result.setRowsChanged(outcome.rows());
         }

@@ -5,6 +5,7 @@ import io.tallyhouse.catalog.queries.QueryLedger;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.Checkpoints;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -77,7 +78,7 @@ final class Tidier implements AutoCloseable {
             return;
         }
         if (!checkpoint.isEmpty()) {
-            release(query, checkpoint);
+            release(query, Checkpoints.withoutPinsOf(query.getResult().getTransaction(), checkpoint));
         }
         // An attempt that fails erases its own pages, but not if its worker dies or cannot reach the store.
         if (query.getAttempt() > (query.hasResult() ? 1 : 0)) {

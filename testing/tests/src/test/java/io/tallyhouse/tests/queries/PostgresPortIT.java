@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.cli.local.ClusterFile;
 import io.tallyhouse.client.QueryStatus;
 import io.tallyhouse.harness.TestCluster;
@@ -26,14 +27,17 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.TimeZone;
 import java.util.stream.LongStream;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PGInterval;
 
@@ -191,9 +195,10 @@ class PostgresPortIT {
                 Statement statement = connection.createStatement()) {
             assertThatThrownBy(() -> statement.execute("INSERT INTO t VALUES (0); FROM missing"))
                     .hasMessageContaining("1 write(s) of this transaction are not undone");
-            assertState("0A000", () -> connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ));
+            assertState("0A000", () -> connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE));
             connection.setAutoCommit(false);
-            assertState("0A000", () -> statement.executeUpdate("INSERT INTO t VALUES (1)"));
+            statement.executeUpdate("INSERT INTO t VALUES (1)");
+            assertState("25001", () -> statement.execute("DROP TABLE t"));
             connection.rollback();
 
             statement.executeUpdate("CREATE TABLE u (id INTEGER)");
@@ -222,11 +227,89 @@ class PostgresPortIT {
         for (String write : List.of("INSERT INTO t VALUES (2)", "DELETE FROM t", "TRUNCATE t")) {
             try (Connection connection = connect()) {
                 connection.setAutoCommit(false);
-                assertState("0A000", () -> connection.createStatement().executeUpdate(write));
+                connection.createStatement().executeUpdate(write);
+                assertThat(ids(connection)).isNotEqualTo(List.of("1"));
             }
         }
 
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> !table("pins").findValuesAsText("kind").contains("pin"));
         assertThat(sql.rows("FROM t")).containsExactly("[1]");
+    }
+
+    @Test
+    void aTransactionsWritesAreItsOwnUntilTheyLandAsOneCommit() throws Exception {
+        sql.queries().run("CREATE TABLE t PARTITIONED BY (truncate(10, id)) AS SELECT unnest([1, 2, 11]) AS id");
+        sql.queries().run("CREATE TABLE other (id INTEGER)");
+        sql.queries().run("CREATE VIEW v AS FROM t");
+        long before = table("head").required("snapshot-id").asLong();
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            assertThat(statement.executeUpdate("INSERT INTO t VALUES (3), (21)"))
+                    .isEqualTo(2);
+            assertThat(statement.executeUpdate("DELETE FROM t WHERE id IN (1, 3)"))
+                    .isEqualTo(2);
+            Savepoint kept = connection.setSavepoint();
+            statement.execute("TRUNCATE t");
+            assertThat(ids(connection)).isEmpty();
+            assertState("0A000", () -> statement.execute("INSERT INTO other VALUES (1)"));
+            connection.rollback(kept);
+            statement.execute("UPDATE t SET id = id + 1 WHERE id > 20");
+            statement.execute("MERGE INTO t USING (VALUES (22), (5)) s(id) USING (id) WHEN NOT MATCHED THEN INSERT");
+
+            assertThat(rows(statement.executeQuery("FROM v ORDER BY id"), "id")).containsExactly("2", "5", "11", "22");
+            assertThat(sql.rows("FROM t ORDER BY id")).containsExactly("[1]", "[2]", "[11]");
+            connection.commit();
+        }
+        assertThat(sql.rows("FROM t WHERE id > 0 ORDER BY id")).containsExactly("[2]", "[5]", "[11]", "[22]");
+        assertThat(table("head").required("snapshot-id").asLong()).isEqualTo(before + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO t (id) VALUES (3)            | 00000 | 1 2 3 100
+            DELETE FROM t WHERE id = 100             | 00000 | 1 2
+            ALTER TABLE t ADD COLUMN extra INTEGER   | 00000 | 1 2 100
+            UPDATE t SET id = 7 WHERE id = 1         | 40001 | 7 100
+            INSERT INTO t FROM t WHERE id = 1        | 40001 | 1 1 100
+            ALTER TABLE t DROP COLUMN note           | 40001 | 1 100
+            """)
+    void aCommitFailsOnlyIfAnEditChangedWhatItsTransactionRead(String meanwhile, String state, String left)
+            throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id, '' AS note");
+        sql.queries().run("INSERT INTO t (id) VALUES (100)");
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            String small = "FROM t WHERE id < 10";
+            assertThat(rows(statement.executeQuery(small), "id")).containsExactly("1");
+            sql.queries().run(meanwhile);
+            assertThat(rows(statement.executeQuery(small), "id")).containsExactly("1");
+            statement.execute("INSERT INTO t (id) VALUES (2)");
+
+            if (state.equals("00000")) {
+                connection.commit();
+            } else {
+                assertState(state, connection::commit);
+            }
+            assertThat(String.join(" ", ids(connection))).isEqualTo(left);
+        }
+    }
+
+    @Test
+    void aReusedQueryTakesANullStringInsideATransaction() throws Exception {
+        try (Connection connection = connect();
+                PreparedStatement echo = connection.prepareStatement("SELECT ? AS text")) {
+            connection.setAutoCommit(false);
+            for (String text : Arrays.asList("a", "a", "a", "a", "a", "a", null, "b")) {
+                echo.setString(1, text);
+                assertThat(rows(echo.executeQuery(), "text")).containsExactly(String.valueOf(text));
+            }
+            PreparedStatement compare = connection.prepareStatement("SELECT current_date > ? AS later");
+            compare.setString(1, null);
+            assertThat(rows(compare.executeQuery(), "later")).containsExactly("null");
+        }
     }
 
     @Test
@@ -332,6 +415,16 @@ class PostgresPortIT {
             hoarder.send("Q", "DEALLOCATE ALL; SELECT repeat('x', 4000000)\0");
             assertThat(hoarder.readUntilReady().get(3)).isEqualTo("CSELECT 1\0");
         }
+    }
+
+    private JsonNode table(String route) {
+        return sql.tenant()
+                .rest()
+                .get(sql.tenant().route(TableIdentifier.of("app", "t")).to(route));
+    }
+
+    private static List<String> ids(Connection connection) throws SQLException {
+        return rows(connection.createStatement().executeQuery("FROM t ORDER BY id"), "id");
     }
 
     private static void assertState(String state, ThrowingCallable call) {

@@ -55,7 +55,9 @@ final class TestEngine implements AutoCloseable {
             results.reset();
             try {
                 return engine.run(
-                        tenant, new Statement(id, tenant.name(), sql, "app", timeZone, readOnly, describeOnly), this);
+                        tenant,
+                        new Statement(id, tenant.name(), sql, "app", timeZone, readOnly, describeOnly, ""),
+                        this);
             } catch (InterruptedException stopped) {
                 throw new IllegalStateException("interrupted", stopped);
             }

@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.client.FileListing;
+import io.tallyhouse.client.ListedFile;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Renewing;
 import io.tallyhouse.client.http.Resend;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -56,6 +58,7 @@ public final class PinnedTable {
     private final Schema schema;
     private final Supplier<TableColumns> columns = Suppliers.memoize(this::parseColumns);
     private final Storage storage;
+    private final UnaryOperator<Iterable<ListedFile>> overlay;
 
     private PinnedTable(Tenant tenant, TableIdentifier name, JsonNode reply) {
         this.tenant = tenant;
@@ -67,6 +70,17 @@ public final class PinnedTable {
                 tenant.rest().nodes(),
                 new Renewing<>(
                         StorageKeys.parse(reply), () -> StorageKeys.parse(extend()), StorageKeys::remainingLife));
+        this.overlay = UnaryOperator.identity();
+    }
+
+    private PinnedTable(PinnedTable committed, UnaryOperator<Iterable<ListedFile>> overlay) {
+        this.tenant = committed.tenant;
+        this.name = committed.name;
+        this.definitionChars = committed.definitionChars;
+        this.schema = committed.schema;
+        this.reply = committed.reply;
+        this.storage = committed.storage;
+        this.overlay = overlay;
     }
 
     /** @param terms fields of the request, which choose the snapshot or reserve it */
@@ -163,7 +177,17 @@ public final class PinnedTable {
         return tenant.rest().send("POST", route(tenant, pinId()).to("renew"), lease, Resend.FREELY);
     }
 
-    public FileListing files(Expression filter) {
+    /** The same, but with each listing changed by writes that are not committed yet. */
+    public PinnedTable overlaid(UnaryOperator<Iterable<ListedFile>> writes) {
+        return new PinnedTable(this, writes);
+    }
+
+    /** Delete files come first. */
+    public Iterable<ListedFile> files(Expression filter) {
+        return overlay.apply(committedFiles(filter));
+    }
+
+    private FileListing committedFiles(Expression filter) {
         RoutePath files = filtered(route(tenant, pinId()).to("files"), filter);
         return FileListing.lean(tenant.rest(), files);
     }
@@ -195,7 +219,7 @@ public final class PinnedTable {
         RoutePath files = filtered(tenant.route(name).to("files").with("table-uuid", uuid()), read);
         try {
             FileListing head = FileListing.lean(tenant.rest(), files);
-            return Iterables.elementsEqual(identities(head), identities(files(read)))
+            return Iterables.elementsEqual(identities(head), identities(committedFiles(read)))
                     ? OptionalLong.of(head.snapshotId())
                     : OptionalLong.empty();
         } catch (RequestException failed) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.statement;
 
+import com.google.common.collect.Maps;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -7,6 +8,7 @@ import io.tallyhouse.query.engine.Source;
 import io.tallyhouse.query.engine.ViewText;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.system.TenantContents;
+import io.tallyhouse.query.engine.transaction.SqlTransaction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +33,13 @@ public final class Sources implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
 
+    /** The moment of a pin that is never read, and only keeps compaction off a transaction's target. */
+    private static final String RESERVATION = "reservation";
+
     private static final long MAX_DEFINITION_CHARS = 8 << 20;
 
     private final Tenant tenant;
+    private final SqlTransaction transaction;
     private final Consumer<Map<String, Source>> store;
     private final Map<String, Found> found = new ConcurrentHashMap<>();
     private final Queue<PinnedTable> pins = new ConcurrentLinkedQueue<>();
@@ -44,8 +50,10 @@ public final class Sources implements AutoCloseable {
     /** Those that may be in the checkpoint, even if the saving seemed to fail. */
     private volatile List<String> offeredPinIds;
 
-    public Sources(Tenant tenant, Map<String, Source> saved, Consumer<Map<String, Source>> store) {
+    public Sources(
+            Tenant tenant, SqlTransaction transaction, Map<String, Source> saved, Consumer<Map<String, Source>> store) {
         this.tenant = tenant;
+        this.transaction = transaction;
         this.saved = saved;
         this.store = store;
         this.offeredPinIds = pinIds(saved);
@@ -71,7 +79,9 @@ public final class Sources implements AutoCloseable {
     public void renew() {
         List<String> savedPinIds = pinIds(saved);
         for (PinnedTable table : pins) {
-            if (savedPinIds.contains(table.pinId()) && !extended.contains(table.pinId())) {
+            boolean isKept =
+                    savedPinIds.contains(table.pinId()) || transaction.pins().containsValue(table.pinId());
+            if (isKept && !extended.contains(table.pinId())) {
                 table.extend();
                 extended.add(table.pinId());
             }
@@ -89,24 +99,25 @@ public final class Sources implements AutoCloseable {
         });
     }
 
-    /** Releases the pins that no checkpoint has. */
+    /** Releases the pins that no checkpoint or transaction has. */
     @Override
     public void close() {
         pins.stream()
                 .map(PinnedTable::pinId)
-                .filter(pinId -> !offeredPinIds.contains(pinId))
+                .filter(pinId ->
+                        !offeredPinIds.contains(pinId) && !transaction.pins().containsValue(pinId))
                 .forEach(pinId -> PinnedTable.releaseQuietly(tenant, pinId));
     }
 
     /** @param moment tells apart the snapshots of one table; empty for the head */
     Optional<Found> find(List<TableIdentifier> spellings, String moment, Supplier<Map<String, ?>> terms) {
         List<TableIdentifier> chosen = spellings.stream()
-                .filter(name -> saved.containsKey(key(name, moment)))
+                .filter(name -> earlier(key(name, moment)) != null)
                 .toList();
         for (TableIdentifier name : chosen.isEmpty() ? spellings : chosen) {
             String key = key(name, moment);
             if (!found.containsKey(key)) {
-                Source before = saved.get(key);
+                Source before = earlier(key);
                 Optional<Found> fresh = before == null ? lookUp(name, terms.get()) : Optional.of(resume(name, before));
                 fresh.ifPresent(each -> found.putIfAbsent(key, each));
             }
@@ -117,15 +128,59 @@ public final class Sources implements AutoCloseable {
         return Optional.empty();
     }
 
-    /** Call it before any row is read. */
+    /** A transaction may have pinned its target for a read, and that pin does not keep compaction off its files. */
+    void reserveIfInherited(TableIdentifier name) {
+        if (transaction.pins().containsKey(key(name, "")) && !transaction.pins().containsKey(key(name, RESERVATION))) {
+            var _ = find(List.of(name), RESERVATION, () -> Map.of("reserve", true));
+        }
+    }
+
+    /** Takes over the transaction's pins, so that they are released however this statement ends. */
+    void endTransaction() {
+        transaction.end();
+        save(Map.copyOf(Maps.transformValues(transaction.pins(), Sources::pin)));
+    }
+
+    SqlTransaction transaction() {
+        return transaction;
+    }
+
+    /** The pins that pass to the transaction, by their keys. An AT clause is worked out anew by each statement. */
+    public Map<String, PinnedTable> lasting() {
+        Map<String, PinnedTable> tables = new HashMap<>();
+        found.forEach((key, each) -> {
+            if (each.table() != null
+                    && (key.equals(key(each.name(), "")) || key.equals(key(each.name(), RESERVATION)))) {
+                tables.put(key, each.table());
+            }
+        });
+        return tables;
+    }
+
+    /** Call it before any row is read. The pins of the transaction's earlier statements are not this one's to release. */
     void save() {
         Map<String, Source> all = new HashMap<>(saved);
         found.forEach((key, each) -> all.put(key, each.source()));
+        all.keySet().removeAll(transaction.pins().keySet());
+        save(all);
+    }
+
+    private void save(Map<String, Source> all) {
         if (!all.equals(saved)) {
             offeredPinIds = pinIds(all);
             store.accept(all);
             saved = all;
         }
+    }
+
+    /** What an earlier statement of the transaction found, or else an earlier attempt at this one. */
+    private @Nullable Source earlier(String key) {
+        String pinId = transaction.pins().get(key);
+        return pinId == null ? saved.get(key) : pin(pinId);
+    }
+
+    private static Source pin(String pinId) {
+        return Source.newBuilder().setPinId(pinId).build();
     }
 
     private static String key(TableIdentifier name, String moment) {
@@ -140,7 +195,7 @@ public final class Sources implements AutoCloseable {
     private Found resume(TableIdentifier name, Source source) {
         return source.hasView()
                 ? view(name, source.getView())
-                : pinned(PinnedTable.resume(tenant, name, source.getPinId()));
+                : pinned(transaction.view(PinnedTable.resume(tenant, name, source.getPinId())));
     }
 
     private Found pinned(PinnedTable table) {
@@ -149,8 +204,7 @@ public final class Sources implements AutoCloseable {
             throw Failure.TOO_LARGE.because(
                     "the definitions of the statement's tables and snapshots take over 8 MiB, or about 120,000 columns");
         }
-        return new Found(
-                table.name(), Source.newBuilder().setPinId(table.pinId()).build(), table);
+        return new Found(table.name(), pin(table.pinId()), table);
     }
 
     private static Found view(TableIdentifier name, ViewText text) {

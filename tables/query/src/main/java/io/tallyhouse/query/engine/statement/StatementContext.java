@@ -74,7 +74,14 @@ public final class StatementContext {
     }
 
     TableWriter writer() {
-        return new TableWriter(tenant, sandbox, scans, statement.id());
+        return new TableWriter(tenant, sandbox, scans, statement.id(), sources.transaction());
+    }
+
+    void endTransaction() {
+        if (!sources.transaction().isOpen()) {
+            throw Failure.INVALID.because("no transaction is open, so each statement has committed by itself");
+        }
+        sources.endTransaction();
     }
 
     Namespace home() {
@@ -140,6 +147,8 @@ public final class StatementContext {
                 .map(found -> Optional.ofNullable(found.table())
                         .orElseThrow(() -> Failure.INVALID.because(found.name() + " is a view, not a table")));
         binding.require(spellings.getFirst(), target.map(table -> table.uuid().toString()), Failure.NO_SUCH_TABLE);
+        target.ifPresent(sources.transaction()::requireOnlyTarget);
+        target.filter(_ -> rewrites).ifPresent(table -> sources.reserveIfInherited(table.name()));
         return target;
     }
 

@@ -16,7 +16,9 @@ import java.util.Optional;
 public final class Statements {
     private static final String[] QUERIES = {"SELECT", "FROM", "VALUES", "TABLE", "WITH", "PIVOT", "UNPIVOT", "("};
     private static final String[] ROW_CHANGES = {"INSERT INTO", "INSERT OR", "UPDATE", "DELETE FROM", "MERGE INTO"};
-    private static final String[] OTHER_WRITES = {"CREATE", "DROP", "ALTER", "TRUNCATE", "COMMENT ON"};
+    private static final String[] OTHER_WRITES = {
+        "CREATE", "DROP", "ALTER", "TRUNCATE", "COMMENT ON", "COMMIT", "ROLLBACK"
+    };
 
     private Statements() {}
 
@@ -26,6 +28,9 @@ public final class Statements {
         String with = withClause(tokens);
         if (!isWrite(tokens)) {
             return new StatementPlan.Query(query(session, tokens));
+        }
+        if (tokens.peek("COMMIT", "ROLLBACK") && !session.statement().describeOnly()) {
+            return endTransaction(session, tokens);
         }
         if (session.statement().readOnly()) {
             throw Failure.FORBIDDEN.because("these credentials can only read");
@@ -140,9 +145,19 @@ public final class Statements {
         return EditStatements.update(session, with, clauses);
     }
 
+    private static StatementPlan endTransaction(StatementContext session, SqlTokens tokens) {
+        boolean commits = !tokens.accept("ROLLBACK") && tokens.accept("COMMIT");
+        tokens.expectEnd();
+        session.endTransaction();
+        return commits ? new StatementPlan.Write(session.writer().commitTransaction()) : StatementPlan.NOTHING;
+    }
+
     private static StatementPlan write(StatementContext session, SqlTokens tokens) {
         if (tokens.accept("TRUNCATE TABLE") || tokens.accept("TRUNCATE")) {
             return EditStatements.delete(session, "", tokens);
+        }
+        if (!session.statement().transaction().isEmpty()) {
+            throw Failure.UNSUPPORTED.because("a transaction can change only rows");
         }
         if (tokens.accept("DROP")) {
             return DdlStatements.drop(session, tokens);

@@ -1,14 +1,17 @@
 package io.tallyhouse.query.engine.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.data.columns.TypeChanges;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
+import io.tallyhouse.query.engine.transaction.SqlTransaction;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +29,7 @@ import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** Uploads a query's rows as files, and proposes the commit that would add them. A query gives all columns, in order. */
-public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID queryId) {
+public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID queryId, SqlTransaction transaction) {
     /** The key in a snapshot's summary that names the statement which made it. */
     static final String QUERY_ID = "tallyhouse.query-id";
 
@@ -41,7 +44,7 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
 
     /** Delete files too. */
     public static List<String> allFiles(PinnedTable table) {
-        List<String> locations = table.files(Expressions.alwaysTrue()).stream()
+        List<String> locations = Streams.stream(table.files(Expressions.alwaysTrue()))
                 .limit(MAX_REMOVED_FILES + 1)
                 .map(listed -> listed.file().location())
                 .toList();
@@ -60,18 +63,18 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
 
     public Supplier<Change> append(PinnedTable table, String query) {
         List<DataFile> files = write(query, Destination.of(table));
-        return commit(table, scans.rowsRead(table), files, List.of(), rowsIn(files));
+        return commitOrHold(table, scans.rowsRead(table), files, List.of(), rowsIn(files));
     }
 
     /** It replaces every row of the pinned snapshot, as if it had read them. Rows appended blindly since then stay. */
     public Supplier<Change> overwrite(PinnedTable table, Optional<String> query) {
         List<String> removed = allFiles(table);
         List<DataFile> files = write(query, Destination.of(table));
-        return commit(table, Optional.of(Expressions.alwaysTrue()), files, removed, rowsIn(files));
+        return commitOrHold(table, Optional.of(Expressions.alwaysTrue()), files, removed, rowsIn(files));
     }
 
     public Supplier<Change> rewrite(PinnedTable table, Optional<String> query, List<String> removed, long rowsChanged) {
-        return commit(table, scans.rowsRead(table), write(query, Destination.of(table)), removed, rowsChanged);
+        return commitOrHold(table, scans.rowsRead(table), write(query, Destination.of(table)), removed, rowsChanged);
     }
 
     /**
@@ -95,8 +98,27 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
         };
     }
 
+    /** Lands all that the transaction has held back. */
+    public Supplier<Change> commitTransaction() {
+        return transaction
+                .writes(tenant)
+                .map(all -> commit(all.table(), transaction.rowsRead(all.table()), all.added(), all.removed(), 0))
+                .orElse(Change::getDefaultInstance);
+    }
+
     private List<DataFile> write(Optional<String> query, Destination destination) {
         return query.map(rows -> write(rows, destination)).orElse(List.of());
+    }
+
+    private Supplier<Change> commitOrHold(
+            PinnedTable table, Optional<Expression> read, List<DataFile> added, List<String> removed, long rows) {
+        if (!transaction.isOpen() || (added.isEmpty() && removed.isEmpty())) {
+            return commit(table, read, added, removed, rows);
+        }
+        Storage storage = StatementCommits.storage(tenant, table.uuid().toString());
+        requireRemovable(
+                transaction.hold(table, added, removed, storage).removed().size());
+        return Change.newBuilder().setRows(rows)::build;
     }
 
     /** @param read the table's rows that the change depends on; empty for a blind append */

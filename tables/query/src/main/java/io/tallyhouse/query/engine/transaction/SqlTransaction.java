@@ -1,0 +1,141 @@
+package io.tallyhouse.query.engine.transaction;
+
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.data.pruning.Filter;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.scan.Scans;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.apache.iceberg.expressions.Expressions;
+
+/**
+ * The transaction that a statement is part of, if any. The statement reads the transaction's snapshots with its earlier
+ * writes, and adds to its state instead of committing. See journal/design/transactions.md.
+ */
+public final class SqlTransaction {
+    private static final int MAX_PINS = 256;
+
+    /** The state is stored with every statement, so past this a table counts as read whole. */
+    private static final int MAX_FILTER_BYTES = 16 << 10;
+
+    private static final String ALL_ROWS = "true";
+
+    private final TransactionState before;
+    private final TransactionState.Builder after;
+    private boolean isOpen;
+
+    /** @param token empty if the statement commits by itself */
+    public SqlTransaction(String token) {
+        this.isOpen = !token.isEmpty();
+        this.before = TransactionToken.parse(token);
+        this.after = before.toBuilder();
+    }
+
+    public boolean isOpen() {
+        return isOpen;
+    }
+
+    /** No statement follows this one. */
+    public void end() {
+        isOpen = false;
+    }
+
+    /** Those that earlier statements took, by the keys of their sources. */
+    public Map<String, String> pins() {
+        return before.getPinsMap();
+    }
+
+    /** The table with what earlier statements wrote to it. */
+    public PinnedTable view(PinnedTable table) {
+        return hasWritten(table) ? table.overlaid(writesTo(table)::appliedTo) : table;
+    }
+
+    public void requireOnlyTarget(PinnedTable table) {
+        if (before.hasWritten() && !hasWritten(table)) {
+            throw Failure.UNSUPPORTED.because(
+                    "a transaction can change only one table, and this one has changed %s; commit it before changing %s"
+                            .formatted(writtenName(), table.name()));
+        }
+    }
+
+    /** Keeps a statement's change for COMMIT, and returns all that the transaction has changed. */
+    public PendingWrites hold(PinnedTable table, List<DataFile> added, List<String> removed, Storage storage) {
+        PendingWrites writes = writesTo(table).then(added, removed);
+        after.setWritten(writes.store(storage));
+        return writes;
+    }
+
+    /** What COMMIT has to land. */
+    public Optional<PendingWrites> writes(Tenant tenant) {
+        return before.hasWritten()
+                ? Optional.of(writesTo(PinnedTable.resume(
+                        tenant, writtenName(), before.getWritten().getPinId())))
+                : Optional.empty();
+    }
+
+    /** The table's rows that earlier statements depended on; empty if none read it. */
+    public Optional<Expression> rowsRead(PinnedTable table) {
+        return filters(table).stream().map(ExpressionParser::fromJson).reduce(Expressions::or);
+    }
+
+    /**
+     * The state once the statement has succeeded.
+     *
+     * @param tables those that later statements are to use too, by the keys of their sources
+     */
+    public String next(Map<String, PinnedTable> tables, Scans scans) {
+        if (!isOpen) {
+            return "";
+        }
+        tables.forEach((key, table) -> {
+            after.putPins(key, table.pinId());
+            scans.rowsRead(table).ifPresent(rows -> noteRead(table, rows));
+        });
+        if (after.getPinsCount() > MAX_PINS) {
+            throw Failure.TOO_LARGE.because("a transaction can use at most %d tables".formatted(MAX_PINS));
+        }
+        return TransactionToken.of(after.build());
+    }
+
+    private void noteRead(PinnedTable table, Expression rows) {
+        Set<String> filters = new LinkedHashSet<>(filters(table));
+        filters.add(Filter.of(table.schema(), rows).toJson());
+        after.putReads(
+                table.pinId(), RowsRead.newBuilder().addAllFilters(filters).build());
+        int bytes = after.getReadsMap().values().stream()
+                .mapToInt(RowsRead::getSerializedSize)
+                .sum();
+        if (filters.contains(ALL_ROWS) || bytes > MAX_FILTER_BYTES) {
+            after.putReads(
+                    table.pinId(), RowsRead.newBuilder().addFilters(ALL_ROWS).build());
+        }
+    }
+
+    private List<String> filters(PinnedTable table) {
+        return before.getReadsOrDefault(table.pinId(), RowsRead.getDefaultInstance())
+                .getFiltersList();
+    }
+
+    private boolean hasWritten(PinnedTable table) {
+        return before.getWritten().getPinId().equals(table.pinId());
+    }
+
+    private PendingWrites writesTo(PinnedTable table) {
+        return hasWritten(table)
+                ? PendingWrites.load(table, before.getWritten())
+                : new PendingWrites(table, PendingFiles.getDefaultInstance());
+    }
+
+    private TableIdentifier writtenName() {
+        return TableIdentifier.of(before.getWritten().getNameList().toArray(String[]::new));
+    }
+}
