@@ -34,6 +34,23 @@ groups:
           summary: Shards keep changing their leaders.
           runbook: guides/runbook.md#the-network-is-split
 
+      - alert: TallyhouseNodeSlow
+        # A node that is slow only under load recovers and relapses, so the gauge need not stay up.
+        expr: avg_over_time(cluster_node_slow{job="tallyhouse"}[10m]) > 0.3
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is far slower than its peers, which have taken over its work."
+          runbook: guides/runbook.md#a-node-is-slow
+
+      - alert: TallyhouseLinkCut
+        expr: transport_links_cut{job="tallyhouse"} > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches a peer only through a third node. Its log names the peer."
+          runbook: guides/runbook.md#the-network-is-split
+
       - alert: TallyhouseDiskFull
         expr: replication_disk_full{job="tallyhouse"} > 0 or store_disk_full{job="tallyhouse"} > 0
         for: 1m

@@ -11,6 +11,8 @@ tests:
       - {series: 'replication_elections_total{job="tallyhouse"}', values: 0 25x29}
       - {series: 'store_disk_full{job="tallyhouse"}', values: 0x30}
       - {series: 'disk_flush_stuck{job="tallyhouse"}', values: 0x30}
+      - {series: 'cluster_node_slow{job="tallyhouse"}', values: 0x15 1 0x14}
+      - {series: 'transport_links_cut{job="tallyhouse"}', values: 0x18 1 0x10}
       - {series: 'store_copies_damaged_total{job="tallyhouse"}', values: 0x30}
       - {series: 'store_copies_unreadable_total{job="tallyhouse"}', values: 0 1x29}
       - {series: 'store_repair_backlog_age_seconds{job="tallyhouse"}', values: 2x30}
@@ -36,6 +38,8 @@ tests:
       - {series: 'replication_elections_total{job="tallyhouse"}', values: 0+10x30}
       - {series: 'store_disk_full{job="tallyhouse"}', values: 1x30}
       - {series: 'disk_flush_stuck{job="tallyhouse"}', values: 1x30}
+      - {series: 'cluster_node_slow{job="tallyhouse"}', values: 0 1 0 1 1 0 1x4 0 1x6 0 1x10}
+      - {series: 'transport_links_cut{job="tallyhouse"}', values: 1x30}
       - {series: 'store_copies_damaged_total{job="tallyhouse"}', values: 0 1x29}
       - {series: 'store_copies_unreadable_total{job="tallyhouse"}', values: 0+1x30}
       - {series: 'store_repair_backlog_age_seconds{job="tallyhouse"}', values: 0+60x30}
@@ -48,7 +52,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{value: 12}]
+        exp_samples: [{value: 14}]
       - expr: count(ALERTS{alertname="TallyhouseBackupOld", alertstate="firing"})
         eval_time: 30m
         exp_samples: [{value: 1}]
