@@ -15,6 +15,7 @@ import picocli.CommandLine.Spec;
             NoisyBench.class,
             OverloadBench.class,
             FaultsBench.class,
+            IncidentBench.class,
             ScaleBench.class,
             FlatBench.class,
             SteadyBench.class,

@@ -2,6 +2,7 @@ package io.tallyhouse.torture;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
+import io.tallyhouse.bench.faults.Network;
 import io.tallyhouse.cli.local.ClusterFile;
 import io.tallyhouse.cli.local.LocalCluster;
 import io.tallyhouse.torture.check.Coverage;
@@ -11,7 +12,6 @@ import io.tallyhouse.torture.client.Clients;
 import io.tallyhouse.torture.client.OptionalLoad;
 import io.tallyhouse.torture.fault.Fault;
 import io.tallyhouse.torture.fault.Nemesis;
-import io.tallyhouse.torture.fault.Network;
 import io.tallyhouse.torture.fault.Progress;
 import io.tallyhouse.torture.history.History;
 import io.tallyhouse.torture.history.HistoryEvent.Answered;
@@ -87,7 +87,8 @@ record Torture(
                 Nemesis nemesis = new Nemesis(cluster, network, history, faults, seed)) {
             List<Address> fronts = new ArrayList<>();
             for (ClusterFile.Entry node : cluster.nodes()) {
-                fronts.add(network.front(node));
+                fronts.add(new Address(
+                        node.id(), network.front(node.id(), node.url()), network.front(node.id(), node.s3Url())));
             }
             try (Clients clients = new Clients(fronts, history, loads)) {
                 nemesis.takeOver();

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tallyhouse.cli.local.ClusterFile;
 import io.tallyhouse.cli.local.LocalCluster;
+import io.tallyhouse.client.ClusterStatus;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -53,6 +55,13 @@ public final class Machine {
 
     public boolean isUp() {
         return cluster.process(id()).isPresent();
+    }
+
+    Set<Integer> shardsLed(ClusterStatus status) {
+        return status.shards().stream()
+                .filter(shard -> id().equals(shard.leader()))
+                .map(ClusterStatus.Shard::id)
+                .collect(Collectors.toSet());
     }
 
     /** From the next start. */

@@ -1,11 +1,8 @@
 package io.tallyhouse.bench.faults;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.cli.local.LocalCluster;
-import io.tallyhouse.client.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -56,7 +53,7 @@ public record Ordeal(Target target, Machine victim, Impairments impairments, Dur
         Stretch slow = windowFrom(quiet.toNanos());
         clock.awaitUnlessPast(slow.fromNanos());
         impairments.delaySyncs(syncDelay);
-        Set<Integer> ledWhenSlow = shardsLed();
+        Set<Integer> ledWhenSlow = victim.shardsLed(target.admin().cluster());
         clock.awaitUnlessPast(slow.toNanos());
         impairments.clear();
         if (target.metrics().sum("replication_log_sync_seconds_max") * 1000 < syncDelay.toMillis()) {
@@ -65,7 +62,7 @@ public record Ordeal(Target target, Machine victim, Impairments impairments, Dur
 
         clock.awaitUnlessPast(slow.toNanos() + GAP.toNanos());
         probes.findLeaders();
-        Set<Integer> ledAtDeath = shardsLed();
+        Set<Integer> ledAtDeath = victim.shardsLed(target.admin().cluster());
         Stretch dead = windowFrom(clock.elapsedNanos());
         victim.signal("STOP");
         CompletableFuture<Duration> outage = probes.timeUntilAllCommit(ledAtDeath);
@@ -85,12 +82,5 @@ public record Ordeal(Target target, Machine victim, Impairments impairments, Dur
 
     private Stretch windowFrom(long fromNanos) {
         return new Stretch(fromNanos, fromNanos + window.toNanos());
-    }
-
-    private Set<Integer> shardsLed() {
-        return target.admin().cluster().shards().stream()
-                .filter(shard -> victim.id().equals(shard.leader()))
-                .map(ClusterStatus.Shard::id)
-                .collect(toSet());
     }
 }

@@ -1,18 +1,16 @@
 package io.tallyhouse.bench.faults;
 
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.load.Fleet;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tallyhouse;
-import io.tallyhouse.client.Tenant;
-import io.tallyhouse.client.TenantCredentials;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,15 +25,12 @@ public final class ShardProbes implements AutoCloseable {
 
     public ShardProbes(Target target, Fleet fleet) {
         house = Tallyhouse.connect(target.urls());
-        Map<String, TenantCredentials> credentials = new HashMap<>();
-        target.credentials().forEach(tenant -> credentials.put(tenant.name(), tenant));
-        for (Fleet.Member member : fleet.tables().reversed()) {
-            byShard.computeIfAbsent(member.shard(), _ -> {
-                Tenant tenant = house.tenant(
-                        Objects.requireNonNull(credentials.get(member.tenant().name())));
-                return tenant.table(member.table().name());
-            });
-        }
+        Map<Integer, Fleet.Member> quietest = new HashMap<>();
+        fleet.tables().forEach(member -> quietest.put(member.shard(), member));
+        Streams.forEachPair(
+                quietest.keySet().stream(),
+                target.reopen(List.copyOf(quietest.values()), house).stream(),
+                byShard::put);
         findLeaders();
     }
 

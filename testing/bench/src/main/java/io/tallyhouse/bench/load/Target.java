@@ -7,6 +7,7 @@ import io.tallyhouse.bench.http.Reply;
 import io.tallyhouse.cli.local.LocalCluster;
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.HadoopClasses;
+import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
@@ -27,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -145,6 +147,17 @@ public final class Target implements AutoCloseable {
     /** Closing then leaves them on the cluster. */
     public void keepTenants() {
         tenants.clear();
+    }
+
+    /** The same tables through another client. */
+    public List<Table> reopen(List<Fleet.Member> tables, Tallyhouse client) {
+        Map<String, Tenant> byName =
+                credentials().stream().collect(Collectors.toMap(TenantCredentials::name, client::tenant));
+        return Parallel.map("Opening tables", tables.size(), Parallel.callers(), progress, index -> {
+            Fleet.Member member = tables.get(index);
+            return Objects.requireNonNull(byName.get(member.tenant().name()))
+                    .table(member.table().name());
+        });
     }
 
     public boolean isOwn() {

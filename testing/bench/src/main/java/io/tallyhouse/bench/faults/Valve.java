@@ -1,10 +1,10 @@
-package io.tallyhouse.torture.fault;
+package io.tallyhouse.bench.faults;
 
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The state of the network in one direction. */
-final class Valve {
-    enum Setting {
+public final class Valve {
+    public enum Setting {
         OPEN,
         /** Bytes wait, and arrive late if the valve opens again. */
         HOLDING,

@@ -1,8 +1,6 @@
-package io.tallyhouse.torture.fault;
+package io.tallyhouse.bench.faults;
 
-import io.tallyhouse.cli.local.ClusterFile;
 import io.tallyhouse.server.config.ConfigFile;
-import io.tallyhouse.torture.client.Address;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -13,19 +11,16 @@ import java.util.Map;
 
 /** Puts a relay on every path between two nodes, and between the clients and each node. */
 public final class Network implements AutoCloseable {
-    static final String CLIENTS = "clients";
+    public static final String CLIENTS = "clients";
 
     private record Direction(String from, String to) {}
 
     private final Map<Direction, Valve> valves = new HashMap<>();
     private final List<TcpProxy> relays = new ArrayList<>();
 
-    /** The node as clients reach it. */
-    public Address front(ClusterFile.Entry node) throws IOException {
-        return new Address(
-                node.id(),
-                URI.create("http://" + relay(CLIENTS, node.id(), node.url().getPort())),
-                URI.create("http://" + relay(CLIENTS, node.id(), node.s3Url().getPort())));
+    /** One of the node's addresses as clients reach it. */
+    public URI front(String node, URI address) throws IOException {
+        return URI.create("http://" + relay(CLIENTS, node, address.getPort()));
     }
 
     /** From its next start, the node dials its peers through relays. */
@@ -39,11 +34,11 @@ public final class Network implements AutoCloseable {
         ConfigFile.write(configFile, lines);
     }
 
-    void set(String from, String to, Valve.Setting setting) {
+    public void set(String from, String to, Valve.Setting setting) {
         valve(from, to).set(setting);
     }
 
-    void setBothWays(String one, String other, Valve.Setting setting) {
+    public void setBothWays(String one, String other, Valve.Setting setting) {
         set(one, other, setting);
         set(other, one, setting);
     }

@@ -1,4 +1,4 @@
-package io.tallyhouse.torture.fault;
+package io.tallyhouse.bench.faults;
 
 import java.io.IOException;
 import java.net.InetAddress;

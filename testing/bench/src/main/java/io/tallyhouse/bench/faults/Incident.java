@@ -1,0 +1,197 @@
+package io.tallyhouse.bench.faults;
+
+import com.google.common.collect.Lists;
+import io.tallyhouse.bench.load.Latency;
+import io.tallyhouse.bench.load.Target;
+import io.tallyhouse.bench.load.Workload;
+import io.tallyhouse.cli.local.LocalCluster;
+import io.tallyhouse.client.ClusterStatus;
+import io.tallyhouse.server.config.Members;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+
+/** One thing that happens to a cluster's machines while the Java client writes. */
+public final class Incident {
+    /** What a slow node may cost before it has been relieved. */
+    private static final Duration RELIEF = Duration.ofSeconds(5);
+
+    /** The same for a death or a cut link. */
+    private static final Duration FAILOVER = Duration.ofSeconds(2);
+
+    private static final Duration THROTTLE_PERIOD = Duration.ofMillis(300);
+    private static final Duration SYNC_DELAY = Duration.ofMillis(100);
+    private static final int GROWTH_FACTOR = 3;
+
+    public enum Kind {
+        SLOW_CPU,
+        SLOW_DISK,
+        DEATH,
+        CUT_LINK,
+        RESTART,
+        GROWTH
+    }
+
+    private interface Action {
+        void run() throws IOException, InterruptedException;
+    }
+
+    /** The writes to some shards that fell due in a stretch of the run. */
+    private record Phase(String name, long fromNanos, long toNanos, IntPredicate shards) {
+        Latency of(List<ClientWrites.Write> writes) {
+            return Latency.of(writes.stream()
+                    .filter(write -> write.dueNanos() >= fromNanos && write.dueNanos() < toNanos)
+                    .filter(write -> shards.test(write.shard()))
+                    .mapToLong(ClientWrites.Write::nanos));
+        }
+    }
+
+    private final Target target;
+    private final ClientWrites load;
+    private final Duration window;
+    private final List<Phase> phases = new ArrayList<>();
+
+    private Incident(Target target, ClientWrites load, Duration window) {
+        this.target = target;
+        this.load = load;
+        this.window = window;
+    }
+
+    public static IncidentReport run(Kind kind, Target target, Workload workload)
+            throws IOException, InterruptedException {
+        try (Network network = new Network()) {
+            Action fault = prepare(kind, target.ownCluster(), network);
+            try (ClientWrites load = new ClientWrites(target, workload)) {
+                load.clock().awaitUnlessPast(workload.warmUpNanos());
+                Incident incident = new Incident(target, load, Duration.ofSeconds(workload.seconds()));
+                incident.watch("quiet", incident.window);
+                incident.strike(kind, fault);
+                return incident.report();
+            }
+        }
+    }
+
+    /** Restarts the nodes that need a library or relays for the fault, and returns what sets it off. */
+    private static Action prepare(Kind kind, LocalCluster cluster, Network network)
+            throws IOException, InterruptedException {
+        Machine first = machines(cluster).getFirst();
+        Machine victim = machines(cluster).getLast();
+        Action fault = () -> {};
+        if (kind == Kind.SLOW_DISK) {
+            victim.stop();
+            Impairments impairments = victim.impair();
+            fault = () -> impairments.delaySyncs(SYNC_DELAY);
+        } else if (kind == Kind.CUT_LINK) {
+            first.stop();
+            victim.stop();
+            network.reroute(first.id(), first.configFile(), List.of(victim.id()));
+            network.reroute(victim.id(), victim.configFile(), List.of(first.id()));
+            fault = () -> network.setBothWays(first.id(), victim.id(), Valve.Setting.HOLDING);
+        }
+        cluster.up();
+        return fault;
+    }
+
+    private void strike(Kind kind, Action prepared) throws IOException, InterruptedException {
+        Machine victim = machines(target.ownCluster()).getLast();
+        prepared.run();
+        switch (kind) {
+            case SLOW_CPU -> {
+                try (Throttle _ = victim.throttle(THROTTLE_PERIOD)) {
+                    watchFirst(RELIEF);
+                }
+            }
+            case SLOW_DISK -> watchFirst(RELIEF);
+            case CUT_LINK -> watchFirst(FAILOVER);
+            case DEATH -> silence(victim);
+            case RESTART -> restartEach();
+            case GROWTH -> grow();
+        }
+    }
+
+    /** A machine that loses power closes no connection, and nor does a stopped process. */
+    private void silence(Machine victim) throws IOException, InterruptedException {
+        Set<Integer> led = victim.shardsLed(target.admin().cluster());
+        long fromNanos = load.clock().elapsedNanos();
+        victim.signal("STOP");
+        watchFirst(FAILOVER);
+        phases.add(new Phase("other shards", fromNanos, load.clock().elapsedNanos(), shard -> !led.contains(shard)));
+        victim.kill();
+    }
+
+    private void restartEach() throws IOException, InterruptedException {
+        long fromNanos = load.clock().elapsedNanos();
+        for (Machine node : machines(target.ownCluster())) {
+            during(node + " stops", node::stop);
+            during(node + " starts", target.ownCluster()::up);
+            watch(node + " cold", window);
+        }
+        phases.add(new Phase("throughout", fromNanos, load.clock().elapsedNanos(), _ -> true));
+    }
+
+    private void grow() throws IOException, InterruptedException {
+        LocalCluster cluster = target.ownCluster();
+        during("growing", () -> {
+            while (cluster.nodes().size() < GROWTH_FACTOR * target.urls().size()) {
+                cluster.addNode(node -> target.admin().addNode(Members.toRequest(node, Optional.empty())));
+                // One at a time, since they share this machine's cores.
+                cluster.up();
+            }
+            try (Monitor monitor = new Monitor(cluster.adminToken())) {
+                monitor.awaitRedundancy(() -> Lists.transform(machines(cluster), Machine::url));
+            }
+        });
+        watch("grown", window);
+    }
+
+    private void watchFirst(Duration allowed) throws IOException, InterruptedException {
+        watch("first " + allowed.toSeconds() + " s", allowed);
+        watch("after that", window);
+    }
+
+    private void watch(String name, Duration length) throws IOException, InterruptedException {
+        during(name, () -> Thread.sleep(length));
+    }
+
+    private void during(String name, Action action) throws IOException, InterruptedException {
+        long fromNanos = load.clock().elapsedNanos();
+        action.run();
+        phases.add(new Phase(name, fromNanos, load.clock().elapsedNanos(), _ -> true));
+    }
+
+    private IncidentReport report() {
+        Map<String, Long> commands = new TreeMap<>();
+        ClusterStatus status = target.admin().cluster();
+        status.nodes().forEach(node -> commands.put(node.id(), 0L));
+        status.shards()
+                .forEach(shard -> commands.merge(
+                        Objects.requireNonNullElse(shard.leader(), "none"), shard.commandsPerSecond(), Long::sum));
+        List<ClientWrites.Write> writes = load.stop();
+        long startNanos = phases.getFirst().toNanos();
+        List<Long> p99s = new ArrayList<>();
+        for (long nanos = startNanos; nanos < phases.getLast().toNanos(); nanos += 1_000_000_000) {
+            p99s.add(Math.round(new Phase("", nanos, nanos + 1_000_000_000, _ -> true)
+                    .of(writes)
+                    .p99Ms()));
+        }
+        return new IncidentReport(
+                phases.stream()
+                        .map(phase -> new IncidentReport.Timed(
+                                phase.name(), (phase.toNanos() - phase.fromNanos()) / 1e9, phase.of(writes)))
+                        .toList(),
+                p99s,
+                commands,
+                load.problems());
+    }
+
+    private static List<Machine> machines(LocalCluster cluster) {
+        return cluster.nodes().stream().map(node -> new Machine(cluster, node)).toList();
+    }
+}
