@@ -2,6 +2,7 @@ package io.tallyhouse.postgres.types;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import io.tallyhouse.model.ZoneOffsets;
 import io.tallyhouse.postgres.wire.SqlState;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -101,7 +102,8 @@ final class TextForms {
         if (Math.abs(micros) == Long.MAX_VALUE) {
             return infinity(micros);
         }
-        ZonedDateTime time = Instant.EPOCH.plus(micros, ChronoUnit.MICROS).atZone(zone.orElse(ZoneOffset.UTC));
+        Instant instant = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+        ZonedDateTime time = instant.atZone(ZoneOffsets.at(zone.orElse(ZoneOffset.UTC), instant));
         String offset = zone.isEmpty() ? "" : time.getOffset().getId().replace("Z", "+00");
         return dated(
                 time.toLocalDate(),

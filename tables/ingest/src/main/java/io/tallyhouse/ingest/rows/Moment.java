@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.math.IntMath;
+import io.tallyhouse.model.ZoneOffsets;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -101,7 +102,7 @@ record Moment(
         checkArgument(
                 otherwise.isPresent(),
                 "its time zone is ambiguous; add an offset, or set timezone, such as timezone=UTC");
-        List<ZoneOffset> offsets = otherwise.get().getRules().getValidOffsets(local());
+        List<ZoneOffset> offsets = ZoneOffsets.validFor(otherwise.get(), local());
         checkArgument(
                 offsets.size() == 1, "a change of clocks in %s skips or repeats it; add an offset", otherwise.get());
         return DateTimeUtil.microsFromTimestamptz(local().atOffset(offsets.getFirst()));

@@ -2,7 +2,6 @@ package io.tallyhouse.tests.queries;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tallyhouse.client.Events;
 import io.tallyhouse.client.Queries;
@@ -10,12 +9,8 @@ import io.tallyhouse.client.Query;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.harness.TestCluster;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.access.TenantRole;
 import java.math.BigDecimal;
-import java.time.LocalDateTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -101,15 +96,13 @@ class ToolStatementsIT {
     void aPostAndSqlAgreeOnAZoneWhoseRulesChangedAfterTheJdksRelease() {
         String zone = "America/Vancouver";
         String noon = "2027-01-01T12:00:00";
-        ZoneOffset inJava = LocalDateTime.parse(noon).atZone(ZoneId.of(zone)).getOffset();
-        assumeTrue(inJava.equals(ZoneOffset.ofHours(-8)), "this JDK knows the change");
         sql.queries().run("CREATE TABLE t (instant TIMESTAMPTZ)");
         Events events = sql.tenant().events(TableIdentifier.of("app", "t"));
         events.with("timezone", zone).post("{\"instant\": \"%s\"}".formatted(noon));
 
         List<String> hours = TenantSql.rows(sql.queries().inTimeZone(zone).submit("SELECT hour(instant) FROM t"));
 
-        KnownBug.stillFails("[13]", () -> assertThat(hours).containsExactly("[12]"));
+        assertThat(hours).containsExactly("[12]");
     }
 
     @Test
