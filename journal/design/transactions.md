@@ -34,3 +34,17 @@ stores a new list, and returns a new token instead of committing. A later scan l
   If compaction got to the edited files in between, `COMMIT` gives 40001.
 - **DDL starts the snapshots afresh.** pandas reads, drops, creates and fills a table in one transaction, and the old pin would lead its `INSERT` to the dropped table.
 - **A script with no `BEGIN` is no transaction,** unlike in PostgreSQL. A script that fills two tables would otherwise be refused.
+
+## Figures
+
+One node with a 1 GB heap had three cores of a shared machine, and the client was psycopg. Each run deleted all of a table's rows and inserted as many. The two ways took turns, in two rounds.
+
+| rows | two statements that commit by themselves | one transaction |
+|---|---|---|
+| 10, medians of 10 runs | 207 and 200 ms | 258 and 248 ms |
+| 3 million, medians of 3 runs | 2.9 and 2.4 s | 3.0 and 2.7 s |
+
+So a transaction costs about one more small statement. A batch of 100 single-row `INSERT`s took 5.4 to 5.8 s, and the `COMMIT` of 300 of them 0.2 s.
+Four clients each read a counter and wrote it back plus one, 15 times. It ended at 60, after 131 retries on 40001.
+
+One mistake showed in the first test. A statement releases each pin that its checkpoint lacks, so the second statement of a transaction ended the first one's pin.

@@ -1,0 +1,60 @@
+"""What dbt needs to know about Tallyhouse beyond the macros."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+import agate
+from dbt.adapters.base import BaseRelation, available
+from dbt.adapters.contracts.relation import Policy
+from dbt.adapters.sql import SQLAdapter
+
+from .connections import TallyhouseConnections
+
+# A statement has at most 256 KiB with its parameters, and quoting can double a value.
+SEED_BATCH_BYTES = 100_000
+BYTES_AROUND_A_VALUE = 4
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class TallyhouseRelation(BaseRelation):
+    """Names leave the tenant out, so that views still work when it is restored under another name."""
+
+    include_policy: Policy = field(default_factory=lambda: Policy(database=False))
+    require_alias: bool = False
+
+
+class TallyhouseAdapter(SQLAdapter):
+    ConnectionManager = TallyhouseConnections
+    Relation = TallyhouseRelation
+
+    @classmethod
+    def date_function(cls) -> str:
+        return "now()"
+
+    @classmethod
+    def convert_number_type(cls, agate_table: agate.Table, col_idx: int) -> str:
+        return "double" if agate_table.aggregate(agate.MaxPrecision(col_idx)) else "bigint"
+
+    @classmethod
+    def convert_integer_type(cls, agate_table: agate.Table, col_idx: int) -> str:
+        return "bigint"
+
+    def valid_incremental_strategies(self) -> list[str]:
+        return ["append", "merge", "delete+insert", "microbatch"]
+
+    def expand_column_types(self, goal: BaseRelation, current: BaseRelation) -> None:
+        """Text has no length to expand."""
+
+    @available
+    def seed_batches(self, seed: agate.Table) -> list[list[Any]]:
+        """The seed's values, row after row, in lots that each fit one statement."""
+        batches: list[list[Any]] = []
+        room = 0
+        for row in seed.rows:
+            size = sum(len(str(value).encode()) + BYTES_AROUND_A_VALUE for value in row)
+            if size > room:
+                batches.append([])
+                room = SEED_BATCH_BYTES
+            batches[-1].extend(row)
+            room -= size
+        return batches

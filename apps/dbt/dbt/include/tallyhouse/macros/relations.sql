@@ -1,0 +1,54 @@
+{# There are no temporary tables. An ordinary one stands in, and whoever asked for it drops it. #}
+{% macro tallyhouse__create_table_as(temporary, relation, sql) %}
+  {% set partitioning = config.get('partitioned_by') %}
+  {% if config.get('contract').enforced and not temporary %}
+    {{ get_assert_columns_equivalent(sql) }}
+    {% set sql = get_select_subquery(sql) %}
+  {% endif %}
+  {{ config.get('sql_header') or '' }}
+  create or replace table {{ relation.render() }}
+  {% if partitioning and not temporary %}
+    partitioned by ({{ partitioning if partitioning is string else partitioning | join(', ') }})
+  {% endif %}
+  as (
+    {{ sql }}
+  )
+{% endmacro %}
+
+{% macro tallyhouse__create_view_as(relation, sql) %}
+  {% if config.get('contract').enforced %}{{ get_assert_columns_equivalent(sql) }}{% endif %}
+  {{ config.get('sql_header') or '' }}
+  create or replace view {{ relation.render() }} as (
+    {{ sql }}
+  )
+{% endmacro %}
+
+{% macro tallyhouse__post_snapshot(staging_relation) %}
+  {% do adapter.drop_relation(staging_relation) %}
+{% endmacro %}
+
+{% macro tallyhouse__alter_relation_add_remove_columns(relation, add_columns, remove_columns) %}
+  {% for column in add_columns or [] %}
+    {% do run_query('alter table ' ~ relation.render() ~ ' add column ' ~ column.quoted ~ ' ' ~ column.dtype) %}
+  {% endfor %}
+  {% for column in remove_columns or [] %}
+    {% do run_query('alter table ' ~ relation.render() ~ ' drop column ' ~ column.quoted) %}
+  {% endfor %}
+{% endmacro %}
+
+{% macro tallyhouse__alter_column_type(relation, column_name, new_column_type) %}
+  {% call statement('alter_column_type') %}
+    alter table {{ relation.render() }} alter column {{ adapter.quote(column_name) }} type {{ new_column_type }}
+  {% endcall %}
+{% endmacro %}
+
+{% macro tallyhouse__alter_relation_comment(relation, comment) %}
+  comment on {{ relation.type }} {{ relation.render() }} is {{ tallyhouse_string(comment) }}
+{% endmacro %}
+
+{% macro tallyhouse__alter_column_comment(relation, column_dict) %}
+  {% set present = adapter.get_columns_in_relation(relation) | map(attribute='name') | map('lower') | list %}
+  {% for name, column in column_dict.items() if name | lower in present and column.description %}
+    comment on column {{ relation.render() }}.{{ adapter.quote(name) }} is {{ tallyhouse_string(column.description) }};
+  {% endfor %}
+{% endmacro %}

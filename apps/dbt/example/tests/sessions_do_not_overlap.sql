@@ -1,0 +1,2 @@
+select * from {{ ref('sessions') }}
+qualify started <= lag(ended) over (partition by user_id order by started)

@@ -1,0 +1,147 @@
+"""Stock dbt with our adapter and its example project."""
+
+import datetime as dt
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from cluster import LAUNCHER
+from tenants import Tenant
+
+ADAPTER = LAUNCHER.parent / "apps/dbt"
+FIRST_DAY = dt.datetime.now(dt.UTC).replace(hour=0, minute=0, second=0, microsecond=0) - dt.timedelta(days=1)
+
+
+class Project:
+    def __init__(self, tenant: Tenant, directory: Path) -> None:
+        self.tenant = tenant
+        self.directory = directory
+        shutil.copytree(ADAPTER / "example", directory)
+        self.sql("CREATE SCHEMA app")
+        self.sql("CREATE TABLE app.events (user_id BIGINT, name VARCHAR, happened TIMESTAMPTZ)")
+
+    def dbt(self, *arguments: str, succeeds: bool = True) -> str:
+        environment = os.environ | {
+            "PYTHONPATH": str(ADAPTER),
+            "TALLYHOUSE_URLS": ",".join(node.url for node in reversed(self.tenant.cluster.nodes)),
+            "TALLYHOUSE_TENANT": self.tenant.name,
+            "TALLYHOUSE_CLIENT_ID": self.tenant.client_id,
+            "DBT_ENV_SECRET_TALLYHOUSE": self.tenant.client_secret,
+            "DO_NOT_TRACK": "1",
+        }
+        command = [LAUNCHER.parent / ".tools/dbt/bin/dbt", *arguments, "--vars", f"first_day: '{FIRST_DAY.date()}'"]
+        done = subprocess.run(command, cwd=self.directory, env=environment, capture_output=True, text=True, check=False)
+        assert (done.returncode == 0) == succeeds, done.stdout + done.stderr
+        return done.stdout
+
+    def sql(self, statement: str) -> list[list[Any]]:
+        query = self.tenant.call("POST", "queries", json={"sql": statement})
+        while query["state"] in ("queued", "running"):
+            query = self.tenant.call("GET", f"queries/{query['query-id']}?wait-ms=10000")
+        assert query["state"] == "finished", query
+        return self.tenant.call("GET", f"queries/{query['query-id']}/rows")["rows"]
+
+    def post(self, user: int, **minutes: int) -> None:
+        events = [
+            {"user_id": user, "name": name, "happened": (FIRST_DAY + dt.timedelta(minutes=minute)).isoformat()}
+            for name, minute in minutes.items()
+        ]
+        self.tenant.call("POST", "namespaces/app/tables/events/events", json=events)
+
+    def write(self, path: str, text: str) -> None:
+        (self.directory / path).parent.mkdir(exist_ok=True)
+        (self.directory / path).write_text(text)
+
+
+@pytest.fixture
+def project(tenant: Tenant, tmp_path: Path) -> Project:
+    return Project(tenant, tmp_path / "project")
+
+
+@pytest.mark.long
+def test_the_example_builds_while_events_stream_and_while_its_node_dies(project: Project) -> None:
+    project.post(1, visit=0, signup=10, purchase=60, browse=24 * 60)
+    project.post(2, signup=0, visit=5)
+    stop = threading.Event()
+
+    def stream() -> int:
+        users = 0
+        while not stop.wait(0.5):
+            project.post(100 + users, visit=0)
+            users += 1
+        return users
+
+    with ThreadPoolExecutor() as threads:
+        streaming = threads.submit(stream)
+        try:
+            project.dbt("build")
+            project.dbt("build")
+        finally:
+            stop.set()
+        others = streaming.result()
+        assert project.sql("SELECT count(*) FROM marts.sessions WHERE user_id = 1") == [[3]]
+        project.post(1, late=35)
+
+        building = threads.submit(project.dbt, "build")
+        while not (building.done() or is_changing_rows(project.tenant)):
+            time.sleep(0.02)
+        assert not building.done(), building.result()
+        os.kill(project.tenant.cluster.nodes[-1].pid, signal.SIGKILL)
+        try:
+            building.result()
+        finally:
+            project.tenant.cluster.up()
+
+    sessions = "SELECT user_id, events FROM marts.sessions ORDER BY user_id, started"
+    assert project.sql(sessions) == [[1, 4], [1, 1], [2, 2]] + [[100 + each, 1] for each in range(others)]
+    assert project.sql("SELECT users FROM marts.funnel ORDER BY step") == [[2 + others], [1], [1]]
+    assert project.sql("SELECT days_later, users FROM marts.retention ORDER BY ALL") == [[0, 2 + others], [1, 1]]
+    assert project.sql("FROM information_schema.tables WHERE table_name LIKE '%dbt_tmp%'") == []
+
+    project.dbt("docs", "generate")
+    described = json.loads((project.directory / "target/catalog.json").read_text())["nodes"]
+    step = described["model.product_analytics.funnel"]["columns"]["step"]
+    assert (step["type"], step["comment"]) == ("BIGINT", "Counted from 1.")
+    assert described["model.product_analytics.sessions"]["metadata"]["comment"].startswith("A user's events")
+
+
+def test_a_large_seed_a_merge_and_a_snapshot_follow_changes_and_survive_a_bad_row(project: Project) -> None:
+    def seed(first: str, last: str = "") -> None:
+        rows = "".join(f"{number},it's; ? -- {number}\n" for number in range(1, 10_000))
+        project.write("seeds/plans.csv", f"id,plan\n0,{first}\n{rows}{last}")
+
+    def model(extra: str) -> None:
+        config = "materialized='incremental', unique_key='id', on_schema_change='append_new_columns'"
+        project.write("models/latest.sql", f"{{{{ config({config}) }}}} select *{extra} from {{{{ ref('plans') }}}}")
+
+    project.write("seeds/plans.yml", "seeds: [{name: plans, config: {column_types: {id: integer}}}]")
+    snapshot = "{name: history, relation: ref('plans'), config: {unique_key: id, strategy: check, check_cols: all}}"
+    project.write("snapshots/history.yml", f"snapshots: [{snapshot}]")
+    seed("free")
+    model("")
+    project.dbt("build", "--select", "plans+")
+    seed("pro")
+    days = """{{ dbt.datediff("'2027-01-05 23:00'", dbt.dateadd("hour", 2, "timestamp '2027-01-05 23:00'"), "day") }}"""
+    model(f", /* ; /* ; */ ; */ $$;$$ || e'\\';' as odd, {days} as days")
+    project.dbt("build", "--select", "plans+")
+    seed("lost", last="many,bad\n")
+
+    assert "many" in project.dbt("seed", "--select", "plans", succeeds=False)
+    assert project.sql("SELECT count(*), arg_min(plan, id) FROM marts.plans") == [[10_000, "pro"]]
+    latest = project.sql("FROM marts.latest WHERE id < 2 ORDER BY id")
+    assert latest == [[0, "pro", ";';", 1], [1, "it's; ? -- 1", ";';", 1]]
+    history = "SELECT plan, dbt_valid_to IS NULL FROM marts.history WHERE id = 0 ORDER BY dbt_valid_from"
+    assert project.sql(history) == [["free", False], ["pro", True]]
+
+
+def is_changing_rows(tenant: Tenant) -> bool:
+    return any("delete from" in query["sql"] for query in tenant.call("GET", "queries?open=true")["queries"])
