@@ -42,7 +42,10 @@ public final class Driver implements AutoCloseable {
 
     private final int threads;
     private final int connectionsPerNode;
-    private final EventLoopGroup group;
+    private final EventLoopGroup apiThreads;
+    /** Real writers are programs of their own, so one's commit never waits for a thousand others' uploads to be sent. */
+    private final EventLoopGroup storeThreads;
+
     private final Map<URI, List<Lane>> lanes = new ConcurrentHashMap<>();
     private final SSLContext trust;
     private final Duration longestQueueing;
@@ -77,13 +80,26 @@ public final class Driver implements AutoCloseable {
         this.trust = trust;
         this.threads = threads;
         this.longestQueueing = longestQueueing;
-        this.group = new MultiThreadIoEventLoopGroup(
-                threads, scheduling.threads(new DefaultThreadFactory("driver", true)), NioIoHandler.newFactory());
+        this.apiThreads = start("api-driver", threads, scheduling);
+        this.storeThreads = start("store-driver", threads, scheduling);
     }
 
     /** The request is built on a driver thread, and the future completes on it, so neither may block. */
     public CompletableFuture<Reply> send(URI node, String tenant, Supplier<ByteBuf> request) {
-        return lanes.computeIfAbsent(node, this::openLanes)
+        return sendOn(apiThreads, node, tenant, request);
+    }
+
+    CompletableFuture<Reply> sendToStore(URI front, String tenant, Supplier<ByteBuf> request) {
+        return sendOn(storeThreads, front, tenant, request);
+    }
+
+    private static EventLoopGroup start(String name, int threads, Scheduling scheduling) {
+        return new MultiThreadIoEventLoopGroup(
+                threads, scheduling.threads(new DefaultThreadFactory(name, true)), NioIoHandler.newFactory());
+    }
+
+    private CompletableFuture<Reply> sendOn(EventLoopGroup group, URI node, String tenant, Supplier<ByteBuf> request) {
+        return lanes.computeIfAbsent(node, _ -> openLanes(group, node))
                 .get(ThreadLocalRandom.current().nextInt(threads))
                 .send(tenant, request);
     }
@@ -100,7 +116,7 @@ public final class Driver implements AutoCloseable {
         return Math.clamp((long) (free * shareOfDescriptors) / (2L * nodes), 1, CONNECTIONS_PER_NODE);
     }
 
-    private List<Lane> openLanes(URI node) {
+    private List<Lane> openLanes(EventLoopGroup group, URI node) {
         boolean secure = node.getScheme().equals("https");
         Bootstrap dialler = new Bootstrap()
                 .channel(NioSocketChannel.class)
@@ -127,6 +143,8 @@ public final class Driver implements AutoCloseable {
 
     @Override
     public void close() {
-        var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        for (EventLoopGroup group : List.of(storeThreads, apiThreads)) {
+            var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
     }
 }

@@ -30,7 +30,7 @@ public record ObjectCall(URI front, ByteBuf request) {
     }
 
     public CompletableFuture<Reply> send(Driver driver, String tenant) {
-        return driver.send(front, tenant, () -> request);
+        return driver.sendToStore(front, tenant, () -> request);
     }
 
     private static URI anyFront(StorageKeys keys) {

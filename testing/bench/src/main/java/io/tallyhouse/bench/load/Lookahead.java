@@ -42,6 +42,11 @@ final class Lookahead<T> implements AutoCloseable {
         }
     }
 
+    boolean isReady(int index) {
+        FutureTask<T> task = ordered.get(index);
+        return task != null && task.isDone();
+    }
+
     /** The caller makes it itself if the thread has fallen behind. */
     T take(int index) {
         FutureTask<T> task = Objects.requireNonNull(ordered.remove(index));

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -186,8 +187,11 @@ public final class Writers {
     }
 
     private void start(int index, long dueNanos, RunClock clock) {
+        // A thread for each write of a tick would wake every core, and would queue behind the stock engines' threads.
+        Executor sender = readyUploads.isReady(index) ? Runnable::run : Thread::startVirtualThread;
         CompletableFuture<?> done = style.liveUploads()
-                ? CompletableFuture.runAsync(() -> uploadAndCommit(index, dueNanos, clock), Thread::startVirtualThread)
+                ? CompletableFuture.completedFuture(index)
+                        .thenComposeAsync(_ -> uploadAndCommit(index, dueNanos, clock), sender)
                 : commit(index, dueNanos, dueNanos, clock);
         var _ = done.whenComplete((_, bug) -> {
             if (bug != null) {
@@ -204,14 +208,18 @@ public final class Writers {
                 .toList();
     }
 
-    private void uploadAndCommit(int index, long dueNanos, RunClock clock) {
+    private CompletableFuture<Void> uploadAndCommit(int index, long dueNanos, RunClock clock) {
         if (style.inOneCall()) {
-            Futures.await(commit(index, dueNanos, dueNanos, clock));
-            return;
+            return commit(index, dueNanos, dueNanos, clock);
         }
         List<CompletableFuture<Reply>> started =
                 readyUploads.take(index).stream().map(Supplier::get).toList();
-        List<Reply> replies = started.stream().map(Futures::await).toList();
+        return CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> commitIfStored(
+                        started.stream().map(CompletableFuture::join).toList(), index, dueNanos, clock));
+    }
+
+    private CompletableFuture<Void> commitIfStored(List<Reply> replies, int index, long dueNanos, RunClock clock) {
         connectionWaits.add(
                 index, replies.stream().mapToLong(Reply::waitedNanos).max().orElse(0));
         Optional<Reply> failed =
@@ -221,9 +229,9 @@ public final class Writers {
             ledger.countMiss("upload", failed.get());
             commitTimes.record(index, false, dueNanos);
             writeTimes.record(index, false, dueNanos);
-        } else {
-            Futures.await(commit(index, dueNanos, System.nanoTime(), clock));
+            return CompletableFuture.completedFuture(null);
         }
+        return commit(index, dueNanos, System.nanoTime(), clock);
     }
 
     private CompletableFuture<Void> commit(int index, long dueNanos, long intendedNanos, RunClock clock) {
