@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 
 /**
@@ -46,9 +45,6 @@ final class Account {
             bucket = new Bucket(limit.burst(), nowNanos);
         }
     }
-
-    /** Its short requests on this node. */
-    final AtomicInteger underWay = new AtomicInteger();
 
     private final int tenant;
     private final Defaults defaults;

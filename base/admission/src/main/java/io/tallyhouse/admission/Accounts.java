@@ -8,7 +8,6 @@ import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.IntSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -65,12 +64,6 @@ public final class Accounts {
     /** Replaces all that operators have set for the tenant, unless a later version has arrived first. */
     public void override(int tenant, long version, Map<String, Long> limits) {
         of(tenant).override(version, Limit.byName(limits), nowNanos());
-    }
-
-    IntSummaryStatistics underWayByTenant() {
-        return byTenant.values().stream()
-                .mapToInt(account -> account.underWay.get())
-                .summaryStatistics();
     }
 
     boolean severalAreActive() {

@@ -23,7 +23,7 @@ public final class Admission {
     private final Accounts accounts;
     private final RecentRefusals refusals;
     private final Scheduler scheduler;
-    private final Overload overload;
+    private final Intake intake;
     private final CoreWaits coreWaits = new CoreWaits();
     private final ChargedPass.Shared shared;
     private final LongSupplier nanoTime;
@@ -33,9 +33,9 @@ public final class Admission {
         this.enabled = settings.get(AdmissionSettings.ENABLED);
         this.scheduler = scheduler;
         this.accounts = new Accounts(settings, this::holdsBack, nanoTime);
-        this.overload = new Overload(accounts::underWayByTenant, nanoTime.getAsLong());
+        this.intake = new Intake(scheduler.cores(), nanoTime.getAsLong());
         this.refusals = new RecentRefusals(accounts);
-        this.shared = new ChargedPass.Shared(scheduler, overload, nanoTime);
+        this.shared = new ChargedPass.Shared(scheduler, intake, nanoTime);
         this.nanoTime = nanoTime;
         this.fullUntilNanos = nanoTime.getAsLong();
         register(metrics);
@@ -79,7 +79,7 @@ public final class Admission {
         Account account = accounts.of(tenant);
         coreWaits.watchThisThread();
         Work.Length length = work.length(requestBytes);
-        if (length == Work.Length.SHORT && overload.turnsAway(account.underWay.get(), work == Work.COMMIT)) {
+        if (length == Work.Length.SHORT && intake.turnsAway(tenant, work == Work.COMMIT)) {
             if (work.isResent()) {
                 throw Scheduler.overloaded();
             }
@@ -91,7 +91,7 @@ public final class Admission {
             account.checkAndSpend(Limit.COMMITS, 1, nowNanos);
         }
         account.checkAndSpend(work.limit(), work.cost(requestBytes), nowNanos);
-        return new ChargedPass(shared, tenant, account, work, length, nowNanos);
+        return new ChargedPass(shared, tenant, account, work, length);
     }
 
     /** @param fingerprint the same for a request that is sent again */
@@ -100,7 +100,7 @@ public final class Admission {
             return Pass.FREE;
         }
         int group = -1 - Math.floorMod(fingerprint, STRANGER_GROUPS);
-        return new ChargedPass(shared, group, null, Work.SIGN_IN, Work.Length.LONG, nanoTime.getAsLong());
+        return new ChargedPass(shared, group, null, Work.SIGN_IN, Work.Length.LONG);
     }
 
     /** Charges a stranger who has proved to be a tenant. Any earlier, and others could use up that tenant's limit. */
@@ -123,12 +123,11 @@ public final class Admission {
         }
         // A tenant that is alone has nobody to give way to.
         scheduler.tick(isCrowded && accounts.severalAreActive());
-        overload.tick(nowNanos);
+        intake.tick(nowNanos);
     }
 
     private boolean holdsBack(int tenant) {
-        return scheduler.status().heldBack().contains(tenant)
-                || overload.holdsBack(accounts.of(tenant).underWay.get());
+        return scheduler.status().heldBack().contains(tenant) || intake.turnsAway(tenant, false);
     }
 
     private void register(MeterRegistry metrics) {
@@ -148,6 +147,6 @@ public final class Admission {
                         CoreWaits::waitedNanos,
                         TimeUnit.NANOSECONDS)
                 .register(metrics);
-        metrics.gauge("tallyhouse.admission.overloaded", overload, it -> it.isOn() ? 1 : 0);
+        metrics.gauge("tallyhouse.admission.overloaded", intake, it -> it.isRefusing() ? 1 : 0);
     }
 }

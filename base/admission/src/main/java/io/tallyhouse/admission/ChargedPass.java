@@ -15,26 +15,32 @@ final class ChargedPass implements Pass {
     private static final long MAX_PAUSE_NANOS = 1_000_000_000;
 
     /** What all of a node's passes share. */
-    record Shared(Scheduler scheduler, Overload overload, LongSupplier nanoTime) {}
+    record Shared(Scheduler scheduler, Intake intake, LongSupplier nanoTime) {}
 
     private final Shared node;
     private final int caller;
     private final @Nullable Account account;
     private final Work work;
     private final Work.Length length;
-    private final long startNanos;
+    private volatile Intake.@Nullable Ticket ticket;
 
     /** @param account null for a stranger, who is not charged */
-    ChargedPass(Shared node, int caller, @Nullable Account account, Work work, Work.Length length, long nowNanos) {
+    ChargedPass(Shared node, int caller, @Nullable Account account, Work work, Work.Length length) {
         this.node = node;
         this.caller = caller;
         this.account = account;
         this.work = work;
         this.length = length;
-        this.startNanos = nowNanos;
-        if (account != null && length == Work.Length.SHORT) {
-            account.underWay.incrementAndGet();
+    }
+
+    @Override
+    public CompletableFuture<Void> turn() {
+        if (length != Work.Length.SHORT) {
+            return FREE.turn();
         }
+        Intake.Ticket taken = node.intake().enter(caller, work, node.nanoTime().getAsLong());
+        ticket = taken;
+        return taken.turn;
     }
 
     @Override
@@ -66,11 +72,8 @@ final class ChargedPass implements Pass {
             return 0;
         }
         long nowNanos = node.nanoTime().getAsLong();
-        if (length == Work.Length.SHORT) {
-            account.underWay.decrementAndGet();
-            if (outcome != Outcome.FAILED) {
-                node.overload().served(nowNanos - startNanos);
-            }
+        if (ticket != null) {
+            node.intake().leave(ticket, outcome != Outcome.FAILED, nowNanos);
         }
         boolean wasted = work == Work.COMMIT && outcome == Outcome.REJECTED;
         long lateCost = wasted ? REJECTED_COMMIT_COST : work.replyCost(replyBytes);

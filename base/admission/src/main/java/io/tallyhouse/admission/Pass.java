@@ -1,12 +1,18 @@
 package io.tallyhouse.admission;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** An admitted request. Call {@link #finish} once, whatever becomes of it. */
 public interface Pass {
     /** For a request that is neither charged nor queued. */
     Pass FREE = new Pass() {
+        @Override
+        public CompletableFuture<Void> turn() {
+            return CompletableFuture.completedFuture(null);
+        }
+
         @Override
         public boolean isLong() {
             return false;
@@ -43,7 +49,19 @@ public interface Pass {
         }
     }
 
-    /** Whether its work must go through {@link #submit}. Otherwise it runs at once, on any thread. */
+    /**
+     * Completes, on any thread, when a short request may begin, and never fails. Call it once, when the request no longer
+     * waits for its client or for a limit.
+     */
+    CompletableFuture<Void> turn();
+
+    /** Runs the work within this call if its turn has come, as it usually has, and otherwise on that executor. */
+    default <T> CompletableFuture<T> inTurn(Executor later, Supplier<CompletableFuture<T>> work) {
+        CompletableFuture<Void> turn = turn();
+        return turn.thenComposeAsync(_ -> work.get(), turn.isDone() ? Runnable::run : later);
+    }
+
+    /** Whether its work must go through {@link #submit}. Otherwise it runs in its {@link #turn}, on any thread. */
     boolean isLong();
 
     /** Runs its work on the node's scheduler. The result fails with a refusal if the work was never begun. */

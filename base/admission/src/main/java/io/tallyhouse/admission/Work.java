@@ -19,7 +19,7 @@ public enum Work {
     INGEST(Limit.BYTES, 16 << 10, 1, 0),
     /** A Parquet file to store and commit. */
     FILE(Limit.BYTES, 16 << 10, 1, 0),
-    /** An S3 upload of a known length. Like those of any other S3 call, its bytes are charged as they move. */
+    /** A small S3 upload that has arrived whole. Like those of any other S3 call, its bytes are charged as they move. */
     UPLOAD(Limit.BYTES, 16 << 10, 0, 0),
     STORE(Limit.BYTES, 16 << 10, 0, 0),
     /** A read of an Iceberg file that may have to be rendered first. */
@@ -71,8 +71,7 @@ public enum Work {
     Length length(long requestBytes) {
         boolean isSmall = requestBytes <= SMALL_BODY_BYTES;
         return switch (this) {
-            case COMMIT, READ, PIN, FILE -> isSmall ? Length.SHORT : Length.LONG;
-            case UPLOAD -> isSmall ? Length.SHORT : Length.STREAM;
+            case COMMIT, READ, PIN, FILE, UPLOAD -> isSmall ? Length.SHORT : Length.LONG;
             case INGEST, QUERY, QUERY_STATE -> isSmall ? Length.WAITING : Length.STREAM;
             case STORE, RESULT -> Length.STREAM;
             case LARGE_COMMIT, ENGINE_COMMIT, RESTORE, DDL, LISTING, LOAD, RENDERING, SIGN_IN -> Length.LONG;

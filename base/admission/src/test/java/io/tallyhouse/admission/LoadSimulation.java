@@ -2,6 +2,8 @@ package io.tallyhouse.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.scheduler.FairQueue;
 import java.util.HashMap;
@@ -17,12 +19,23 @@ final class LoadSimulation {
         int refused;
         long longestMs;
         long slowestRefusalMs;
+
+        @Override
+        public String toString() {
+            return "%d done in up to %d ms, %d refused".formatted(done, longestMs, refused);
+        }
     }
 
     private record Commit(int tenant, Pass pass, long sentMs, Tally tally) {}
 
     private final TestAdmission node = TestAdmission.with(Map.of());
     private final FairQueue<Integer, Commit> running = new FairQueue<>(20);
+    private final ListMultimap<Long, Commit> answeredAtMs = ArrayListMultimap.create();
+    boolean isShardFair = true;
+    Work work = Work.COMMIT;
+    /** Added to each request's time, but to no queue's. */
+    int roundTripMs;
+
     private long nowMs;
     private int mostRunning;
 
@@ -39,8 +52,11 @@ final class LoadSimulation {
             });
             mostRunning = Math.max(mostRunning, running.size());
             for (int served = 0; served < CAPACITY_PER_SECOND / 1000 && !running.isEmpty(); served++) {
-                serve(requireNonNull(running.poll()));
+                Commit next = requireNonNull(running.poll());
+                running.charge(next.tenant, 1);
+                answeredAtMs.put(nowMs + roundTripMs, next);
             }
+            answeredAtMs.removeAll(nowMs).forEach(this::answer);
             node.nanos().addAndGet(1_000_000);
             if (nowMs % 20 == 0) {
                 node.admission().tick();
@@ -64,14 +80,14 @@ final class LoadSimulation {
 
     private void send(int tenant, Tally tally) {
         try {
-            running.add(tenant, new Commit(tenant, node.admission().admit(tenant, Work.COMMIT, 0), nowMs, tally));
+            Commit commit = new Commit(tenant, node.admission().admit(tenant, work, 0), nowMs, tally);
+            var _ = commit.pass.turn().thenRun(() -> running.add(isShardFair ? tenant : 0, commit));
         } catch (RequestException refusal) {
             tally.refused++;
         }
     }
 
-    private void serve(Commit commit) {
-        running.charge(commit.tenant, 1);
+    private void answer(Commit commit) {
         commit.tally.done++;
         commit.tally.longestMs = Math.max(commit.tally.longestMs, nowMs - commit.sentMs);
         commit.pass.finish(Pass.Outcome.DONE, 0);

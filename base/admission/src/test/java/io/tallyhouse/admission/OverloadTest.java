@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.admission.LoadSimulation.Tally;
-import io.tallyhouse.model.KnownBug;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,8 +24,9 @@ class OverloadTest {
     private final LoadSimulation simulation = new LoadSimulation();
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 300})
-    void atThreeTimesCapacityOnlyTheHeavyAreRefusedAndPromptly(int offenders) {
+    @CsvSource({"1, true", "300, true", "1, false", "300, false"})
+    void atThreeTimesCapacityOnlyTheHeavyAreRefusedAndPromptly(int offenders, boolean isShardFair) {
+        simulation.isShardFair = isShardFair;
         simulation.run(SETTLING_SECONDS, threeTimesCapacity(offenders));
 
         Map<Integer, Tally> overload = simulation.run(5, threeTimesCapacity(offenders));
@@ -42,18 +45,17 @@ class OverloadTest {
     void refusalsArePromptFromTheStartOfAnOverload(int offenders) {
         Map<Integer, Tally> overload = simulation.run(5, threeTimesCapacity(offenders));
 
-        KnownBug.stillFails("the slowest refusal", () -> assertRefusalsArePrompt(overload));
+        assertRefusalsArePrompt(overload);
     }
 
-    /** The node aims at 50 ms of work, but lets each tenant have 16 commits. */
     @ParameterizedTest
-    @CsvSource({"1, 520", "300, 4801"})
-    void afterFourSecondsTheNodeKeepsItsRateAndBoundsWhatIsUnderWay(int offenders, int mostUnderWay) {
+    @ValueSource(ints = {1, 300})
+    void afterFourSecondsTheNodeKeepsItsRateAndBoundsWhatIsUnderWay(int offenders) {
         simulation.run(4, threeTimesCapacity(offenders));
 
         Map<Integer, Tally> overload = simulation.run(5, threeTimesCapacity(offenders));
 
-        assertThat(simulation.mostRunning()).isLessThanOrEqualTo(mostUnderWay);
+        assertThat(simulation.mostRunning()).isLessThanOrEqualTo(100);
         drain();
         assertFullRate(overload);
     }
@@ -66,7 +68,7 @@ class OverloadTest {
         Map<Integer, Tally> overload = simulation.run(5, threeTimesCapacity(offenders));
         drain();
 
-        KnownBug.stillFails("commits done", () -> assertFullRate(overload));
+        assertFullRate(overload);
     }
 
     @ParameterizedTest
@@ -76,11 +78,7 @@ class OverloadTest {
 
         simulation.run(5, threeTimesCapacity(offenders));
 
-        KnownBug.stillFails(
-                "commits under way",
-                () -> assertThat(simulation.mostRunning())
-                        .as("commits under way")
-                        .isLessThanOrEqualTo(100));
+        assertThat(simulation.mostRunning()).as("commits under way").isLessThanOrEqualTo(100);
     }
 
     @Test
@@ -100,7 +98,7 @@ class OverloadTest {
         Map<Integer, Tally> tallies = simulation.run(10, UNEQUAL_RATES);
 
         assertThat(tallies.get(1).refused).isZero();
-        KnownBug.stillFails("a heavy tenant's share", () -> assertEqualShares(tallies));
+        assertEqualShares(tallies);
     }
 
     @Test
@@ -127,13 +125,61 @@ class OverloadTest {
     @ParameterizedTest
     @CsvSource({"INGEST, 4000000", "DDL, 0", "COMMIT, 500"})
     void requestsThatAreStuckKeepNoShortOneWaiting(Work stuck, long bytes) {
-        IntStream.range(0, 3000).forEach(request -> simulation.admission().admit(1 + request % 4, stuck, bytes));
+        for (int request = 0; request < 3000; request++) {
+            var _ = simulation.admission().admit(1 + request % 4, stuck, bytes).turn();
+        }
 
         Map<Integer, Tally> others = simulation.run(5, Map.of(1, 5000, HONEST, 20));
 
         assertThat(others.values()).allMatch(tally -> tally.refused == 0 && tally.longestMs == 0);
         assertThat(simulation.admission().admit(5, Work.UPLOAD, 5000).isLong()).isFalse();
         assertThat(simulation.admission().admit(5, Work.INGEST, 5000).isLong()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"COMMIT, 20", "COMMIT, 150", "UPLOAD, 20", "UPLOAD, 80", "UPLOAD, 150"})
+    void aLinkThatTurnsSlowIsNoOverload(Work work, int roundTripMs) {
+        Map<Integer, Integer> rates = Map.of(1, 2000, HONEST, 20);
+        simulation.work = work;
+        simulation.run(2, rates);
+        simulation.roundTripMs = roundTripMs;
+
+        Map<Integer, Tally> atFirst = simulation.run(3, rates);
+        Map<Integer, Tally> later = simulation.run(3, rates);
+
+        assertThat(atFirst.values()).allMatch(tally -> tally.refused == 0);
+        assertThat(later.values()).allMatch(tally -> tally.refused == 0 && tally.longestMs == roundTripMs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 60})
+    void anOverloadOverASlowLinkKeepsNineTenthsOfTheRate(int roundTripMs) {
+        simulation.roundTripMs = roundTripMs;
+        simulation.run(4, threeTimesCapacity(300));
+
+        Map<Integer, Tally> overload = simulation.run(5, threeTimesCapacity(300));
+        drain();
+
+        assertThat(overload.values().stream().mapToInt(tally -> tally.done).sum())
+                .isGreaterThan(45_000);
+        assertThat(overload.get(HONEST).refused).isZero();
+    }
+
+    @Test
+    void aBurstOfUploadsWaitsButCommitsAndLighterTenantsPassIt() {
+        Admission node = simulation.admission();
+        List<Pass> burst = Stream.generate(() -> node.admit(1, Work.UPLOAD, 5000))
+                .limit(1000)
+                .toList();
+        List<CompletableFuture<Void>> turns = burst.stream().map(Pass::turn).toList();
+
+        assertThat(turns).filteredOn(CompletableFuture::isDone).hasSizeBetween(1, 100);
+        assertThat(node.admit(1, Work.COMMIT, 500).turn()).isDone();
+        assertThat(node.admit(HONEST, Work.UPLOAD, 5000).turn()).isDone();
+        for (int upload = 0; upload < burst.size(); upload++) {
+            assertThat(turns.get(upload)).isDone();
+            burst.get(upload).finish(Pass.Outcome.DONE, 0);
+        }
     }
 
     private void drain() {

@@ -58,7 +58,7 @@ public final class RequestFlow {
             // All credentials come with a pin or a hold. A node that is cut off reads nothing, for want of a majority.
             Runnable confirm = readsObject(call) ? permit::confirmForPin : permit::confirm;
             confirm.run();
-            Pass pass = admit(call);
+            Pass pass = admit(call, isRendered(call) ? Work.RENDERING : Work.STORE);
             exchange.moveBytesUnder(pass, confirm);
             failure = (pass.isLong() ? Futures.await(pass.submit(() -> serve(call))) : serve(call)).orElse(null);
         } catch (RuntimeException | Error problem) {
@@ -87,9 +87,11 @@ public final class RequestFlow {
             if (!ObjectWrites.isPlain(call) || !call.caller().permit().isConfirmed()) {
                 return false;
             }
-            Pass pass = admit(call);
+            Pass pass = admit(call, Work.UPLOAD);
             takeMemory();
-            served = payForBody(pass, loop).thenCompose(_ -> dispatcher.writes().beginPut(call, onLoop));
+            served = payForBody(pass, loop)
+                    .thenCompose(
+                            _ -> pass.inTurn(loop, () -> dispatcher.writes().beginPut(call, onLoop)));
         } catch (RuntimeException problem) {
             served = CompletableFuture.failedFuture(problem);
         }
@@ -131,25 +133,22 @@ public final class RequestFlow {
         }
     }
 
-    private Pass admit(Call call) {
+    private Pass admit(Call call, Work work) {
         tenant = call.grant().table().tenant();
         takeSeat();
         exchange.identified();
         operation = Operation.of(exchange.request(), call.target());
         checkNames(call.target());
         try {
-            turn = dispatcher.admission().admit(tenant, work(call), bodyBytes());
+            turn = dispatcher.admission().admit(tenant, work, bodyBytes());
             return turn;
         } catch (RequestException refusal) {
             throw S3Error.SLOW_DOWN.because(refusal.getMessage());
         }
     }
 
-    private Work work(Call call) {
-        if (readsObject(call) && call.target().key().contains("/" + RenderedObjects.DIRECTORY)) {
-            return Work.RENDERING;
-        }
-        return exchange.request().method().equals(HttpMethod.PUT) && bodyBytes() > 0 ? Work.UPLOAD : Work.STORE;
+    private boolean isRendered(Call call) {
+        return readsObject(call) && call.target().key().contains("/" + RenderedObjects.DIRECTORY);
     }
 
     /** Only once it runs, or a burst that waits for its turn would leave no memory for uploads. */

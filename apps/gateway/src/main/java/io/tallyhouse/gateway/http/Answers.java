@@ -59,10 +59,11 @@ final class Answers {
             var _ = exchange.pass().submit(() -> answer(exchange)).whenCompleteAsync(ending(exchange, done), network);
         } else if (exchange.route().handler() instanceof Handler.NonBlocking handler && needsNoThread(exchange)) {
             Steps steps = new Steps(onBehalf(exchange, threads), onBehalf(exchange, network));
-            var _ = Steps.now(() -> onBehalf(exchange, () -> handler.start(exchange.request(), steps)))
+            var _ = exchange.pass()
+                    .inTurn(network, () -> onBehalf(exchange, () -> handler.start(exchange.request(), steps)))
                     .whenCompleteAsync(ending(exchange, done), network);
         } else {
-            onThread(exchange, network, done);
+            var _ = exchange.pass().turn().thenRun(() -> onThread(exchange, network, done));
         }
     }
 

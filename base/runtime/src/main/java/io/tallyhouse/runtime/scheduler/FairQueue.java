@@ -84,6 +84,11 @@ public final class FairQueue<C, T> {
         return flow == null ? null : flow.items.peek();
     }
 
+    int sizeOf(C caller) {
+        Flow flow = flows.get(caller);
+        return flow == null ? 0 : flow.items.size();
+    }
+
     Set<C> callersWhoseOldest(Predicate<T> test) {
         return order.stream()
                 .filter(flow -> test.test(flow.items.element()))

@@ -23,6 +23,9 @@ final class RunQueue {
     /** Stock clients do not all resend, and a burst of scheduled jobs can take most of a minute to serve. */
     private static final long PATIENCE_NANOS = 60_000_000_000L;
 
+    /** More of one tenant's jobs of one kind than any honest burst brings to a node. */
+    private static final int FLOOD_JOBS = 2000;
+
     private static final long HELD_BACK_NANOS = 1_000_000_000;
     private static final long STALLED_NANOS = 250_000_000;
     /** Each may hold a page of a listing. */
@@ -70,7 +73,7 @@ final class RunQueue {
     private long tickedAtNanos;
 
     RunQueue(int cores) {
-        mostPlaces = Math.max(1, cores * 3 / 4);
+        mostPlaces = cores;
         leastWidth = Math.max(LEAST_WIDTH, cores / 10 * JOBS_PER_PLACE);
         mostWidth = Math.max(WIDTH_FOR_SLOW_LINKS, mostPlaces * JOBS_PER_PLACE);
         restingWidth = Math.max(2 * LEAST_WIDTH, cores);
@@ -81,7 +84,8 @@ final class RunQueue {
     /** Queues a job's first slice. Returns false if its line's delay shows that it would wait in vain. */
     boolean offer(TimeSlice first, long nowNanos) {
         TimeSlice oldest = waiting.oldestOf(first.job.line);
-        if (oldest != null && hasWaited(oldest, PATIENCE_NANOS / 2, nowNanos)) {
+        boolean isFlood = waiting.sizeOf(first.job.line) >= FLOOD_JOBS;
+        if (oldest != null && hasWaited(oldest, isFlood ? HELD_BACK_NANOS : PATIENCE_NANOS / 2, nowNanos)) {
             return false;
         }
         first.job.sinceNanos = nowNanos;
@@ -189,6 +193,9 @@ final class RunQueue {
             if (first == null) {
                 return;
             }
+            // A line that has used nothing lately does not wait for its kind's turn.
+            boolean isFresh =
+                    waiting.leadOf(first.job.line) == CREDIT_NANOS && ready.leadOf(first.job.line) == CREDIT_NANOS;
             first.job.state = State.OPEN;
             open.add(first.job);
             openLines.add(first.job.line);
@@ -196,7 +203,7 @@ final class RunQueue {
             waiting.charge(first.job.line, WAIT_COST_NANOS);
             // A member of a crowd begins a job so seldom that it would otherwise look light among those that run.
             ready.limitLead(first.job.line, waiting.leadOf(first.job.line));
-            resume(first, true);
+            resume(first, !isFresh);
         }
     }
 

@@ -40,6 +40,7 @@ public final class Scheduler {
             Thread.ofPlatform().name("long-work-", 0).daemon().factory()));
     private final Executor afterAnOverrun =
             CompletableFuture.delayedExecutor(RunQueue.OVERRUN_NANOS, TimeUnit.NANOSECONDS, Runnable::run);
+    private final int cores;
     private final RunQueue queue;
     private final LongSupplier nanoTime;
     private boolean watchesForOverrun;
@@ -53,6 +54,7 @@ public final class Scheduler {
 
     public Scheduler(int cores, LongSupplier nanoTime) {
         JobThread.requireJvmOption();
+        this.cores = cores;
         this.queue = new RunQueue(cores);
         this.nanoTime = nanoTime;
     }
@@ -108,6 +110,10 @@ public final class Scheduler {
                     status = new Status(queue.places(), queue.waitingJobs(), queue.heldBack(nowNanos), cpuNanos);
                 })
                 .forEach(this::start);
+    }
+
+    public int cores() {
+        return cores;
     }
 
     public Status status() {

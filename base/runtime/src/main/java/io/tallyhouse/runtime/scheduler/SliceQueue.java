@@ -86,6 +86,10 @@ final class SliceQueue {
         return kindOf(line).lines.oldestOf(line);
     }
 
+    int sizeOf(WorkLine line) {
+        return kindOf(line).lines.sizeOf(line);
+    }
+
     Set<Integer> tenantsWhoseOldest(Predicate<TimeSlice> test) {
         return kinds.values().stream()
                 .flatMap(kind -> kind.lines.callersWhoseOldest(test).stream())

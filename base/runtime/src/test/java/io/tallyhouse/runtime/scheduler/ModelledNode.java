@@ -125,7 +125,8 @@ final class ModelledNode {
             usedMs += Math.min(CORES, busyCores);
             crowdedMs += busyCores > CORES ? 1 : 0;
             if (nowMs % 20 == 0) {
-                queue.tick(crowdedMs > 2, nowNanos());
+                // As on a real node, a tenant that is alone has nobody to give way to.
+                queue.tick(crowdedMs > 2 && (senders.size() > 1 || floodedThreads > 0), nowNanos());
                 totalCrowdedMs += crowdedMs;
                 crowdedMs = 0;
             }

@@ -33,8 +33,7 @@ class SharedCoresTest {
     void aTenantAloneGetsTheWholeNode() {
         double used = machine.run(SECONDS, List.of(listings(1).from(50)));
 
-        KnownBug.stillFails(
-                "cores used", () -> assertThat(used).as("cores used").isGreaterThan(0.9));
+        assertThat(used).as("cores used").isGreaterThan(0.9);
     }
 
     @Test
@@ -124,9 +123,7 @@ class SharedCoresTest {
 
         machine.run(SECONDS, List.of(light, creates(1).at(3000), largeCommits(2).at(800)));
 
-        KnownBug.stillFails(
-                "wait to begin",
-                () -> assertThat(light.longestWaitToBeginMs).as("wait to begin").isZero());
+        assertThat(light.longestWaitToBeginMs).as("wait to begin").isZero();
     }
 
     /** The flood fills the three HTTP threads of such a node, or as many threads as it has cores. */
@@ -164,8 +161,7 @@ class SharedCoresTest {
 
         machine.run(SECONDS, List.of(large));
 
-        KnownBug.stillFails(
-                "refusals", () -> assertThat(large.refused).as("refusals").isPositive());
+        assertThat(large.refused).as("refusals").isPositive();
     }
 
     @Test
@@ -215,7 +211,7 @@ class SharedCoresTest {
 
         IntStream.rangeClosed(1, 50).forEach(tick -> queue.tick(true, tick * 20_000_000L));
 
-        assertThat(queue.places()).isEqualTo(24);
+        assertThat(queue.places()).isEqualTo(32);
     }
 
     @Test

@@ -1,0 +1,163 @@
+package io.tallyhouse.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.tallyhouse.runtime.scheduler.FairQueue;
+import io.tallyhouse.runtime.scheduler.WorkLine;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Where short requests wait, by tenant in turn, while the node's {@link IntakeWindow} is full. In a burst only uploads
+ * wait, so that the commits which follow them find a node that is not crowded. On a congested node all do. A request is
+ * refused only as it arrives, and only if its own tenant has many waiting.
+ */
+final class Intake {
+    static final long BURST_NANOS = 1_000_000_000;
+
+    private static final int CREDIT_REQUESTS = 8;
+
+    /** Refusals aim at having this much of the node's work waiting. */
+    private static final long AIMED_NANOS = 50_000_000;
+    /** With so few waiting, the cause of the delay is not their number. */
+    private static final int LEAST_AIM = 256;
+
+    private static final int LEAST_BURST = 2048;
+    private static final int LEAST_PER_TENANT = 8;
+
+    /** One request's place. */
+    static final class Ticket {
+        final CompletableFuture<Void> turn = new CompletableFuture<>();
+        private final WorkLine line;
+        private long beganNanos;
+        private boolean metNoQueue;
+        private boolean hasLeft;
+
+        private Ticket(WorkLine line) {
+            this.line = line;
+        }
+    }
+
+    private final IntakeWindow window;
+    private final FairQueue<WorkLine, Ticket> waiting = new FairQueue<>(CREDIT_REQUESTS);
+    private final Multiset<Integer> waitingTenants = HashMultiset.create();
+    /** Oldest first, and without those that are stuck. */
+    private final SequencedSet<Ticket> underWay = new LinkedHashSet<>();
+
+    private final Multiset<WorkLine> linesUnderWay = HashMultiset.create();
+    private long formedAtNanos;
+    private volatile boolean isRefusing;
+
+    Intake(int cores, long nowNanos) {
+        this.window = new IntakeWindow(cores, nowNanos);
+    }
+
+    /** @param endsAWrite such a request has more room, since refusing it would waste the upload before it */
+    boolean turnsAway(int tenant, boolean endsAWrite) {
+        return isRefusing && sharesWaiting(tenant) >= (endsAWrite ? 2 : 1);
+    }
+
+    boolean isRefusing() {
+        return isRefusing;
+    }
+
+    synchronized Ticket enter(int tenant, Work work, long nowNanos) {
+        Ticket ticket = new Ticket(new WorkLine(tenant, work.name()));
+        boolean mayWait = work == Work.UPLOAD || window.isCongested();
+        if (mayWait && !hasRoomFor(ticket.line)) {
+            formedAtNanos = waiting.isEmpty() ? nowNanos : formedAtNanos;
+            waiting.add(ticket.line, ticket);
+            waitingTenants.add(tenant);
+        } else {
+            begin(ticket, nowNanos);
+            ticket.turn.complete(null);
+        }
+        return ticket;
+    }
+
+    void leave(Ticket ticket, boolean wasServed, long nowNanos) {
+        after(nowNanos, () -> {
+            ticket.hasLeft = true;
+            end(ticket);
+            if (wasServed && ticket.turn.isDone()) {
+                window.served(nowNanos - ticket.beganNanos, ticket.metNoQueue);
+            }
+        });
+    }
+
+    void tick(long nowNanos) {
+        after(nowNanos, () -> {
+            while (!underWay.isEmpty() && nowNanos - underWay.getFirst().beganNanos > window.stuckNanos()) {
+                end(underWay.getFirst());
+            }
+            long lastedNanos = waiting.isEmpty() ? 0 : nowNanos - formedAtNanos;
+            window.tick(lastedNanos, nowNanos);
+            isRefusing = isRefusing ? !waiting.isEmpty() : isUnbearable(lastedNanos > BURST_NANOS);
+            waiting.tidy();
+        });
+    }
+
+    /** A burst may be as large as can be served in a second. */
+    private boolean isUnbearable(boolean hasLasted) {
+        if (hasLasted) {
+            return waiting.size() > 2 * aim();
+        }
+        double most = window.endedIn(BURST_NANOS);
+        double mostOfOne =
+                Math.max(LEAST_BURST, most / waitingTenants.elementSet().size() - underWay.size());
+        return waiting.size() > Math.max(LEAST_BURST, most)
+                || waitingTenants.entrySet().stream().anyMatch(tenant -> tenant.getCount() > mostOfOne);
+    }
+
+    /** A line may always have an equal part of the window, or a few tenants' slow requests could hold all of it. */
+    private boolean hasRoomFor(WorkLine line) {
+        int part = window.size() / (linesUnderWay.elementSet().size() + 1);
+        return (waiting.isEmpty() && underWay.size() < window.size())
+                || (linesUnderWay.count(line) < part && waiting.oldestOf(line) == null);
+    }
+
+    private synchronized double sharesWaiting(int tenant) {
+        double share = aim() / Math.max(1, waitingTenants.elementSet().size());
+        return waitingTenants.count(tenant) / Math.max(LEAST_PER_TENANT, share);
+    }
+
+    private double aim() {
+        return Math.max(LEAST_AIM, window.endedIn(AIMED_NANOS));
+    }
+
+    /** Makes a change, and then begins the requests for which there is room. */
+    private void after(long nowNanos, Runnable change) {
+        List<Ticket> begun = new ArrayList<>();
+        synchronized (this) {
+            change.run();
+            while (!waiting.isEmpty() && underWay.size() < window.size()) {
+                Ticket next = requireNonNull(waiting.poll());
+                waiting.charge(next.line, 1);
+                waitingTenants.remove(next.line.tenant());
+                if (!next.hasLeft) {
+                    begin(next, nowNanos);
+                    begun.add(next);
+                }
+            }
+        }
+        begun.forEach(ticket -> ticket.turn.complete(null));
+    }
+
+    private void end(Ticket ticket) {
+        if (underWay.remove(ticket)) {
+            linesUnderWay.remove(ticket.line);
+        }
+    }
+
+    private void begin(Ticket ticket, long nowNanos) {
+        underWay.add(ticket);
+        linesUnderWay.add(ticket.line);
+        ticket.beganNanos = nowNanos;
+        ticket.metNoQueue = window.began(underWay.size());
+    }
+}
