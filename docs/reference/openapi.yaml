@@ -1161,6 +1161,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
         - $ref: '#/components/parameters/wait-ms'
+        - $ref: '#/components/parameters/wait-pages'
       requestBody:
         content:
           application/json:
@@ -1204,6 +1205,7 @@ paths:
       summary: Read a query's state
       parameters:
         - $ref: '#/components/parameters/wait-ms'
+        - $ref: '#/components/parameters/wait-pages'
       responses:
         '200':
           description: The query
@@ -1224,8 +1226,9 @@ paths:
       - $ref: '#/components/parameters/query-id'
     get:
       tags: [queries]
-      summary: Read a finished query's rows; 409 in any other state, 410 once they have expired
+      summary: Read a query's rows; 409 unless it has finished or its stream is named, 410 once they have expired
       parameters:
+        - $ref: '#/components/parameters/stream-id'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -1241,6 +1244,8 @@ paths:
     get:
       tags: [queries]
       summary: Read one page of the result as Arrow
+      parameters:
+        - $ref: '#/components/parameters/stream-id'
       responses:
         '200':
           description: A whole Arrow IPC stream
@@ -1549,6 +1554,16 @@ components:
       in: query
       description: Hold the reply until the query ends, for at most this long and at most 30 s
       schema: {type: integer}
+    wait-pages:
+      name: wait-pages
+      in: query
+      description: Also end the wait once the query's stream has so many pages
+      schema: {type: integer}
+    stream-id:
+      name: stream-id
+      in: query
+      description: The id of the query's stream, to read it while it runs. It then fails if it loses its worker
+      schema: {type: string}
     open:
       name: open
       in: query
@@ -1653,6 +1668,13 @@ components:
         started-at-ms: {type: integer}
         ended-at-ms: {type: integer}
         expires-at-ms: {type: integer, description: 'When the statement, result and error text go, at the earliest'}
+        stream:
+          type: object
+          description: The pages that can be read before the query ends
+          required: [id, pages]
+          properties:
+            id: {type: string}
+            pages: {type: integer}
         result:
           type: object
           required: [rows, pages, bytes, files-read, bytes-read]

@@ -51,8 +51,12 @@ public final class Query {
 
     /** Returns when the query ends, or else after about this long. */
     public QueryStatus status(Duration wait) {
+        return refreshed(route, wait);
+    }
+
+    private QueryStatus refreshed(RoutePath from, Duration wait) {
         if (!latest.hasEnded()) {
-            latest = RestJson.as(QueryStatus.class, rest.allowing(wait).get(route.with("wait-ms", wait.toMillis())));
+            latest = RestJson.as(QueryStatus.class, rest.allowing(wait).get(from.with("wait-ms", wait.toMillis())));
         }
         return latest;
     }
@@ -67,9 +71,33 @@ public final class Query {
 
     /** @param watcher is told about this often how the query is doing */
     public QueryStatus.Result await(Duration interval, Consumer<QueryStatus> watcher) {
-        while (!latest.hasEnded()) {
+        return awaitPages(Integer.MAX_VALUE, interval, watcher).requireResult();
+    }
+
+    /**
+     * The result's pages, each as soon as the query has made it. A query that loses its worker after a page has been read
+     * fails, where another would be run again.
+     *
+     * @param watcher is told how the query is doing, about this often while a page is awaited
+     */
+    public ResultPages pages(Duration interval, Consumer<QueryStatus> watcher) {
+        return new ResultPages(this, interval, watcher);
+    }
+
+    public ResultPages pages() {
+        return pages(LONG_WAIT, _ -> {});
+    }
+
+    /** Returns when the query has ended or has its first page, or else after about this long. */
+    public QueryStatus statusAtFirstPage(Duration wait) {
+        return refreshed(route.with("wait-pages", 1), wait);
+    }
+
+    /** Returns once the query has so many, or has ended. */
+    QueryStatus awaitPages(int pages, Duration interval, Consumer<QueryStatus> watcher) {
+        while (!latest.hasEnded() && latest.earlyPages() < pages) {
             try {
-                if (!status(interval).hasEnded()) {
+                if (!refreshed(route.with("wait-pages", pages), interval).hasEnded()) {
                     watcher.accept(latest);
                 }
             } catch (RequestException failed) {
@@ -81,7 +109,7 @@ public final class Query {
                 }
             }
         }
-        return latest.requireResult();
+        return latest;
     }
 
     /** Does nothing to a query that has ended. It is a {@code CONFLICT} once a write has begun to commit. */
@@ -106,5 +134,14 @@ public final class Query {
     /** One of a finished query's pages, counted from 0, as a whole Arrow IPC stream. */
     public byte[] arrowPage(int page) {
         return rest.getBytes(route.to("pages", Integer.toString(page)));
+    }
+
+    byte[] arrowPage(int page, String streamId) {
+        return rest.getBytes(route.to("pages", Integer.toString(page)).with("stream-id", streamId));
+    }
+
+    /** It asks no node. */
+    public boolean isKnownToHaveEnded() {
+        return latest.hasEnded();
     }
 }

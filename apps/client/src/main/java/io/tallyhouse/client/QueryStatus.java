@@ -24,6 +24,7 @@ public record QueryStatus(
         @Nullable String worker,
         long submittedAtMs,
         @Nullable Long endedAtMs,
+        @Nullable Stream stream,
         @Nullable Result result,
         @Nullable Problem error) {
     /**
@@ -40,7 +41,14 @@ public record QueryStatus(
             long bytesRead,
             @Nullable String transaction) {}
 
+    /** The pages that can be read before the query has ended. */
+    public record Stream(String id, int pages) {}
+
     public record Problem(String message, String type, int code) {}
+
+    int earlyPages() {
+        return stream == null ? 0 : stream.pages();
+    }
 
     public boolean hasEnded() {
         return endedAtMs != null;

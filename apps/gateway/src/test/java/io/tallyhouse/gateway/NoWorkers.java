@@ -38,7 +38,7 @@ record NoWorkers(QueryLedgers ledgers) implements QueryService {
     }
 
     @Override
-    public QueryRecord awaitEnd(QueryRecord known, Duration patience) {
+    public QueryRecord await(QueryRecord known, long pages, Duration patience) {
         return known;
     }
 

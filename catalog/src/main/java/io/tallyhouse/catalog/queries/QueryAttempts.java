@@ -8,6 +8,7 @@ import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
+import io.tallyhouse.catalog.queries.proto.ResultStream;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.LogPosition;
@@ -84,6 +85,23 @@ final class QueryAttempts {
         return QueryReply.newBuilder();
     }
 
+    /** A reader may come just after the end, and can then read the same pages. */
+    static Query publish(QueryCommand.Publish publish, QueryEdits edits) {
+        Query known = edits.read().require(publish.getId());
+        if (known.getState() == Query.State.FINISHED && known.getAttempt() == publish.getAttempt()) {
+            return known;
+        }
+        ResultStream before = held(publish.getId(), publish.getAttempt(), edits).getStream();
+        ResultStream told = publish.getStream();
+        if (known.hasStream() && !before.getRun().equals(told.getRun())) {
+            throw notHeld();
+        }
+        return edits.put(known.toBuilder()
+                .setStream(told.toBuilder()
+                        .setPages(Math.max(before.getPages(), told.getPages()))
+                        .setIsRead(before.getIsRead() || told.getIsRead())));
+    }
+
     static Query end(QueryCommand.End end, QueryEdits edits) {
         Query.State state = end.hasResult() ? Query.State.FINISHED : Query.State.FAILED;
         Query known = edits.read().require(end.getId());
@@ -136,7 +154,14 @@ final class QueryAttempts {
     }
 
     private static void requeue(Query.Builder query, QueryEdits edits) {
+        if (query.getStream().getIsRead()) {
+            edits.put(QueryStates.ended(query.build(), Query.State.FAILED, edits.now())
+                    .setProblem(QueryStates.problem(Failure.UNAVAILABLE.because(
+                            "the query lost its worker after some of its rows had been read; submit it again"))));
+            return;
+        }
         edits.put(query.setState(Query.State.QUEUED)
+                .clearStream()
                 .clearWorker()
                 .clearProgress()
                 .setDueMs(query.getCommitting() ? Long.MAX_VALUE : query.getDeadlineMs()));

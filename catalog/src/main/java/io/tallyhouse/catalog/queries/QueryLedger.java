@@ -12,6 +12,7 @@ import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.QueryQuestion;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
+import io.tallyhouse.catalog.queries.proto.ResultStream;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
@@ -61,6 +62,15 @@ public record QueryLedger(Groups groups, int shard) {
     /** This and {@link #end} may be repeated, and are a {@code CONFLICT} for a worker that has lost the query. */
     public void save(QueryCommand.Save.Builder save) {
         propose(QueryCommand.newBuilder().setSave(save));
+    }
+
+    public QueryRecord publish(Query held, ResultStream.Builder stream) {
+        return propose(QueryCommand.newBuilder()
+                        .setPublish(QueryCommand.Publish.newBuilder()
+                                .setId(held.getId())
+                                .setAttempt(held.getAttempt())
+                                .setStream(stream)))
+                .getSubject();
     }
 
     public QueryReply end(QueryCommand.End.Builder end) {

@@ -56,6 +56,7 @@ public final class QueryMachine implements StateMachine {
             case CANCEL -> reply.setSubject(read.forUser(Submissions.cancel(command.getCancel(), edits)));
             case BEAT -> reply = QueryAttempts.beat(command.getBeat(), edits).setBacklog(read.waiting());
             case SAVE -> reply = QueryAttempts.save(command.getSave(), edits);
+            case PUBLISH -> reply.setSubject(read.forUser(QueryAttempts.publish(command.getPublish(), edits)));
             case END ->
                 reply.setSubject(read.forUser(QueryAttempts.end(command.getEnd(), edits)))
                         .setBacklog(read.waiting());

@@ -36,8 +36,8 @@ public interface QueryService {
     /** As {@link QueryLedger#submit}, and finds the query a worker. */
     QueryRecord submit(QueryCommand.Submit.Builder submit);
 
-    /** The query once it has ended, or else as it was last seen within this time. It never fails. */
-    QueryRecord awaitEnd(QueryRecord known, Duration patience);
+    /** The query once it has ended or has stored so many pages, or else as it was last seen within this time. It never fails. */
+    QueryRecord await(QueryRecord known, long pages, Duration patience);
 
     /** One page of a finished query's result, as an Arrow IPC stream. */
     byte[] arrowPage(Query query, int page);

@@ -15,6 +15,18 @@ public final class QueryStates {
         return query.getState() == Query.State.QUEUED || query.getState() == Query.State.RUNNING;
     }
 
+    /** Whether one who waits for its end, or for so many of its pages, must go on waiting. */
+    public static boolean isAwaited(Query query, long pages) {
+        return isOpen(query) && query.getStream().getPages() < pages;
+    }
+
+    /** How many can be read now. */
+    public static int pages(Query query) {
+        return query.hasResult()
+                ? query.getResult().getPages()
+                : query.getStream().getPages();
+    }
+
     public static Problem problem(RequestException failure) {
         return Problem.newBuilder()
                 .setFailure(failure.failure().name())

@@ -16,6 +16,7 @@ import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
 import io.tallyhouse.catalog.queries.proto.Result;
+import io.tallyhouse.catalog.queries.proto.ResultStream;
 import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.model.Failure;
@@ -75,6 +76,31 @@ class QueryLedgerTest {
         finish(rerun.getQuery());
         finish(rerun.getQuery());
         assertThat(state(id)).isEqualTo(Query.State.FINISHED);
+    }
+
+    @Test
+    void aQueryIsRerunUntilItsRowsHaveBeenReadAndThenFails() {
+        QueryId id = submit(1);
+        Query first = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        ResultStream.Builder unread = ResultStream.newBuilder().setRun("first").setPages(2);
+        ledger.publish(first, unread);
+        groups.advance(LEASE);
+
+        Query second = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        assertThat(second.hasStream()).isFalse();
+        assertThatThrownBy(() -> ledger.publish(first, unread.setIsRead(true))).hasMessageContaining("another worker");
+
+        ResultStream run = ResultStream.newBuilder().setRun("second").build();
+        ledger.publish(second, run.toBuilder().setPages(3).setIsRead(true));
+        assertThat(ledger.publish(second, run.toBuilder().setPages(1))
+                        .getQuery()
+                        .getStream()
+                        .getPages())
+                .isEqualTo(3);
+        groups.advance(LEASE);
+
+        assertThat(take(Room.FOR_ANYONE)).isEmpty();
+        assertThat(ledger.find(id).getQuery().getProblem().getMessage()).contains("had been read");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.tallyhouse.bench;
 
+import io.tallyhouse.bench.query.LargeResult;
+import io.tallyhouse.client.Queries;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
@@ -52,6 +54,9 @@ final class QueryBench extends Benchmark {
     /** About 100 MB a file, as compaction would leave them. */
     private static final double LINE_ITEM_FILES_PER_SCALE = 1.6;
 
+    /** With the default number of events, the result takes 145 MiB. */
+    private static final int EVENTS_PER_RESULT_ROW = 26;
+
     private static final int MODELS = 12;
     private static final int CLIENTS = 8;
     private static final Duration CROWD_TIME = Duration.ofSeconds(10);
@@ -59,6 +64,7 @@ final class QueryBench extends Benchmark {
     enum Case {
         TPCH,
         EVENTS,
+        RESULT,
         SMALL,
         TENANTS,
         MODELS
@@ -69,7 +75,7 @@ final class QueryBench extends Benchmark {
             paramLabel = "CASE",
             split = ",",
             description =
-                    "Some of: TPCH; EVENTS, which is product analytics; SMALL queries; the same from many TENANTS at once; and the same beside twelve long MODELS (default: all).")
+                    "Some of: TPCH; EVENTS, which is product analytics; one large RESULT; SMALL queries; the same from many TENANTS at once; and the same beside twelve long MODELS (default: all).")
     Set<Case> cases = EnumSet.allOf(Case.class);
 
     @Option(
@@ -95,6 +101,8 @@ final class QueryBench extends Benchmark {
 
     @Option(names = "--small-queries", paramLabel = "N", description = "(default: ${DEFAULT-VALUE})")
     int smallQueries = 500;
+
+    private record Loaded(Queries queries, long bytes) {}
 
     record Raced(long parquetBytes, List<Race.Times> queries) {
         void print(PrintWriter out, String name) {
@@ -133,6 +141,7 @@ final class QueryBench extends Benchmark {
             int threads,
             @Nullable Raced tpch,
             @Nullable Raced events,
+            LargeResult.@Nullable Times result,
             SmallQueries.@Nullable Times small,
             SmallQueries.@Nullable Crowd crowd,
             SmallQueries.@Nullable Times besideModels)
@@ -144,6 +153,7 @@ final class QueryBench extends Benchmark {
                             .flatMap(raced -> raced.queries().stream())
                             .allMatch(Race.Times::sameAnswer)
                     && Stream.of(small, besideModels).filter(Objects::nonNull).allMatch(SmallQueries.Times::sameAnswers)
+                    && (result == null || result.sameAnswer())
                     && (crowd == null || crowd.sameAnswers());
         }
 
@@ -154,6 +164,16 @@ final class QueryBench extends Benchmark {
             }
             if (events != null) {
                 events.print(out, "events");
+            }
+            if (result != null) {
+                line(
+                        out,
+                        "result",
+                        "%,d rows in %,.0f ms, %.2f times plain; the first after %,.0f ms",
+                        result.rows(),
+                        result.ms(),
+                        result.ms() / result.plainMs(),
+                        result.firstRowsMs());
             }
             if (small != null) {
                 WriterReport.line(out, "small", small.warm());
@@ -210,6 +230,13 @@ final class QueryBench extends Benchmark {
                                 Math.ceil(scale * LINE_ITEM_FILES_PER_SCALE)))
                         : null,
                 cases.contains(Case.EVENTS) ? race(target, plain, new ProductEvents(files, events)) : null,
+                cases.contains(Case.RESULT)
+                        ? new LargeResult(
+                                        load(target, plain, new ProductEvents(files, events / EVENTS_PER_RESULT_ROW))
+                                                .queries(),
+                                        plain)
+                                .run(rounds)
+                        : null,
                 cases.contains(Case.SMALL) ? small.alone(target.createTenant(), smallQueries) : null,
                 cases.contains(Case.TENANTS) ? small.inACrowd(newTenants.apply(tenants), CLIENTS, CROWD_TIME) : null,
                 cases.contains(Case.MODELS)
@@ -218,6 +245,12 @@ final class QueryBench extends Benchmark {
     }
 
     private Raced race(Target target, PlainDuck plain, DataSet data) {
+        Loaded loaded = load(target, plain, data);
+        return new Raced(
+                loaded.bytes(), new Race(loaded.queries(), plain, target.progress()).run(data.questions(), rounds));
+    }
+
+    private static Loaded load(Target target, PlainDuck plain, DataSet data) {
         target.progress().println("Generating and loading the tables");
         data.generate();
         Tenant tenant = target.createTenant();
@@ -225,8 +258,7 @@ final class QueryBench extends Benchmark {
         tenant.createNamespace(namespace);
         long bytes = data.load(tenant, namespace);
         data.localViews().forEach(plain::run);
-        return new Raced(
-                bytes, new Race(tenant.queries().in("bench"), plain, target.progress()).run(data.questions(), rounds));
+        return new Loaded(tenant.queries().in("bench"), bytes);
     }
 
     @FormatMethod

@@ -41,6 +41,9 @@ final class QueryJson {
                             "expires-at-ms",
                             query.getEndedAtMs() + query.getLifetimes().getResultMs());
         }
+        if (query.hasStream()) {
+            json.putObject("stream").put("id", query.getStream().getRun()).put("pages", QueryStates.pages(query));
+        }
         if (query.hasResult()) {
             putResult(query.getResult(), json.putObject("result"));
         }

@@ -55,6 +55,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     private static final int MAX_TRANSACTION_CHARS = 128 << 10;
     private static final int MAX_NAMESPACE_CHARS = 1024;
     private static final long MAX_WAIT_MS = 30_000;
+    private static final long ROWS_WAIT_MS = 1000;
     private static final Duration STOP_CHECK = Duration.ofMillis(200);
 
     @Override
@@ -76,6 +77,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                         "sql", "parameters", "namespace", "time-zone", "describe-only", "timeout-ms", "transaction"));
         Job job = job(body);
         var _ = waitMs(request);
+        var _ = awaitedPages(request);
         TenantAccount tenant = request.tenant();
         String uuid = newId().toString();
         QueryRecord submitted = queries.submit(QueryCommand.Submit.newBuilder()
@@ -147,13 +149,23 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     }
 
     private Response awaited(Request request, QueryRecord known) {
-        long endNanos = System.nanoTime() + Duration.ofMillis(waitMs(request)).toNanos();
+        return Response.json(shown(request, await(request, known, awaitedPages(request), waitMs(request))));
+    }
+
+    private QueryRecord await(Request request, QueryRecord known, long pages, long waitMs) {
+        long endNanos = System.nanoTime() + Duration.ofMillis(waitMs).toNanos();
         QueryRecord latest = known;
-        while (QueryStates.isOpen(latest.getQuery()) && System.nanoTime() - endNanos < 0 && !request.isNodeStopping()) {
-            latest = queries.awaitEnd(
-                    latest, Comparators.min(STOP_CHECK, Duration.ofNanos(endNanos - System.nanoTime())));
+        while (QueryStates.isAwaited(latest.getQuery(), pages)
+                && System.nanoTime() - endNanos < 0
+                && !request.isNodeStopping()) {
+            latest = queries.await(
+                    latest, pages, Comparators.min(STOP_CHECK, Duration.ofNanos(endNanos - System.nanoTime())));
         }
-        return Response.json(shown(request, latest));
+        return latest;
+    }
+
+    private static long awaitedPages(Request request) {
+        return request.queryNumber("wait-pages").orElse(Long.MAX_VALUE);
     }
 
     private static long waitMs(Request request) {
@@ -202,13 +214,16 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     }
 
     private Response rows(Request request) {
-        Query query = withResult(request);
-        String scope = Paging.scope(request, "queries/" + query.getId().getUuid());
+        QueryRecord record = readable(request, find(request));
+        String scope =
+                Paging.scope(request, "queries/" + record.getQuery().getId().getUuid());
         Place from = paging.position(request, scope)
                 .map(Longs::fromByteArray)
                 .map(place -> new Place((int) (place >> Integer.SIZE), place.intValue()))
                 .orElse(Place.START);
         int limit = request.query("pageSize").isPresent() ? Paging.pageSize(request) : Integer.MAX_VALUE;
+        Query query = readable(request, await(request, record, from.page() + 1L, ROWS_WAIT_MS))
+                .getQuery();
         QueryService.Rows rows = queries.jsonRows(query, from, limit);
         String opening = rows.next()
                 .map(next -> paging.token(scope, Longs.toByteArray((long) next.page() << Integer.SIZE | next.row())))
@@ -220,19 +235,31 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     }
 
     private Response arrowPage(Request request) {
-        Query query = withResult(request);
+        Query query = readable(request, find(request)).getQuery();
         Integer page = Ints.tryParse(request.path("page"));
-        if (page == null || page < 0 || page >= query.getResult().getPages()) {
+        if (page == null || page < 0 || page >= QueryStates.pages(query)) {
             throw Failure.NOT_FOUND.because("the result has no such page");
         }
         return Response.of(200, "application/vnd.apache.arrow.stream", queries.arrowPage(query, page));
     }
 
-    private Query withResult(Request request) {
-        QueryRecord record = find(request);
+    /** A reader of a running query names its stream, so it never gets the pages of two attempts. */
+    private QueryRecord readable(Request request, QueryRecord record) {
         Query query = record.getQuery();
         if (!mayRead(request, record)) {
             throw Failure.FORBIDDEN.because(QueryJson.WITHHELD);
+        }
+        Optional<String> stream = request.query("stream-id");
+        if (stream.isPresent()
+                && !(query.hasStream() && stream.get().equals(query.getStream().getRun()))) {
+            throw Failure.CONFLICT.because("the query has no such stream; it may have been run again");
+        }
+        if (stream.isPresent() && query.getState() == Query.State.RUNNING) {
+            return query.getStream().getIsRead()
+                    ? record
+                    : queries.ledgers()
+                            .of(request.tenant())
+                            .publish(query, query.getStream().toBuilder().setIsRead(true));
         }
         if (query.getState() != Query.State.FINISHED) {
             throw Failure.CONFLICT.because("the query has no result: its state is " + QueryJson.state(query));
@@ -240,7 +267,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         if (!record.hasJob()) {
             throw Failure.EXPIRED.because("the result has expired");
         }
-        return query;
+        return record;
     }
 
     private static JsonNode shown(Request request, QueryRecord record) {

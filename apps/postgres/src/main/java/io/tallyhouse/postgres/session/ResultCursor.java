@@ -1,6 +1,5 @@
 package io.tallyhouse.postgres.session;
 
-import io.tallyhouse.client.Query;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.postgres.types.PgColumn;
 import io.tallyhouse.postgres.wire.SqlState;
@@ -9,29 +8,32 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a finished query's stored result, and holds one page of it at a time. */
+/** Reads a query's result as it is made, and holds one page of it at a time. */
 final class ResultCursor implements RowCursor {
     private record OpenPage(PortMemory.Reservation reservation, ArrowStreamReader reader) {}
 
     private final Tenant tenant;
-    private final Query query;
+    private final Supplier<Optional<byte[]>> pages;
+    private final Runnable onClose;
     private final PortMemory memory;
     private List<PgColumn> columns = List.of();
     private List<FieldVector> batch = List.of();
     private Optional<OpenPage> page = Optional.empty();
-    private int nextPage;
+
     private int batchRows;
     private int row;
     private boolean isClosed;
 
     /** The first page is fetched now, for its columns. */
-    ResultCursor(Tenant tenant, Query query, PortMemory memory) {
+    ResultCursor(Tenant tenant, Supplier<Optional<byte[]>> pages, Runnable onClose, PortMemory memory) {
         this.tenant = tenant;
-        this.query = query;
+        this.pages = pages;
+        this.onClose = onClose;
         this.memory = memory;
         try {
             openNextPage();
@@ -60,10 +62,7 @@ final class ResultCursor implements RowCursor {
                 batchRows = 0;
                 if (page.isPresent() && page.get().reader().loadNextBatch()) {
                     batchRows = page.get().reader().getVectorSchemaRoot().getRowCount();
-                } else if (nextPage < query.await().pages()) {
-                    openNextPage();
-                } else {
-                    closePage();
+                } else if (!openNextPage()) {
                     return false;
                 }
             }
@@ -82,6 +81,7 @@ final class ResultCursor implements RowCursor {
     public void close() {
         isClosed = true;
         closePage();
+        onClose.run();
     }
 
     private void closePage() {
@@ -95,16 +95,20 @@ final class ResultCursor implements RowCursor {
         }
     }
 
-    private void openNextPage() throws IOException {
+    private boolean openNextPage() throws IOException {
         closePage();
-        byte[] bytes = query.arrowPage(nextPage);
+        byte[] bytes = pages.get().orElse(null);
+        if (bytes == null) {
+            return false;
+        }
         // Its bytes, and a batch of them as vectors.
         OpenPage opened = new OpenPage(
                 memory.reserve(tenant, 2L * bytes.length),
                 new ArrowStreamReader(new ByteArrayInputStream(bytes), memory.arrow()));
         page = Optional.of(opened);
-        nextPage++;
+
         batch = opened.reader().getVectorSchemaRoot().getFieldVectors();
         columns = batch.stream().map(vector -> PgColumn.of(vector.getField())).toList();
+        return true;
     }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.QueryStatus;
+import io.tallyhouse.client.ResultPages;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Runs a connection's queries and writes through the HTTP routes, with the rights of whoever signed in. */
 record WorkerStatements(
@@ -108,8 +110,13 @@ record WorkerStatements(
     }
 
     private RowCursor rows(Query query) {
-        transaction.advance(await(query));
-        return new ResultCursor(tenant, query, memory);
+        if (transaction.isOpen()) {
+            // Its next statement needs the token that comes with this one's end.
+            transaction.advance(await(query));
+        }
+        Stopwatch running = Stopwatch.createStarted();
+        ResultPages pages = query.pages(CANCEL_CHECK, _ -> cancelIfDue(query, running));
+        return new ResultCursor(tenant, () -> reportingACancel(query, running, pages::next), pages::abandon, memory);
     }
 
     private long rowsChanged(Query write) {
@@ -127,18 +134,26 @@ record WorkerStatements(
 
     private QueryStatus.Result await(Query query) {
         Stopwatch running = Stopwatch.createStarted();
-        BooleanSupplier isLate =
-                () -> !settings.timeout().isZero() && running.elapsed().compareTo(settings.timeout()) > 0;
+        return reportingACancel(query, running, () -> query.await(CANCEL_CHECK, _ -> cancelIfDue(query, running)));
+    }
+
+    private void cancelIfDue(Query query, Stopwatch running) {
+        if (isCancelled.getAsBoolean() || isLate(running)) {
+            cancel(query);
+        }
+    }
+
+    private boolean isLate(Stopwatch running) {
+        return !settings.timeout().isZero() && running.elapsed().compareTo(settings.timeout()) > 0;
+    }
+
+    private <T> T reportingACancel(Query query, Stopwatch running, Supplier<T> wait) {
         try {
-            return query.await(CANCEL_CHECK, _ -> {
-                if (isCancelled.getAsBoolean() || isLate.getAsBoolean()) {
-                    cancel(query);
-                }
-            });
+            return wait.get();
         } catch (RequestException failed) {
             if (failed.failure() == Failure.CONFLICT && query.status().state().equals("cancelled")) {
                 throw SqlState.QUERY_CANCELED.because(
-                        "the statement was cancelled" + (isLate.getAsBoolean() ? " by statement_timeout" : ""));
+                        "the statement was cancelled" + (isLate(running) ? " by statement_timeout" : ""));
             }
             throw failed;
         }

@@ -8,6 +8,7 @@ import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Query;
+import io.tallyhouse.client.QueryStatus;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.model.Failure;
@@ -161,8 +162,10 @@ final class SqlProducer extends CatalogProducer {
             Query query = start(sql, values, call);
             Schema columns;
             try {
-                columns =
-                        query.status(WAIT_FOR_SCHEMA).hasEnded() ? QueryResults.schema(query, call::isCancelled) : null;
+                QueryStatus status = query.statusAtFirstPage(WAIT_FOR_SCHEMA);
+                columns = status.hasEnded() || status.stream() != null
+                        ? QueryResults.schema(query, call::isCancelled)
+                        : null;
             } catch (RuntimeException problem) {
                 throw Statuses.outcomeUnknown(query.id(), problem);
             }

@@ -2,12 +2,14 @@ package io.tallyhouse.query.results;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.queries.proto.Result;
+import io.tallyhouse.catalog.queries.proto.ResultStream;
 import io.tallyhouse.model.Failure;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
@@ -27,13 +29,17 @@ public final class PageWriter extends OutputStream {
     private final Result.Builder result;
     private final long maxBytes;
     private final BiConsumer<Integer, ByteString> store;
+    private final Consumer<ResultStream.Builder> onStored;
     private ByteString schema = ByteString.empty();
     private ByteString page = ByteString.empty();
     private ByteString unparsed = ByteString.empty();
     private long neededBytes = PREFIX_BYTES;
     private boolean mayHaveStored;
 
-    PageWriter(String run, long maxBytes, BiConsumer<Integer, ByteString> store) {
+    /** @param onStored is told as pages become readable before the end, and must not block */
+    PageWriter(
+            String run, long maxBytes, BiConsumer<Integer, ByteString> store, Consumer<ResultStream.Builder> onStored) {
+        this.onStored = onStored;
         this.result = Result.newBuilder().setRun(run);
         this.maxBytes = maxBytes;
         this.store = store;
@@ -102,6 +108,7 @@ public final class PageWriter extends OutputStream {
         }
         if (page.size() >= PAGE_BYTES) {
             storePage();
+            onStored.accept(ResultStream.newBuilder().setRun(result.getRun()).setPages(result.getPages()));
         }
     }
 

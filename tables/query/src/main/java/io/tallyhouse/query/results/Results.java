@@ -3,6 +3,7 @@ package io.tallyhouse.query.results;
 import com.google.common.base.Splitter;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.queries.proto.ResultStream;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
@@ -12,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -35,9 +37,10 @@ public final class Results {
     }
 
     /** Each has its own directory, so that a worker that has lost its query cannot spoil its successor's result. */
-    public PageWriter writer(QueryId id) {
+    public PageWriter writer(QueryId id, Consumer<ResultStream.Builder> onStored) {
         String run = UUID.randomUUID().toString();
-        return new PageWriter(run, maxBytes, (page, bytes) -> store.put(key(id, run, page), bytes.newInput()));
+        return new PageWriter(
+                run, maxBytes, (page, bytes) -> store.put(key(id, run, page), bytes.newInput()), onStored);
     }
 
     public <T> T read(Query query, int page, Function<byte[], T> decoder) {
@@ -47,7 +50,10 @@ public final class Results {
                     1,
                     () -> decoder.apply(query.getResult().getInlinePage().toByteArray()));
         }
-        StoredObject object = store.find(key(query.getId(), query.getResult().getRun(), page))
+        String run = query.hasResult()
+                ? query.getResult().getRun()
+                : query.getStream().getRun();
+        StoredObject object = store.find(key(query.getId(), run, page))
                 .orElseThrow(() -> Failure.EXPIRED.because("the result has expired"));
         return memory.holding(query.getId().getTenant(), object.size(), () -> {
             byte[] bytes = bytesOf(object);

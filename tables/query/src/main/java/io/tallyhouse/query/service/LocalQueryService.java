@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.catalog.queries.QueryLedgers;
 import io.tallyhouse.catalog.queries.QueryService;
 import io.tallyhouse.catalog.queries.QueryService.Place;
+import io.tallyhouse.catalog.queries.QueryStates;
 import io.tallyhouse.catalog.queries.proto.Backlog;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
@@ -128,9 +129,10 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     }
 
     @Override
-    public QueryRecord awaitEnd(QueryRecord known, Duration patience) {
+    public QueryRecord await(QueryRecord known, long pages, Duration patience) {
         return waiters.await(
                 known,
+                pages,
                 patience,
                 () -> worker.filter(here -> here.isRunning(known.getQuery())).isPresent());
     }
@@ -142,11 +144,16 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
 
     @Override
     public Rows jsonRows(Query query, Place from, int limit) {
-        JsonRows.Part part = results.read(query, from.page(), page -> JsonRows.of(page, from.row(), limit, memory));
-        Place next = part.nextRow().map(row -> new Place(from.page(), row)).orElse(new Place(from.page() + 1, 0));
+        // A reader that is ahead of the worker gets only the columns, and keeps its place.
+        boolean isAhead = from.page() >= QueryStates.pages(query);
+        JsonRows.Part part = results.read(
+                query, isAhead ? 0 : from.page(), page -> JsonRows.of(page, from.row(), isAhead ? 0 : limit, memory));
+        Place next = isAhead
+                ? from
+                : part.nextRow().map(row -> new Place(from.page(), row)).orElse(new Place(from.page() + 1, 0));
         return new Rows(
                 part.json(),
-                Optional.of(next).filter(_ -> next.page() < query.getResult().getPages()));
+                Optional.of(next).filter(_ -> QueryStates.isOpen(query) || next.page() < QueryStates.pages(query)));
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
 import io.tallyhouse.catalog.queries.proto.Result;
+import io.tallyhouse.catalog.queries.proto.ResultStream;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -31,6 +32,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +62,7 @@ final class QueryRun {
     private final Query query;
     private final Job job;
     private final Workshop workshop;
+    private final BooleanSupplier isOnTrial;
     private final AtomicBoolean abandoned = new AtomicBoolean();
     private volatile OptionalLong startedNanos = OptionalLong.empty();
     private volatile double progress;
@@ -73,7 +76,8 @@ final class QueryRun {
     private Backlog backlogAtEnd = Backlog.getDefaultInstance();
     private boolean handsOn;
 
-    QueryRun(QueryRecord claimed, Workshop workshop) {
+    QueryRun(QueryRecord claimed, Workshop workshop, BooleanSupplier isOnTrial) {
+        this.isOnTrial = isOnTrial;
         this.query = claimed.getQuery();
         this.job = claimed.getJob();
         this.workshop = workshop;
@@ -151,7 +155,7 @@ final class QueryRun {
             persist(() -> {
                 QueryReply reply = workshop.ledgerOf(query).end(end);
                 backlogAtEnd = reply.getBacklog();
-                workshop.waiters().ended(reply.getSubject());
+                workshop.waiters().changed(reply.getSubject());
             });
             outcome = end.hasResult() ? "finished" : "failed";
         } catch (InterruptedException | RequestException lost) {
@@ -223,7 +227,7 @@ final class QueryRun {
 
     private Result tryOnce() throws InterruptedException {
         resending = committing;
-        PageWriter pages = workshop.results().writer(query.getId());
+        PageWriter pages = workshop.results().writer(query.getId(), this::publish);
         Statement statement = new Statement(
                 UUID.fromString(query.getId().getUuid()),
                 Integer.toString(query.getId().getTenant()),
@@ -239,9 +243,26 @@ final class QueryRun {
             return result(outcome, pages.finish());
         } catch (InterruptedException | RuntimeException failure) {
             // On a thread of its own, since this one may have been interrupted, and the store may be what failed.
-            pages.storedRun().ifPresent(run -> Thread.startVirtualThread(() -> erase(run)));
+            Thread.startVirtualThread(() -> pages.storedRun().ifPresent(this::erase));
             throw failure;
         }
+    }
+
+    /** A query on trial may be handed back, which would fail it if it had been read. */
+    private void publish(ResultStream.Builder stored) {
+        if (isOnTrial.getAsBoolean() || abandoned.get()) {
+            return;
+        }
+        Thread.startVirtualThread(() -> {
+            try {
+                workshop.waiters().changed(workshop.ledgerOf(query).publish(query, stored));
+            } catch (RequestException failure) {
+                LOG.debug(
+                        "the readers of query {} wait for a later page: {}",
+                        query.getId().getUuid(),
+                        failure.getMessage());
+            }
+        });
     }
 
     private void erase(String run) {

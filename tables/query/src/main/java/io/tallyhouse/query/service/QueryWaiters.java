@@ -19,8 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
-/** The requests on this node that wait for queries to end. This node's worker tells them; of the others they must ask. */
+/** The requests on this node that wait for queries' ends or pages. This node's worker tells them; of the others they must ask. */
 final class QueryWaiters {
     private static final long SHORTEST_POLL_MS = 5;
     private static final long LONGEST_POLL_MS = 200;
@@ -30,16 +31,20 @@ final class QueryWaiters {
     private final LoadingCache<QueryId, CompletableFuture<QueryRecord>> ends =
             CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new CompletableFuture<>()));
 
+    private final LoadingCache<QueryId, CompletableFuture<QueryRecord>> nextPages =
+            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new CompletableFuture<>()));
+
     QueryWaiters(QueryLedgers ledgers, InstantSource clock) {
         this.ledgers = ledgers;
         this.clock = clock;
     }
 
-    void ended(QueryRecord record) {
-        CompletableFuture<QueryRecord> end =
-                ends.asMap().remove(record.getQuery().getId());
-        if (end != null) {
-            end.complete(record);
+    void changed(QueryRecord record) {
+        CompletableFuture<QueryRecord> awaited = (QueryStates.isOpen(record.getQuery()) ? nextPages : ends)
+                .asMap()
+                .remove(record.getQuery().getId());
+        if (awaited != null) {
+            awaited.complete(record);
         }
     }
 
@@ -48,18 +53,21 @@ final class QueryWaiters {
      *
      * @param isLocal whether the query is with this node's worker
      */
-    QueryRecord await(QueryRecord known, Duration patience, BooleanSupplier isLocal) {
+    QueryRecord await(QueryRecord known, long pages, Duration patience, BooleanSupplier isLocal) {
         Query query = known.getQuery();
         CompletableFuture<QueryRecord> end = ends.getUnchecked(query.getId());
         Stopwatch waited = Stopwatch.createStarted();
         QueryRecord latest = known;
-        while (QueryStates.isOpen(latest.getQuery()) && waited.elapsed().compareTo(patience) < 0) {
+        while (QueryStates.isAwaited(latest.getQuery(), pages)
+                && waited.elapsed().compareTo(patience) < 0) {
             long pauseMs = isLocal.getAsBoolean()
                     ? LONGEST_POLL_MS
                     : Math.clamp((clock.millis() - query.getSubmittedAtMs()) / 10, SHORTEST_POLL_MS, LONGEST_POLL_MS);
             try {
                 Duration pause = Comparators.min(Duration.ofMillis(pauseMs), patience.minus(waited.elapsed()));
-                return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(end, pause));
+                CompletableFuture<QueryRecord> news =
+                        end.applyToEither(nextPages.getUnchecked(query.getId()), Function.identity());
+                latest = Objects.requireNonNull(Uninterruptibles.getUninterruptibly(news, pause));
             } catch (TimeoutException | ExecutionException noWord) {
                 try {
                     latest = ledgers.of(query.getSubmitter().getHomeShard()).find(query.getId());

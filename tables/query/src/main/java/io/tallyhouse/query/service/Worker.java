@@ -303,7 +303,10 @@ final class Worker implements AutoCloseable {
         try {
             QueryReply reply = command.get();
             isFilled = reply.getRecordsCount() > 0
-                    && start(line, new QueryRun(reply.getRecords(0), workshop), claim.orElseThrow());
+                    && start(
+                            line,
+                            new QueryRun(reply.getRecords(0), workshop, claim.orElseThrow()::isTrial),
+                            claim.orElseThrow());
             return reply;
         } finally {
             if (!isFilled) {

@@ -58,7 +58,7 @@ final class WorkerSlots {
             }
         }
 
-        private boolean isTrial() {
+        boolean isTrial() {
             return room == Room.FOR_A_TRIAL;
         }
 

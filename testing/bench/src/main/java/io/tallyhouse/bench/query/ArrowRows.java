@@ -8,8 +8,10 @@ import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -24,26 +26,27 @@ public final class ArrowRows {
     private ArrowRows() {}
 
     public static List<String> of(byte[] stream) {
-        return of(allocator -> new ArrowStreamReader(new ByteArrayInputStream(stream), allocator));
+        List<String> lines = new ArrayList<>();
+        forEachBatch(allocator -> new ArrowStreamReader(new ByteArrayInputStream(stream), allocator), into(lines));
+        return lines;
     }
 
-    static List<String> of(Function<BufferAllocator, ArrowReader> source) {
-        List<String> lines = new ArrayList<>();
+    static Consumer<VectorSchemaRoot> into(List<String> lines) {
+        return batch -> IntStream.range(0, batch.getRowCount())
+                .forEach(row -> lines.add(batch.getFieldVectors().stream()
+                        .map(column -> text(column.getObject(row)))
+                        .collect(Collectors.joining("|"))));
+    }
+
+    static void forEachBatch(Function<BufferAllocator, ArrowReader> source, Consumer<VectorSchemaRoot> action) {
         try (BufferAllocator allocator = new RootAllocator();
                 ArrowReader reader = source.apply(allocator)) {
             while (reader.loadNextBatch()) {
-                VectorSchemaRoot batch = reader.getVectorSchemaRoot();
-                for (int row = 0; row < batch.getRowCount(); row++) {
-                    int index = row;
-                    lines.add(batch.getFieldVectors().stream()
-                            .map(column -> text(column.getObject(index)))
-                            .collect(Collectors.joining("|")));
-                }
+                action.accept(reader.getVectorSchemaRoot());
             }
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
-        return lines;
     }
 
     private static String text(Object value) {

@@ -5,8 +5,11 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowReader;
 import org.duckdb.DuckDBResultSet;
 
@@ -32,9 +35,15 @@ public final class PlainDuck implements AutoCloseable {
     }
 
     public List<String> rows(String sql) {
+        List<String> lines = new ArrayList<>();
+        forEachBatch(sql, ArrowRows.into(lines));
+        return lines;
+    }
+
+    void forEachBatch(String sql, Consumer<VectorSchemaRoot> action) {
         try (Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {
-            return ArrowRows.of(allocator -> export(result, allocator));
+            ArrowRows.forEachBatch(allocator -> export(result, allocator), action);
         } catch (SQLException failed) {
             throw new IllegalStateException(sql, failed);
         }

@@ -54,7 +54,8 @@ public record ProductEvents(Path directory, long rows) implements DataSet {
 
     @Override
     public List<String> localViews() {
-        return List.of("CREATE VIEW actions AS FROM read_parquet('%s/day-*.parquet')".formatted(directory));
+        return List.of("CREATE OR REPLACE VIEW actions AS FROM read_parquet('%s/%d-day-*.parquet')"
+                .formatted(directory, rows));
     }
 
     @Override
@@ -97,6 +98,6 @@ public record ProductEvents(Path directory, long rows) implements DataSet {
     }
 
     private Path path(int day) {
-        return directory.resolve("day-%02d.parquet".formatted(day));
+        return directory.resolve("%d-day-%02d.parquet".formatted(rows, day));
     }
 }

@@ -53,7 +53,7 @@ class BenchIT {
         Path file = directory.resolve("report.json");
 
         CommandRun.of(
-                        "bench query --cases TPCH,EVENTS,SMALL,TENANTS --events 100000 --tenants 3"
+                        "bench query --cases TPCH,EVENTS,RESULT,SMALL,TENANTS --events 100000 --tenants 3"
                                 + " --scale 0.01 --rounds 1 --small-queries 5 --threads 2 --dir",
                         CLUSTER.directory(),
                         "--json",

@@ -259,6 +259,17 @@ class FlightSqlIT {
     }
 
     @Test
+    void rowsComeBeforeTheEndAndClosingCancelsTheRest() throws Exception {
+        try (Connection connection = connect(sql.credentials());
+                Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery(TenantSql.STALLING)) {
+            TenantSql.assertCountsUp(rows);
+        }
+
+        await().atMost(TestCluster.PATIENCE).until(() -> sql.queries().list().allMatch(QueryStatus::hasEnded));
+    }
+
+    @Test
     void aWriteIsCancelledWhenItsClientGoesAway() throws Exception {
         sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
         URI node = ClusterFile.read(CLUSTER.directory()).nodes().getFirst().flightUrl();

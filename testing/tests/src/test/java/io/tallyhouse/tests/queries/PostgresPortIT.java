@@ -337,6 +337,20 @@ class PostgresPortIT {
     }
 
     @Test
+    void rowsComeBeforeTheEndAndALaterFailureIsReported() throws Exception {
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            assertThatThrownBy(() -> statement.executeQuery(
+                            "SELECT if(range < 1999999, range, error('late')) FROM range(2000000)"))
+                    .hasMessageContaining("late");
+            statement.setMaxRows(200_000);
+            TenantSql.assertCountsUp(statement.executeQuery(TenantSql.STALLING));
+        }
+
+        await().atMost(TestCluster.PATIENCE).until(() -> sql.queries().list().allMatch(QueryStatus::hasEnded));
+    }
+
+    @Test
     void aPreparedStatementFollowsAChangeOfType() throws Exception {
         sql.queries().run("CREATE TABLE t AS SELECT 1::BIGINT AS n");
         try (Connection connection = connect();

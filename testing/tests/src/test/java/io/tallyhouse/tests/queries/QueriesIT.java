@@ -1,11 +1,16 @@
 package io.tallyhouse.tests.queries;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.bench.query.ArrowRows;
 import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Query;
+import io.tallyhouse.client.QueryStatus;
+import io.tallyhouse.client.ResultPages;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
@@ -17,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -27,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +75,35 @@ class QueriesIT {
                             .toArray())
                     .isEqualTo(LongStream.range(0, 100_000).toArray());
         }
+    }
+
+    @Test
+    void rowsAreReadBeforeTheEndAndTheQueryThenFailsWithItsProcess() throws IOException {
+        Query query = sql.queries().submit(TenantSql.STALLING);
+        ResultPages pages = query.pages();
+        List<String> rows = new ArrayList<>(ArrowRows.of(pages.next().orElseThrow()));
+        QueryStatus running = query.status();
+        assertThat(running.state()).isEqualTo("running");
+        JsonNode json = sql.tenant()
+                .rest()
+                .get(sql.tenant()
+                        .prefix()
+                        .to("queries", query.id(), "rows")
+                        .with("stream-id", running.stream().id()));
+        assertThat(json.get("rows")).hasSameSizeAs(rows);
+        assertThat(json.has("next-page-token")).isTrue();
+        assertThatThrownBy(() -> query.arrowPage(0)).hasMessageContaining("has no result");
+
+        CLUSTER.node(running.worker()).freezeSandboxes().forEach(ProcessHandle::destroyForcibly);
+
+        assertThatThrownBy(() ->
+                        Stream.generate(pages::next).forEach(page -> rows.addAll(ArrowRows.of(page.orElseThrow()))))
+                .hasMessageContaining("had been read");
+        assertThat(rows)
+                .isEqualTo(IntStream.range(0, rows.size())
+                        .mapToObj(Integer::toString)
+                        .toList());
+        assertThat(query.status().attempts()).isEqualTo(running.attempts());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tallyhouse.tests.queries;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Queries;
@@ -10,6 +11,8 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -18,6 +21,10 @@ import org.apache.iceberg.catalog.TableIdentifier;
 record TenantSql(TenantCredentials credentials, Tenant tenant) {
     /** It never ends within a test. */
     static final String ENDLESS = "SELECT max(hash(range)) FROM range(1000000000000000)";
+
+    /** It gives the numbers from 0 at once, and then stalls for two minutes before its end. */
+    static final String STALLING =
+            "SELECT range AS n FROM range(3000000) WHERE range < 2999999 OR sleep_ms(range // 2999999 * 120000) IS NULL";
 
     /** A relation of one row, whose {@code n} is 1. */
     static String slow(int seconds) {
@@ -33,6 +40,14 @@ record TenantSql(TenantCredentials credentials, Tenant tenant) {
         return await().atMost(TestCluster.PATIENCE)
                 .pollInterval(Duration.ofMillis(20))
                 .until(query::status, status -> status.state().equals(state));
+    }
+
+    /** Reads several pages of {@link #STALLING}. */
+    static void assertCountsUp(ResultSet rows) throws SQLException {
+        for (long expected = 0; expected < 200_000; expected++) {
+            assertThat(rows.next()).isTrue();
+            assertThat(rows.getLong(1)).isEqualTo(expected);
+        }
     }
 
     Queries queries() {
