@@ -60,4 +60,25 @@ All of a statement's files were written before any was uploaded, so a write fail
 - DuckDB 2.0 can limit the size of partitioned files, so we no longer split those afterwards.
 
 A write of ten times a 16 MB limit lands. The same rows in seven partitions did not: DuckDB gathers a million rows for each partition behind our function, and writes them in a burst. They land with 80 MB.
-With fewer rows for each partition it gathers them all, and what it spills must still fit. We tested nothing near the default of 32 GiB.
+With fewer rows for each partition it gathered them all.
+
+### Partitioned writes
+
+DuckDB flushes only once its buffer has twice `partitioned_write_flush_threshold` rows for each partition, on average. The buffer's size is that number times the
+partitions times a row's width, and we know neither of the last two in advance.
+
+| option | verdict |
+|---|---|
+| a small fixed threshold | every write would get small row groups, though few need them |
+| fail, and run again with a smaller one | it loses hours |
+| cut the query into slices ourselves, each with its own `COPY` | one thread would then feed the write; not built |
+| **change the setting while the write runs** | DuckDB reads it afresh at each use, so another connection can |
+
+`GatheredRows` halves the threshold as DuckDB's memory and spill grow past three sixteenths of the disk. It counts from the first row that reaches our function, so
+the query's own joins and sorts do not shrink its row groups.
+
+That made seven mixed partitions land, but not 660 partitions in turn. DuckDB keeps 100 files open, each with a whole row group, and we can upload only closed ones.
+So the number of open files also stops rising once they take that much room.
+
+Both shapes now land at ten times a 16 MiB limit, in `SqlCornersIT#aPartitionedWriteCanBeTenTimesTheDisk`. The cost is that rows which are mixed among more partitions than
+stay open make a file for each partition at each flush. We tested nothing near the default of 32 GiB.

@@ -1,7 +1,5 @@
 package io.tallyhouse.bench;
 
-import io.tallyhouse.bench.query.LargeResult;
-import io.tallyhouse.client.Queries;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
@@ -12,11 +10,13 @@ import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.bench.load.Workload;
 import io.tallyhouse.bench.load.WriterReport;
 import io.tallyhouse.bench.query.DataSet;
+import io.tallyhouse.bench.query.LargeResult;
 import io.tallyhouse.bench.query.PlainDuck;
 import io.tallyhouse.bench.query.ProductEvents;
 import io.tallyhouse.bench.query.Race;
 import io.tallyhouse.bench.query.SmallQueries;
 import io.tallyhouse.bench.query.Tpch;
+import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Tenant;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +81,30 @@ class SqlCornersIT extends SqlTest {
                     WHEN MATCHED AND s.v <> t.v THEN UPDATE SET v = s.v""");
         }
         assertRows("SELECT count(*), max(v) FROM t", "2000001|0");
+    }
+
+    /** A few partitions that each get rows all the time, and many that each get few. */
+    @ParameterizedTest
+    @ValueSource(strings = {"n % 7", "n // 1000"})
+    void aPartitionedWriteCanBeTenTimesTheDisk(String partition) {
+        long diskBytes = 16 << 20;
+        String noise =
+                IntStream.range(0, 8).mapToObj("sha256(n || '-%d')"::formatted).collect(Collectors.joining(" || "));
+        String rows = "SELECT n, %s AS p, unhex(%s) AS noise FROM range(660000) AS r(n)".formatted(partition, noise);
+        Map<String, Object> limits =
+                Map.of("sql.memory-bytes", 128 << 20, "sql.disk-bytes", diskBytes, "sql.threads", 2);
+
+        try (TestEngine tight = new TestEngine(scratch, limits)) {
+            tight.run(tenant, "CREATE TABLE t PARTITIONED BY (p) WITH ('compaction.enabled' = 'false') AS " + rows);
+        }
+
+        assertThat(table("t").files().dataFiles().stream()
+                        .mapToLong(DataFile::fileSizeInBytes)
+                        .sum())
+                .isGreaterThan(10 * diskBytes);
+        String digest = "SELECT count(*), sum(hash(n, p, noise)) FROM ";
+        assertThat(rows(digest + "t")).isEqualTo(plain.rows(digest + "(" + rows + ")"));
+        assertThat(rows(digest + "t WHERE p = 3")).isEqualTo(plain.rows(digest + "(" + rows + ") WHERE p = 3"));
     }
 
     @Test

@@ -77,7 +77,7 @@ public final class ChildMain {
     private void accept(Order order) {
         switch (order.getKindCase()) {
             case BATCH, RANGE -> worker.answered(order);
-            case PROGRESS, HOLD_OUTPUT -> obey(order);
+            case PROGRESS, HOLD_OUTPUT, COUNT_OUTPUT -> obey(order);
             case RUN_ASIDE -> aside.execute(() -> obey(order));
             default -> inTurn.execute(() -> obey(order));
         }
@@ -113,6 +113,7 @@ public final class ChildMain {
             }
             case FETCH -> reply.mergeFrom(Objects.requireNonNull(export).next());
             case PROGRESS -> reply.setFraction(progress());
+            case COUNT_OUTPUT -> reply.setRows(gate.takeCount());
             case HOLD_OUTPUT -> gate.hold(order.getHoldOutput());
             default -> throw new IllegalArgumentException("no such order");
         }

@@ -35,7 +35,8 @@ final class Lockdown {
                 "SET allowed_directories = ['%s/', '%s/']".formatted(Sandbox.INPUTS, Sandbox.SCRATCH),
                 "SET enable_external_access = false",
                 "SET allowed_configs = ['disabled_optimizers', 'enable_progress_bar', 'enable_progress_bar_print',"
-                        + " 'nested_loop_join_threshold', 'TimeZone']",
+                        + " 'nested_loop_join_threshold', 'partitioned_write_flush_threshold',"
+                        + " 'partitioned_write_max_open_files', 'TimeZone']",
                 "SET lock_configuration = true");
         return Stream.concat(Dialect.SCRIPT.stream(), guards.stream()).toList();
     }

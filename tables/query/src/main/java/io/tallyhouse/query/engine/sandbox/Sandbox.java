@@ -112,6 +112,11 @@ public final class Sandbox {
         call(Order.newBuilder().setHoldOutput(isHeld));
     }
 
+    /** Whether rows have come to that gate since this was last asked. */
+    public boolean hasNewOutput() {
+        return call(Order.newBuilder().setCountOutput(true)).getRows() > 0;
+    }
+
     /** Those of its files that it certainly has closed. Their names must differ. */
     public List<String> closed(List<String> paths) {
         return ChildUsage.openFiles(process)

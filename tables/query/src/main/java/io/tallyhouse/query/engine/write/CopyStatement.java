@@ -20,6 +20,9 @@ final class CopyStatement {
     /** The disk must hold the files that are being written, and those that await their upload. */
     private static final int LEAST_FILES_ON_DISK = 32;
 
+    /** DuckDB keeps a file open for each of 100 partitions. */
+    private static final int LEAST_PARTITIONED_FILES_ON_DISK = 256;
+
     private static final String NEGATIVE_ZEROS = "nextval('negative_zeros')";
 
     private CopyStatement() {}
@@ -36,9 +39,10 @@ final class CopyStatement {
             Schema schema,
             List<String> partitionKeys,
             Function<String, Supplier<List<DataFile>>> copier) {
+        int filesOnDisk = partitionKeys.isEmpty() ? LEAST_FILES_ON_DISK : LEAST_PARTITIONED_FILES_ON_DISK;
         // DuckDB caches footers by path, and can take a file for the one that an earlier statement wrote there.
         String options = "FILENAME_PATTERN '{uuidv7}', FILE_SIZE_BYTES "
-                + Math.clamp(sandbox.limits().diskBytes() / LEAST_FILES_ON_DISK, 1, TARGET_FILE_BYTES);
+                + Math.clamp(sandbox.limits().diskBytes() / filesOnDisk, 1, TARGET_FILE_BYTES);
         if (schema.columns().stream()
                 .allMatch(column -> Oddity.NEGATIVE_ZERO.in(column).isEmpty())) {
             return copier.apply(of(query, schema, partitionKeys, options)).get();

@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.write;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.model.Failure;
@@ -20,6 +21,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -65,7 +68,10 @@ final class Outputs {
     private Supplier<List<DataFile>> copy(String statement) {
         List<DataFile> files = new ArrayList<>();
         partitionBytes.set(0);
-        long rows = Long.parseLong(sandbox.runBeside(() -> makeRoom(files), statement));
+        Optional<GatheredRows> gathered =
+                partitioning.keys().isEmpty() ? Optional.empty() : Optional.of(new GatheredRows(sandbox));
+
+        long rows = Long.parseLong(sandbox.runBeside(() -> makeRoom(files, gathered), statement));
         return () -> {
             List<String> rest = written(files.size());
             files.addAll(upload(describe(rest, files.size() + rest.size())));
@@ -77,11 +83,15 @@ final class Outputs {
         };
     }
 
-    private void makeRoom(List<DataFile> uploaded) {
+    private void makeRoom(List<DataFile> uploaded, Optional<GatheredRows> gathered) {
+        gathered.ifPresent(GatheredRows::checkRows);
         if (sandbox.scratchBytes() < sandbox.limits().diskBytes() / 8) {
             return;
         }
-        List<String> finished = sandbox.closed(written(uploaded.size()));
+        List<String> written = written(uploaded.size());
+        List<String> finished = sandbox.closed(written);
+        gathered.ifPresent(
+                rows -> rows.checkOpenFiles(List.copyOf(Sets.difference(Set.copyOf(written), Set.copyOf(finished)))));
         if (finished.isEmpty()) {
             return;
         }
