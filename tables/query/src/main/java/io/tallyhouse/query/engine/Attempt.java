@@ -2,6 +2,8 @@ package io.tallyhouse.query.engine;
 
 import com.google.protobuf.ByteString;
 import java.io.OutputStream;
+import java.time.Duration;
+import java.util.function.Supplier;
 
 /** What one attempt at a statement needs from whoever keeps the query's state. An exception from it ends the attempt. */
 public interface Attempt {
@@ -21,8 +23,8 @@ public interface Attempt {
     /** The write has landed. Only its result is left to give, which may still fail. */
     void landed(StatementOutcome outcome);
 
-    /** The statement has its process, so the time from now on is its own. */
-    default void started() {}
+    /** The statement has its process, so the time from now on is its own. The supplier gives the CPU time that it has had. */
+    default void started(Supplier<Duration> cpu) {}
 
     /** From 0 to 1, about once a second. It must not block. */
     void progress(double fraction);

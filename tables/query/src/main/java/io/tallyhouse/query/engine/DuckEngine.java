@@ -107,7 +107,7 @@ public final class DuckEngine implements SqlEngine {
         Sandbox sandbox = sandboxes.borrow(statement.tenantId());
         try (Scans scans = new Scans(sandbox, cache, prunes);
                 Watch _ = new Watch(sandbox, scans, maxTime, attempt::progress)) {
-            attempt.started();
+            attempt.started(sandbox::statementCpu);
             return work.run(sandbox, scans);
         } finally {
             sandboxes.giveBack(statement.tenantId(), sandbox);

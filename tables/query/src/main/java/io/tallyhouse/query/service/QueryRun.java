@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +66,7 @@ final class QueryRun {
     private final BooleanSupplier isOnTrial;
     private final AtomicBoolean abandoned = new AtomicBoolean();
     private volatile OptionalLong startedNanos = OptionalLong.empty();
+    private volatile Supplier<Duration> cpu = () -> Duration.ZERO;
     private volatile double progress;
     private volatile boolean committing;
     private volatile ByteString checkpoint;
@@ -125,6 +127,10 @@ final class QueryRun {
     boolean hasRunFor(Duration time) {
         OptionalLong since = startedNanos;
         return since.isPresent() && System.nanoTime() - since.getAsLong() >= time.toNanos();
+    }
+
+    boolean hasComputedFor(Duration time) {
+        return cpu.get().compareTo(time) >= 0;
     }
 
     int homeShard() {
@@ -356,7 +362,8 @@ final class QueryRun {
         }
 
         @Override
-        public void started() {
+        public void started(Supplier<Duration> ofProcess) {
+            cpu = ofProcess;
             if (startedNanos.isEmpty()) {
                 startedNanos = OptionalLong.of(System.nanoTime());
             }

@@ -20,6 +20,11 @@ final class WorkerSlots {
     /** A query that has run for this time is long. */
     private static final Duration TRIAL = Duration.ofSeconds(2);
 
+    /** Busy cores or a cold cache stretch a short query too, so a trial goes on until it has had this much of a core. */
+    private static final Duration TRIAL_CPU = Duration.ofSeconds(1);
+
+    private static final Duration LONGEST_TRIAL = Duration.ofSeconds(20);
+
     private static final int TRIAL_SLOTS = 2;
     /** A shard that takes longer to answer keeps no slot from the others. */
     private static final Duration PATIENCE = Duration.ofMillis(500);
@@ -66,6 +71,10 @@ final class WorkerSlots {
             return run == null && System.nanoTime() - sinceNanos > PATIENCE.toNanos();
         }
 
+        private boolean hasHadItsChance() {
+            return run != null && (run.hasComputedFor(TRIAL_CPU) || run.hasRunFor(LONGEST_TRIAL));
+        }
+
         private boolean isLong() {
             return run != null && run.hasRunFor(TRIAL);
         }
@@ -99,7 +108,7 @@ final class WorkerSlots {
         for (Slot slot : open) {
             if (slot.isTrial() && slot.isLong() && taken(false) < forAnyone) {
                 slot.room = Room.FOR_ANYONE;
-            } else if (slot.isTrial() && slot.isLong()) {
+            } else if (slot.isTrial() && slot.isLong() && slot.hasHadItsChance()) {
                 failed.add(Objects.requireNonNull(slot.run));
             }
         }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.iceberg.util.UUIDUtil;
@@ -278,7 +279,7 @@ class WorkerTest extends ScriptedWorkers {
     void aShortReadRunsBesideLongQueriesWhileAWriteAndALongReadWait() {
         AtomicBoolean areShort = new AtomicBoolean();
         startWorker(attempt -> {
-            attempt.started();
+            attempt.started(() -> Duration.ofSeconds(1));
             Thread.sleep(areShort.get() ? Duration.ZERO : Duration.ofDays(1));
             return new StatementOutcome(true, 0, 0, 0);
         });
@@ -294,6 +295,24 @@ class WorkerTest extends ScriptedWorkers {
         assertThat(ended(submit("FROM t", "short", 9)).getState()).isEqualTo(Query.State.FINISHED);
         assertThat(ledger.find(longRead).getQuery().getAttempt()).isEqualTo(1);
         assertThat(models).map(id -> ledger.find(id).getQuery().getAttempt()).containsExactlyInAnyOrder(1, 1, 1, 0);
+    }
+
+    @Test
+    void aTrialGoesOnWhileItsQueryGetsNoCore() {
+        AtomicBoolean isStarved = new AtomicBoolean();
+        AtomicInteger models = new AtomicInteger();
+        startWorker(attempt -> {
+            attempt.started(() -> Duration.ZERO);
+            Duration length = isStarved.get() ? Duration.ofMillis(2500) : Duration.ofDays(1);
+            models.incrementAndGet();
+            Thread.sleep(length);
+            return new StatementOutcome(true, 0, 0, 0);
+        });
+        IntStream.range(0, 3).forEach(each -> submit("INSERT INTO t FROM u", "model " + each, 9));
+        await().until(() -> models.get() == 3);
+        isStarved.set(true);
+
+        assertThat(ended(submit("FROM t", "short", 9)).getState()).isEqualTo(Query.State.FINISHED);
     }
 
     @Test

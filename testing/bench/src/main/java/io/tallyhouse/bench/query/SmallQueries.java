@@ -1,5 +1,7 @@
 package io.tallyhouse.bench.query;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.load.Latency;
@@ -13,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -33,6 +36,8 @@ public final class SmallQueries {
     /** It keeps one core busy. */
     private static final String MODEL = "SELECT max(hash(range)) FROM range(1000000000000000)";
 
+    private static final int MOST_BESIDE_MODELS = 100;
+    private static final Duration LONGEST_MODEL = Duration.ofMinutes(5);
     private static final Duration MODELS_HEAD_START = Duration.ofSeconds(15);
 
     /** @param firstMs the tenant's very first query, for which no process is warm and no file is cached */
@@ -56,7 +61,7 @@ public final class SmallQueries {
     public Times alone(Tenant tenant, int count) {
         Queries queries = fill(tenant);
         double firstMs = nanosOf(queries, 0) / 1e6;
-        IntStream.range(1, WARM_UP_QUERIES).forEach(number -> nanosOf(queries, number));
+        IntStream.range(1, Math.min(count, WARM_UP_QUERIES)).forEach(number -> nanosOf(queries, number));
         Latency warm = Latency.of(IntStream.range(0, count).mapToLong(number -> nanosOf(queries, number)));
         return new Times(firstMs, warm, sameAnswers.get());
     }
@@ -65,10 +70,19 @@ public final class SmallQueries {
     public Times besideModels(Tenant tenant, List<Tenant> others, int count) {
         List<Query> models =
                 others.stream().map(other -> other.queries().submit(MODEL)).toList();
+        // A query that waits for the models then fails the run, and does not hang it.
+        CompletableFuture<Void> limit = CompletableFuture.runAsync(
+                () -> models.forEach(Query::cancel),
+                CompletableFuture.delayedExecutor(LONGEST_MODEL.toSeconds(), TimeUnit.SECONDS));
         try {
             Uninterruptibles.sleepUninterruptibly(MODELS_HEAD_START);
-            return alone(tenant, count);
+            Times times = alone(tenant, Math.min(count, MOST_BESIDE_MODELS));
+            checkState(
+                    models.stream().noneMatch(model -> model.status().hasEnded()),
+                    "the small queries outlasted the models");
+            return times;
         } finally {
+            limit.cancel(false);
             models.forEach(Query::cancel);
         }
     }

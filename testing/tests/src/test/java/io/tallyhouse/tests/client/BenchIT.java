@@ -53,7 +53,7 @@ class BenchIT {
         Path file = directory.resolve("report.json");
 
         CommandRun.of(
-                        "bench query --cases TPCH,EVENTS,RESULT,SMALL,TENANTS --events 100000 --tenants 3"
+                        "bench query --events 100000 --tenants 3"
                                 + " --scale 0.01 --rounds 1 --small-queries 5 --threads 2 --dir",
                         CLUSTER.directory(),
                         "--json",
@@ -67,6 +67,8 @@ class BenchIT {
                 .allMatch(query -> query.path("warm-ms").asDouble() > 0);
         assertThat(report.at("/small/warm/count").asInt()).isEqualTo(5);
         assertThat(report.at("/events/queries")).isNotEmpty();
+        assertThat(report.at("/result/rows").asLong()).isPositive();
+        assertThat(report.at("/beside-models/warm/count").asInt()).isEqualTo(5);
         assertThat(report.at("/crowd/tenants").asInt()).isEqualTo(3);
     }
 

@@ -213,9 +213,13 @@ public final class Sandbox {
         return ChildUsage.diskBytes(resolve(SCRATCH));
     }
 
+    public Duration statementCpu() {
+        return ChildUsage.cpu(process).minus(cpuAtBegin);
+    }
+
     /** Slows or ends the process if it has taken more than it may. */
     public void enforceLimits() {
-        if (ChildUsage.cpu(process).minus(cpuAtBegin).compareTo(PROMPT_CPU) > 0) {
+        if (statementCpu().compareTo(PROMPT_CPU) > 0) {
             isLowered = true;
             Restraints.lowerPriority(process);
         }
