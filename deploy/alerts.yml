@@ -90,6 +90,24 @@ groups:
           summary: "{{ $labels.partner }} lacks objects that were written over ten minutes ago."
           runbook: internals/object-store.md#background-work
 
+      - alert: TallyhouseBucketBehind
+        expr: max(store_bucket_backlog_age_seconds{job="tallyhouse"}) > 1800
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Objects have waited over half an hour to go to the bucket, and fill the disks meanwhile.
+          runbook: guides/bucket.md#when-something-goes-wrong
+
+      - alert: TallyhouseBucketFailing
+        expr: >-
+          increase(store_bucket_failures_total{job="tallyhouse"}[5m]) > 10
+          or increase(store_bucket_missing_total{job="tallyhouse"}[5m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the bucket, or does not find its objects there."
+          runbook: guides/bucket.md#when-something-goes-wrong
+
       - alert: TallyhouseMaintenanceBehind
         expr: max by (chore) (tallyhouse_backlog_age_seconds{job="tallyhouse"}) > 300
         for: 10m

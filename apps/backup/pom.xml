@@ -35,15 +35,9 @@
       <version>1.5.7-3</version>
     </dependency>
     <dependency>
-      <groupId>software.amazon.awssdk</groupId>
-      <artifactId>s3</artifactId>
-      <version>2.59.7</version>
-      <exclusions>
-        <exclusion>
-          <groupId>software.amazon.awssdk</groupId>
-          <artifactId>netty-nio-client</artifactId>
-        </exclusion>
-      </exclusions>
+      <groupId>io.tallyhouse</groupId>
+      <artifactId>tallyhouse-store</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.tallyhouse</groupId>

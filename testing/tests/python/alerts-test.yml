@@ -17,6 +17,8 @@ tests:
       - {series: 'store_copies_unreadable_total{job="tallyhouse"}', values: 0 1x29}
       - {series: 'store_repair_backlog_age_seconds{job="tallyhouse"}', values: 2x30}
       - {series: 'tallyhouse_backlog_age_seconds{job="tallyhouse"}', values: 5x30}
+      - {series: 'store_bucket_backlog_age_seconds{job="tallyhouse"}', values: 60x30}
+      - {series: 'store_bucket_failures_total{job="tallyhouse"}', values: 0+1x30}
       - {series: 'tallyhouse_http_requests_seconds_count{job="tallyhouse", status="200"}', values: 0+1000x30}
       - {series: 'tallyhouse_http_requests_seconds_count{job="tallyhouse", status="500"}', values: 0+1x30}
       - series: &quick 'tallyhouse_http_requests_seconds_bucket{job="tallyhouse", route="POST /t/commits", status="200", le="0.1"}'
@@ -44,6 +46,8 @@ tests:
       - {series: 'store_copies_unreadable_total{job="tallyhouse"}', values: 0+1x30}
       - {series: 'store_repair_backlog_age_seconds{job="tallyhouse"}', values: 0+60x30}
       - {series: 'tallyhouse_backlog_age_seconds{job="tallyhouse"}', values: 0+60x30}
+      - {series: 'store_bucket_backlog_age_seconds{job="tallyhouse"}', values: 1800+60x30}
+      - {series: 'store_bucket_failures_total{job="tallyhouse"}', values: 0+5x30}
       - {series: 'tallyhouse_http_requests_seconds_count{job="tallyhouse", status="200"}', values: 0+1000x30}
       - {series: 'tallyhouse_http_requests_seconds_count{job="tallyhouse", status="500"}', values: 0+20x30}
       - {series: *quick, values: 0+900x30}

@@ -26,6 +26,7 @@ const CHORES = {
 
 const commits = new CommitHistory();
 const answers = (node) => node.reachable && node["silent-seconds"] <= SILENT_AFTER_SECONDS;
+const hasBucket = (node) => "store.bucket.bytes" in node.figures;
 
 export function clusterPage(_, signal) {
   const view = live(2000, signal, async () => {
@@ -40,6 +41,7 @@ export function clusterPage(_, signal) {
         "Greatest lag": count(Math.max(...shards.map(lag))),
         Placement: settled ? "settled" : "changing",
         "Last backup": lastBackup(nodes),
+        ...bucketBacklog(nodes),
       }),
       h(
         "div.halves",
@@ -62,6 +64,11 @@ function lastBackup(nodes) {
   return seconds === Infinity ? "none" : `${duration(1000 * seconds)} ago`;
 }
 
+function bucketBacklog(nodes) {
+  const seconds = Math.max(...nodes.map((node) => node.figures["store.bucket.backlog.age.seconds"] ?? 0));
+  return nodes.some(hasBucket) ? { "Bucket backlog": seconds > 0 ? duration(1000 * seconds) : "none" } : {};
+}
+
 function nodeGrid(nodes, shards) {
   const figure = (title, name, format) => numeric(title, (node) => format(node.figures[name]));
   const columns = [
@@ -73,6 +80,9 @@ function nodeGrid(nodes, shards) {
     figure("Objects", "store.objects", count),
     figure("Uncopied", "store.copies.wanted", count),
     figure("Stored", "store.object.bytes", bytes),
+    ...(nodes.some(hasBucket)
+      ? [figure("To move", "store.bucket.backlog.bytes", bytes), figure("In bucket", "store.bucket.bytes", bytes)]
+      : []),
     figure("Free", "disk.free.bytes", bytes),
     numeric("Queries", (node) => node.queries),
   ];

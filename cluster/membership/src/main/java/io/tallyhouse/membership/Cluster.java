@@ -10,6 +10,11 @@ public interface Cluster {
     /** Calls {@code listener} with the present map, then with each newer one. */
     void watch(Consumer<ClusterMap> listener);
 
+    /** A cluster that an earlier release founded has none for its first moments. */
+    default ClusterIdentity identity() {
+        return ClusterIdentity.NONE;
+    }
+
     /** The few nodes that are far slower than the rest, and should be given no work that another can do. It is cheap. */
     default Set<String> slowNodes() {
         return Set.of();

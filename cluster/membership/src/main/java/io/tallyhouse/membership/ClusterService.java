@@ -151,6 +151,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
         return root.latest().toMap();
     }
 
+    @Override
     public ClusterIdentity identity() {
         return keeper.topology().identity();
     }

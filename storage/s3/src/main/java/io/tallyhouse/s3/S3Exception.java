@@ -1,6 +1,7 @@
 package io.tallyhouse.s3;
 
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.store.BucketException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,10 @@ public final class S3Exception extends RuntimeException {
             case INVALID, UNSUPPORTED -> S3Error.INVALID_REQUEST.because(failed.getMessage());
             case TOO_LARGE -> S3Error.ENTITY_TOO_LARGE.because(failed.getMessage());
             case UNAUTHENTICATED, FORBIDDEN -> S3Error.ACCESS_DENIED.because(failed.getMessage());
-            default -> S3Error.SLOW_DOWN.because("the store cannot answer for now; send the request again");
+            default ->
+                S3Error.SLOW_DOWN.because(
+                        (BucketException.isCauseOf(failed) ? failed.getMessage() : "the store cannot answer for now")
+                                + "; send the request again");
         };
     }
 

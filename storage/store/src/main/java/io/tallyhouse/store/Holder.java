@@ -9,6 +9,11 @@ import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.store.agreement.Acceptor;
 import io.tallyhouse.store.agreement.Coordinator;
+import io.tallyhouse.store.bucket.BucketClient;
+import io.tallyhouse.store.bucket.BucketCollector;
+import io.tallyhouse.store.bucket.BucketDuties;
+import io.tallyhouse.store.bucket.BucketMover;
+import io.tallyhouse.store.bucket.CopyFreer;
 import io.tallyhouse.store.disk.DiskThreads;
 import io.tallyhouse.store.disk.LocalCopies;
 import io.tallyhouse.store.disk.PackCompactor;
@@ -34,6 +39,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** A node that holds copies: its disk, what answers requests from it, and the jobs that keep it whole and small. */
@@ -56,6 +62,7 @@ final class Holder {
     Holder(
             StoreDisk disk,
             Coordinator coordinator,
+            Optional<BucketClient> bucket,
             Predicate<String> strained,
             Settings settings,
             MeterRegistry meters) {
@@ -126,6 +133,20 @@ final class Holder {
         onceCaughtUp("purge", sweeper::purgeTombstones);
         onceCaughtUp("sweep", sweeper::deleteLooseFiles);
         keepPacks(copies, coordinator, strained, settings);
+        bucket.ifPresentOrElse(
+                client -> keepBucket(new BucketDuties(disk, coordinator, poller, client), settings, meters),
+                metrics::watchNoBucket);
+    }
+
+    private void keepBucket(BucketDuties duties, Settings settings, MeterRegistry meters) {
+        BucketCollector collector = new BucketCollector(duties, settings, meters);
+        BucketMover mover = resources.register(new BucketMover(duties, collector, settings));
+        resources.register(() -> jobs.stop("bucket-move"));
+        new StoreMetrics(meters, duties.coordinator().clock()).watchBucket(disk.index(), mover);
+        onceCaughtUp("bucket-move", mover::moveAll);
+        onceCaughtUp("bucket-free", new CopyFreer(duties, meters)::freeAll);
+        onceCaughtUp("bucket-delete", collector::collectDropped);
+        onceCaughtUp("bucket-sweep", collector::sweepIfDue);
     }
 
     /** Repair reads the partners' disks, and writes this one. */

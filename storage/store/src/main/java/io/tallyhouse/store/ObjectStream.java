@@ -19,7 +19,7 @@ public final class ObjectStream extends InputStream {
     private long blockCount;
     private ByteString blocks = ByteString.EMPTY;
 
-    ObjectStream(ObjectVersion version, long offset, long length, Function<Read, ByteString> verifiedBlocks) {
+    public ObjectStream(ObjectVersion version, long offset, long length, Function<Read, ByteString> verifiedBlocks) {
         this.version = version;
         this.position = offset;
         this.end = offset + length;

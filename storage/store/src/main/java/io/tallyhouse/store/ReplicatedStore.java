@@ -10,17 +10,21 @@ import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.agreement.Coordinator;
-import io.tallyhouse.store.agreement.Deadline;
 import io.tallyhouse.store.agreement.KeyChange;
 import io.tallyhouse.store.agreement.Put;
 import io.tallyhouse.store.agreement.QuorumReader;
 import io.tallyhouse.store.agreement.StagedBytes;
 import io.tallyhouse.store.agreement.WriteOffers;
+import io.tallyhouse.store.bucket.BucketClient;
+import io.tallyhouse.store.bucket.BucketDuties;
+import io.tallyhouse.store.bucket.TieredReader;
 import io.tallyhouse.store.disk.Blocks;
 import io.tallyhouse.store.format.Write;
 import io.tallyhouse.store.repair.Losses;
+import java.io.FilterInputStream;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The object store as any node's code sees it. */
 public final class ReplicatedStore implements ObjectStore {
@@ -40,8 +45,10 @@ public final class ReplicatedStore implements ObjectStore {
     private final QuorumReader checker;
     private final Lister lister;
     private final Losses losses;
+    private final Optional<BucketClient> bucket;
 
-    ReplicatedStore(Coordinator coordinator) {
+    ReplicatedStore(Coordinator coordinator, Optional<BucketClient> bucket) {
+        this.bucket = bucket;
         this.coordinator = coordinator;
         this.offers = new WriteOffers(coordinator);
         this.checker = new QuorumReader(coordinator);
@@ -108,7 +115,25 @@ public final class ReplicatedStore implements ObjectStore {
 
     @Override
     public List<Optional<StoredObject>> findIntact(List<String> keys) {
-        return lookUp(keys, checker::intact);
+        return lookUp(keys, this::intact);
+    }
+
+    private List<Optional<Write>> intact(List<String> keys) {
+        List<Optional<Write>> writes = Collections.synchronizedList(new ArrayList<>(checker.intact(keys)));
+        List<Integer> moved = IntStream.range(0, keys.size())
+                .filter(position ->
+                        writes.get(position).filter(Write::getInBucket).isPresent())
+                .boxed()
+                .toList();
+        Concurrently.forEach(
+                moved,
+                BucketDuties.REQUESTS_AT_ONCE,
+                position -> writes.set(
+                        position,
+                        writes.get(position)
+                                .filter(write -> TieredReader.hasCopy(
+                                        bucket, coordinator.placement(), keys.get(position), write))));
+        return writes;
     }
 
     @Override
@@ -116,17 +141,13 @@ public final class ReplicatedStore implements ObjectStore {
         if (offset < 0 || length < 0 || length > object.size() - offset) {
             throw Failure.INVALID.because("the range lies outside object " + object.key());
         }
-        requireExists(object);
-        return new ObjectStream(object.version(), offset, length, read -> {
-            for (Deadline deadline = new Deadline(coordinator.timeout()); ; ) {
-                try {
-                    return coordinator.reader().fetch(read);
-                } catch (RequestException unreadable) {
-                    requireExists(object);
-                    deadline.pauseOrThrow(unreadable);
-                }
+        TieredReader reader = new TieredReader(coordinator, bucket, () -> requireExists(object), offset + length);
+        return new FilterInputStream(new ObjectStream(object.version(), offset, length, reader::fetch)) {
+            @Override
+            public void close() {
+                reader.close();
             }
-        });
+        };
     }
 
     @Override
@@ -184,13 +205,11 @@ public final class ReplicatedStore implements ObjectStore {
         return objects;
     }
 
-    private void requireExists(StoredObject object) {
-        if (checker.decided(List.of(object.key()))
+    private Write requireExists(StoredObject object) {
+        return checker.decided(List.of(object.key()))
                 .getFirst()
                 .filter(write -> write.getId() == object.writeId())
-                .isEmpty()) {
-            throw Failure.NOT_FOUND.because("object " + object.key() + " has been deleted");
-        }
+                .orElseThrow(() -> Failure.NOT_FOUND.because("object " + object.key() + " has been deleted"));
     }
 
     // An unpaired surrogate would be stored as '?', and so name another key's object.

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.search.Search;
 import io.tallyhouse.runtime.FlushWatch;
+import io.tallyhouse.store.bucket.BucketMover;
 import io.tallyhouse.store.disk.Index;
 import io.tallyhouse.store.disk.Packs;
 import io.tallyhouse.store.disk.Section;
@@ -31,7 +32,10 @@ public final class StoreMetrics {
     void watch(StoreDisk disk, TombstoneSweeper sweeper) {
         Index index = disk.index();
         gauge("store.objects", Tags.empty(), () -> index.state().getObjects());
-        gauge("store.object.bytes", Tags.empty(), () -> index.state().getObjectBytes());
+        gauge(
+                "store.object.bytes",
+                Tags.empty(),
+                () -> index.state().getObjectBytes() - index.state().getMovedBytes());
         gauge("store.disk.full", Tags.empty(), () -> disk.space().isFull() ? 1 : 0);
         gauge("store.disk.failing", Tags.empty(), () -> disk.isWritable() ? 0 : 1);
         gauge(
@@ -52,6 +56,19 @@ public final class StoreMetrics {
                         .mapToLong(Packs.Use::garbageBytes)
                         .sum());
         age("store.scrub", Tags.empty(), () -> Optional.of(index.state().getScrubEndedAtMs()));
+    }
+
+    void watchBucket(Index index, BucketMover mover) {
+        gauge("store.bucket.bytes", Tags.empty(), () -> index.state().getMovedBytes());
+        gauge("store.bucket.backlog.bytes", Tags.empty(), () -> index.state().getUnmovedBytes());
+        age("store.bucket.backlog", Tags.empty(), mover::dueSinceMs);
+    }
+
+    /** Every node has the series that alerts name. */
+    void watchNoBucket() {
+        age("store.bucket.backlog", Tags.empty(), Optional::empty);
+        meters.counter("store.bucket.failures");
+        meters.counter("store.bucket.missing");
     }
 
     void watchStanding(Index index, BooleanSupplier caughtUp) {

@@ -10,10 +10,13 @@ import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.store.agreement.Coordinator;
 import io.tallyhouse.store.agreement.Placement;
+import io.tallyhouse.store.bucket.BucketCheck;
+import io.tallyhouse.store.bucket.BucketClient;
 import io.tallyhouse.store.disk.StoreDisk;
 import io.tallyhouse.store.disk.Syncer;
 import io.tallyhouse.store.repair.StoreRebuilder;
 import io.tallyhouse.transport.Transport;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -27,10 +30,12 @@ import org.jspecify.annotations.Nullable;
 public final class StoreService implements AutoCloseable {
     private final ObjectStore objects;
     private final StoreRebuilder rebuilder;
+    private final Optional<BucketClient> bucket;
     private final @Nullable Holder holder;
 
-    private StoreService(Coordinator coordinator, @Nullable Holder holder) {
-        this.objects = new ReplicatedStore(coordinator);
+    private StoreService(Coordinator coordinator, Optional<BucketClient> bucket, @Nullable Holder holder) {
+        this.bucket = bucket;
+        this.objects = new ReplicatedStore(coordinator, bucket);
         this.rebuilder = new StoreRebuilder(coordinator);
         this.holder = holder;
     }
@@ -45,19 +50,36 @@ public final class StoreService implements AutoCloseable {
             MeterRegistry meters) {
         Coordinator coordinator = Coordinator.create(transport, Placement.following(cluster), settings, clock);
         coordinator.peers().avoid(cluster::slowNodes);
-        Holder holder = null;
-        if (cluster.map()
+        Optional<BucketClient> bucket = settings.get(StoreSettings.BUCKET)
+                .map(address -> new BucketClient(address, cluster::identity, settings, meters));
+        StoreDisk disk = cluster.map()
                 .node(transport.self())
                 .filter(node -> node.roles().contains(Role.STORE))
-                .isPresent()) {
-            holder = new Holder(
-                    StoreDisk.open(directory, cluster.map().storeHasRun(), coordinator, settings, Syncer.REAL),
-                    coordinator,
-                    cluster::isStrained,
-                    settings,
-                    meters);
+                .map(_ -> StoreDisk.open(directory, cluster.map().storeHasRun(), coordinator, settings, Syncer.REAL))
+                .orElse(null);
+        requireRightBucket(bucket, disk);
+        return new StoreService(
+                coordinator,
+                bucket,
+                disk == null ? null : new Holder(disk, coordinator, bucket, cluster::isStrained, settings, meters));
+    }
+
+    private static void requireRightBucket(Optional<BucketClient> bucket, @Nullable StoreDisk disk) {
+        boolean hasMovedObjects = disk != null && disk.index().state().getMovedBytes() > 0;
+        try {
+            if (hasMovedObjects && bucket.isEmpty()) {
+                throw new IllegalArgumentException(
+                        "this node has moved objects to a bucket, so it needs " + StoreSettings.BUCKET.key());
+            }
+            bucket.ifPresent(client -> new BucketCheck(client, hasMovedObjects).atStart());
+        } catch (RuntimeException refusal) {
+            try (disk) {
+                bucket.ifPresent(BucketClient::close);
+            } catch (IOException problem) {
+                refusal.addSuppressed(problem);
+            }
+            throw refusal;
         }
-        return new StoreService(coordinator, holder);
     }
 
     public ObjectStore objects() {
@@ -118,6 +140,8 @@ public final class StoreService implements AutoCloseable {
 
     @Override
     public void close() {
+        // First, since an interrupt does not end a job's wait for the bucket.
+        bucket.ifPresent(BucketClient::close);
         if (holder != null) {
             holder.close();
         }

@@ -1,9 +1,15 @@
 package io.tallyhouse.store;
 
+import com.google.common.base.Strings;
 import io.tallyhouse.runtime.ErasureTime;
 import io.tallyhouse.runtime.Setting;
+import io.tallyhouse.store.bucket.BucketAddress;
+import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Optional;
 
 /** The options of the object store. */
 public final class StoreSettings {
@@ -39,7 +45,37 @@ public final class StoreSettings {
 
     public static final Setting<Duration> ERASE = ErasureTime.LIMIT;
 
+    public static final Setting<Optional<BucketAddress>> BUCKET = new Setting<>(
+            "store.bucket.url",
+            "",
+            "Where large objects go once they are old enough, as s3://bucket/prefix. Without it they stay on the nodes",
+            text -> Optional.ofNullable(Strings.emptyToNull(text)).map(BucketAddress::parse));
+
+    public static final Setting<Optional<URI>> BUCKET_ENDPOINT = new Setting<>(
+            "store.bucket.endpoint",
+            "",
+            "The URL of the bucket's server, if that is not Amazon's",
+            text -> Optional.ofNullable(Strings.emptyToNull(text))
+                    .map(URI::create)
+                    .map(BucketAddress::requireEndpoint));
+
+    public static final Setting<Duration> BUCKET_AFTER = new Setting<>(
+            "store.bucket.after-seconds",
+            "3600",
+            "The age at which a large object goes to the bucket. A node whose disk is nearly full does not wait",
+            text -> Duration.ofSeconds(Integer.toUnsignedLong(Integer.parseUnsignedInt(text))));
+
+    public static final Setting<Instant> BUCKET_GIVEN_UP = new Setting<>(
+            "store.bucket.give-up-before",
+            Instant.EPOCH.toString(),
+            "Objects that a rebuild or vouch may have lost track of are deleted only if they went to the bucket before this time",
+            StoreSettings::time);
+
     public static final List<Setting<?>> ALL = List.of(
+            BUCKET,
+            BUCKET_ENDPOINT,
+            BUCKET_AFTER,
+            BUCKET_GIVEN_UP,
             REQUEST_TIMEOUT,
             ABSENCE,
             RELAY_GAP,
@@ -54,4 +90,12 @@ public final class StoreSettings {
             ERASE);
 
     private StoreSettings() {}
+
+    private static Instant time(String text) {
+        try {
+            return Instant.parse(text);
+        } catch (DateTimeParseException problem) {
+            throw new IllegalArgumentException("expected a time such as 2027-01-31T12:00:00Z", problem);
+        }
+    }
 }

@@ -21,7 +21,7 @@ import java.util.zip.CRC32C;
 /** Reads a stream to its end, checksumming it, and stages it for a set of nodes. */
 public final class Uploader {
     /** Objects up to this size travel inside their proposal and go into a pack. */
-    static final int PACKED_BYTES = 256 << 10;
+    public static final int PACKED_BYTES = 256 << 10;
 
     private static final class Sums {
         final Hasher sha256 = Hashing.sha256().newHasher();

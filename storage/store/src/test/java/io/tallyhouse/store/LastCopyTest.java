@@ -90,13 +90,18 @@ class LastCopyTest extends ThreeNodeTest {
     }
 
     /** A ran on an empty disk meanwhile, so its partners' cursors have passed all that its own disk has. */
-    @Test
-    void aDiskThatTurnsUpAfterARebuildBringsBackWhatOnlyItHas() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDiskThatTurnsUpAfterARebuildBringsBackWhatOnlyItHas(boolean afterAPurge) throws IOException {
         StoredObject object = putOnAAndBAndLoseB();
         Path found = cluster.backUp("a");
         cluster.wipe("a");
         rebuildOn("a", "b", "c");
-        deleteAll("a", List.of(cluster.put("a", "brief", bytes(2, SMALL))));
+        if (afterAPurge) {
+            deleteAll("a", List.of(cluster.put("a", "brief", bytes(2, SMALL))));
+        } else {
+            cluster.put("a", "later", bytes(2, SMALL));
+        }
         cluster.awaitRepaired();
 
         cluster.powerOff("a");

@@ -53,12 +53,12 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.core.ThrowingRunnable;
 
 /** Store nodes {@code a}, {@code b}, ... with real directories on an in-process network, and a node with no disk. */
-final class StoreCluster implements AutoCloseable {
-    static final String CLIENT = "client";
+public final class StoreCluster implements AutoCloseable {
+    public static final String CLIENT = "client";
 
     /** Sees each request before it leaves, and decides when it does: now, later or never. */
     @FunctionalInterface
-    interface Interceptor {
+    public interface Interceptor {
         CompletableFuture<?> release(String from, String to, Request request);
     }
 
@@ -67,8 +67,8 @@ final class StoreCluster implements AutoCloseable {
     private static final CompletableFuture<?> AT_ONCE = CompletableFuture.completedFuture(null);
 
     final InProcessNetwork network = new InProcessNetwork();
-    final List<String> holders;
-    final Map<String, String> settings = new ConcurrentHashMap<>(Map.of(
+    public final List<String> holders;
+    public final Map<String, String> settings = new ConcurrentHashMap<>(Map.of(
             StoreSettings.MAINTENANCE_INTERVAL.key(), "20",
             // Small, so that faults meet checkpoints.
             StoreSettings.LOG_BYTES.key(), "1000000",
@@ -82,12 +82,12 @@ final class StoreCluster implements AutoCloseable {
     private volatile Predicate<Request> unanswered = _ -> false;
     private volatile Interceptor interceptor = (_, _, _) -> AT_ONCE;
 
-    StoreCluster(Path root, int size) {
+    public StoreCluster(Path root, int size) {
         this(root, size, 0);
     }
 
     /** @param spares further nodes, which hold nothing until groups are moved to them */
-    StoreCluster(Path root, int size, int spares) {
+    public StoreCluster(Path root, int size, int spares) {
         this.root = root;
         holders = IntStream.range(0, size + spares)
                 .mapToObj(node -> Character.toString('a' + node))
@@ -100,7 +100,7 @@ final class StoreCluster implements AutoCloseable {
         map = new TestMap(holders, groups).map();
     }
 
-    ClusterMap map() {
+    public ClusterMap map() {
         return map;
     }
 
@@ -119,12 +119,12 @@ final class StoreCluster implements AutoCloseable {
         Optional.ofNullable(running.get(node)).ifPresent(up -> up.map().adopt(map));
     }
 
-    void tellAll() {
+    public void tellAll() {
         running.keySet().forEach(this::tell);
     }
 
     /** In each group that has the one and lacks the other. */
-    void beginMove(String leaver, String newcomer) {
+    public void beginMove(String leaver, String newcomer) {
         changeGroups((group, version) -> group.has(leaver) && !group.has(newcomer)
                 ? group.movingTo(
                         Lists.transform(group.members(), node -> node.equals(leaver) ? newcomer : node), version)
@@ -141,7 +141,7 @@ final class StoreCluster implements AutoCloseable {
                                 == groups.get(group).epoch()));
     }
 
-    void endMoves() {
+    public void endMoves() {
         eventually(() -> assertThat(areMovesComplete()).isTrue());
         changeGroups((group, version) -> group.isMoving() ? group.settledOn(group.target(), version) : group);
     }
@@ -150,7 +150,7 @@ final class StoreCluster implements AutoCloseable {
         changeGroups((group, version) -> group.isMoving() ? group.settledOn(group.members(), version) : group);
     }
 
-    StoreCluster startAll() {
+    public StoreCluster startAll() {
         holders.forEach(this::start);
         start(CLIENT);
         holders.forEach(this::awaitCaughtUp);
@@ -159,12 +159,12 @@ final class StoreCluster implements AutoCloseable {
         return this;
     }
 
-    void start(String node) {
+    public void start(String node) {
         start(node, settings);
     }
 
     /** The setting lasts until the node is next started. */
-    void restartWith(String node, Setting<?> setting, long value) {
+    public void restartWith(String node, Setting<?> setting, long value) {
         Map<String, String> changed = new HashMap<>(settings);
         changed.put(setting.key(), Long.toString(value));
         stop(node);
@@ -181,24 +181,24 @@ final class StoreCluster implements AutoCloseable {
     }
 
     /** The process ends; the machine stays up. */
-    void stop(String node) {
+    public void stop(String node) {
         network.leave(node);
         Optional.ofNullable(running.remove(node))
                 .ifPresent(stopped -> stopped.service().close());
     }
 
-    void restart(String node) {
+    public void restart(String node) {
         stop(node);
         start(node);
     }
 
-    void powerOff(String node) throws IOException {
+    public void powerOff(String node) throws IOException {
         stop(node);
         Files.deleteIfExists(DiskMark.fileFor(directory(node)));
     }
 
     /** Copies a stopped node's directory. */
-    Path backUp(String node) throws IOException {
+    public Path backUp(String node) throws IOException {
         Path backup = root.resolve(node + "-" + UUID.randomUUID());
         try (Stream<Path> files = Files.walk(directory(node))) {
             for (Path file : files.toList()) {
@@ -208,24 +208,24 @@ final class StoreCluster implements AutoCloseable {
         return backup;
     }
 
-    void wipe(String node) throws IOException {
+    public void wipe(String node) throws IOException {
         if (Files.exists(directory(node))) {
             MoreFiles.deleteRecursively(directory(node));
         }
         Files.deleteIfExists(root.resolve(node + ".created"));
     }
 
-    void restore(String node, Path backup) throws IOException {
+    public void restore(String node, Path backup) throws IOException {
         wipe(node);
         Files.move(backup, directory(node));
     }
 
-    Path directory(String node) {
+    public Path directory(String node) {
         return root.resolve(node);
     }
 
     /** A node's packs and large files. */
-    List<Path> dataFiles(String node) throws IOException {
+    public List<Path> dataFiles(String node) throws IOException {
         try (Stream<Path> files = Stream.concat(
                 Files.walk(directory(node).resolve("packs")),
                 Files.walk(directory(node).resolve("files")))) {
@@ -239,16 +239,16 @@ final class StoreCluster implements AutoCloseable {
                 .sum();
     }
 
-    ObjectStore via(String node) {
+    public ObjectStore via(String node) {
         return service(node).objects();
     }
 
-    StoreService service(String node) {
+    public StoreService service(String node) {
         return runningNode(node).service();
     }
 
     /** The sum over a meter's tags. */
-    double metric(String node, String name) {
+    public double metric(String node, String name) {
         MeterRegistry meters = runningNode(node).meters();
         // A node that holds nothing has no partner to be behind.
         Collection<Meter> found = name.startsWith("store.repair.backlog")
@@ -269,7 +269,7 @@ final class StoreCluster implements AutoCloseable {
                 .value();
     }
 
-    void intercept(Interceptor next) {
+    public void intercept(Interceptor next) {
         interceptor = next;
     }
 
@@ -290,12 +290,12 @@ final class StoreCluster implements AutoCloseable {
         relaying = false;
     }
 
-    void heal() {
+    public void heal() {
         intercept((_, _, _) -> AT_ONCE);
         network.heal();
     }
 
-    void awaitCaughtUp(String node) {
+    public void awaitCaughtUp(String node) {
         eventually(() -> assertThat(service(node).isCaughtUp()).isTrue());
     }
 
@@ -319,7 +319,7 @@ final class StoreCluster implements AutoCloseable {
     }
 
     /** Waits until every node has every vote and every copy, and no tombstone is left. */
-    void awaitRepaired() {
+    public void awaitRepaired() {
         eventually(() -> {
             for (String name :
                     List.of("store.recovering", "store.repair.backlog", "store.copies.wanted", "store.tombstones")) {
@@ -330,30 +330,30 @@ final class StoreCluster implements AutoCloseable {
         });
     }
 
-    StoredObject put(String node, String key, byte[] bytes) {
+    public StoredObject put(String node, String key, byte[] bytes) {
         return via(node).put(key, new ByteArrayInputStream(bytes));
     }
 
-    byte[] read(String node, StoredObject object) throws IOException {
+    public byte[] read(String node, StoredObject object) throws IOException {
         try (InputStream content = via(node).read(object, 0, object.size())) {
             return content.readAllBytes();
         }
     }
 
-    static byte[] bytes(long seed, int size) {
+    public static byte[] bytes(long seed, int size) {
         byte[] bytes = new byte[size];
         new Random(seed).nextBytes(bytes);
         return bytes;
     }
 
-    static void eventually(ThrowingRunnable assertion) {
+    public static void eventually(ThrowingRunnable assertion) {
         await().pollInterval(Duration.ofMillis(10))
                 .atMost(Duration.ofSeconds(60))
                 .ignoreExceptionsInstanceOf(UncheckedIOException.class)
                 .untilAsserted(assertion);
     }
 
-    static void assertFails(Failure expected, String reason, ThrowingCallable call) {
+    public static void assertFails(Failure expected, String reason, ThrowingCallable call) {
         assertThatThrownBy(call)
                 .hasMessageContaining(reason)
                 .isInstanceOfSatisfying(

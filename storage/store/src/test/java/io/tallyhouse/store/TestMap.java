@@ -3,6 +3,7 @@ package io.tallyhouse.store;
 import com.google.common.collect.Lists;
 import io.tallyhouse.membership.Assignment;
 import io.tallyhouse.membership.Cluster;
+import io.tallyhouse.membership.ClusterIdentity;
 import io.tallyhouse.membership.ClusterMap;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.membership.Role;
@@ -41,6 +42,11 @@ final class TestMap implements Cluster {
     public synchronized void watch(Consumer<ClusterMap> listener) {
         listeners.add(listener);
         listener.accept(map);
+    }
+
+    @Override
+    public ClusterIdentity identity() {
+        return new ClusterIdentity("ours", true);
     }
 
     synchronized void adopt(ClusterMap offered) {

@@ -73,7 +73,7 @@ class LayeringTest {
                             "backup",
                             "postgres",
                             "client")),
-            entry("backup", List.of("runtime", "data", "replication", "membership", "catalog", "client")),
+            entry("backup", List.of("runtime", "data", "replication", "membership", "catalog", "store", "client")),
             entry("cli", List.of("backup", "runtime", "data", "transport", "membership", "ingest", "client", "server")),
             entry(
                     "bench",

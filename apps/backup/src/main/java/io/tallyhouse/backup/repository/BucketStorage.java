@@ -1,6 +1,7 @@
 package io.tallyhouse.backup.repository;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.store.bucket.BucketAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -8,41 +9,33 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 
 /** Backups under a prefix of an S3 bucket. The SDK finds the keys, in its usual places. */
 public final class BucketStorage implements FileStorage {
-    private static final Pattern LOCATION = Pattern.compile("s3://([^/]+)/*(.*?)/*");
-
     private final S3Client s3;
     private final String bucket;
     private final String prefix;
 
     /** @param endpoint of a server other than Amazon's, to which the region is us-east-1 unless one is given */
     public BucketStorage(String location, Optional<URI> endpoint, Optional<String> region) {
-        Matcher parts = LOCATION.matcher(location);
-        if (!parts.matches()) {
-            throw Failure.INVALID.because(location + " is neither a directory nor of the form s3://bucket/prefix");
+        BucketAddress address;
+        try {
+            address = BucketAddress.parse(location);
+        } catch (IllegalArgumentException malformed) {
+            throw Failure.INVALID.because(
+                    location + " is neither a directory nor of the form s3://bucket/prefix", malformed);
         }
-        bucket = parts.group(1);
-        prefix = parts.group(2).isEmpty() ? "" : parts.group(2) + "/";
-        // Every file has a checksum of ours, and many servers refuse the SDK's newer ones.
-        S3ClientBuilder client = S3Client.builder()
-                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
-        endpoint.ifPresent(url ->
-                client.endpointOverride(requireHttp(url)).forcePathStyle(true).region(Region.US_EAST_1));
-        region.map(Region::of).ifPresent(client::region);
-        s3 = call("reach", "", client::build);
+        bucket = address.bucket();
+        prefix = address.prefix();
+        try {
+            s3 = call("reach", "", BucketAddress.client(endpoint, region)::build);
+        } catch (IllegalArgumentException malformed) {
+            throw Failure.INVALID.because(String.valueOf(malformed.getMessage()), malformed);
+        }
     }
 
     @Override
@@ -94,14 +87,6 @@ public final class BucketStorage implements FileStorage {
     @Override
     public void close() {
         s3.close();
-    }
-
-    private static URI requireHttp(URI endpoint) {
-        if (endpoint.getHost() == null
-                || !("http".equals(endpoint.getScheme()) || "https".equals(endpoint.getScheme()))) {
-            throw Failure.INVALID.because(endpoint + " is not an endpoint, such as https://s3.example.com");
-        }
-        return endpoint;
     }
 
     private <T> T call(String verb, String name, Supplier<T> request) {

@@ -39,6 +39,12 @@ public final class KeyChange {
         return new KeyChange(key, current -> current.filter(write -> !writeIds.contains(write.getId())), false, null);
     }
 
+    /** Records where a write's bytes are, unless the key has changed in any way. */
+    public static KeyChange amend(String key, Write expected, Write amended) {
+        return new KeyChange(
+                key, current -> current.map(write -> write.equals(expected) ? amended : write), false, null);
+    }
+
     /** Finishes whatever was begun, so that a majority agree. */
     static KeyChange settle(String key) {
         return new KeyChange(key, UnaryOperator.identity(), false, null);
@@ -54,7 +60,7 @@ public final class KeyChange {
     }
 
     /** What the key held when the change took effect. */
-    Optional<Write> outcome() {
+    public Optional<Write> outcome() {
         return Optional.ofNullable(outcome);
     }
 

@@ -47,14 +47,14 @@ public record VoteTally(Map<String, Vote> votes, Holders holders) {
         return isQuorum(vote -> vote.getBallot() == ballot);
     }
 
-    /** Whether any holds the bytes of the latest write. */
+    /** Whether any of them, or the bucket, holds the bytes of the latest write. */
     boolean hasCopy() {
-        return votes.values().stream().anyMatch(holdsLatest());
+        return latest().getWrite().getInBucket() || votes.values().stream().anyMatch(holdsLatest());
     }
 
     /** False if the latest vote is for a write whose bytes too few hold. */
     boolean hasEnoughCopies() {
-        return !latest().hasWrite() || isQuorum(holdsLatest());
+        return !latest().hasWrite() || latest().getWrite().getInBucket() || isQuorum(holdsLatest());
     }
 
     VoteTally withoutLatestWrite() {

@@ -38,7 +38,7 @@ public final class DiskSpace {
         return !hasRoom(false);
     }
 
-    boolean isNearlyFull() {
+    public boolean isNearlyFull() {
         return usableBytes / 2 < reservedBytes;
     }
 

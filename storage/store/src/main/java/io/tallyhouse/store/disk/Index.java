@@ -10,6 +10,7 @@ import io.tallyhouse.store.format.Extent;
 import io.tallyhouse.store.format.FeedEntry;
 import io.tallyhouse.store.format.Row;
 import io.tallyhouse.store.format.Tenures;
+import io.tallyhouse.store.format.Write;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -22,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 /** Reads this node's rows and the queues derived from them. Only a {@link IndexBatch} changes them. */
 public final class Index {
     public record Wanted(long sinceMs, String key) {}
+
+    /** One copy in the bucket, or one attempt at it. */
+    public record Claim(long ballot, long writeId, String key) {
+        public static Claim of(String key, Write write) {
+            return new Claim(write.getClaim(), write.getId(), key);
+        }
+    }
 
     private final IndexDatabase database;
     private final Overlay overlay;
@@ -111,12 +119,34 @@ public final class Index {
 
     /** Oldest first. */
     public List<Wanted> wanted(@Nullable Wanted after, int limit) {
-        if (state.getWanted() == 0) {
-            return List.of();
-        }
+        return state.getWanted() == 0 ? List.of() : oldestFirst(Section.WANTED, after, limit);
+    }
+
+    /** The large objects that are not in the bucket, oldest first. */
+    public List<Wanted> outgoing(@Nullable Wanted after, int limit) {
+        return state.getUnmovedBytes() == 0 ? List.of() : oldestFirst(Section.OUTGOING, after, limit);
+    }
+
+    /** A page of one of the sections that hold claims. */
+    public List<Claim> claims(Section section, @Nullable Claim after) {
         return overlay.scan(
-                after == null ? Section.WANTED.key() : Section.after(Section.WANTED.key(after.key(), after.sinceMs())),
-                Section.WANTED.end(),
+                after == null ? section.key() : Section.after(section.key(after.ballot(), after.writeId())),
+                section.end(),
+                Placement.BATCH_KEYS,
+                (entry, key) -> new Claim(
+                        Section.firstNumber(entry),
+                        ByteBuffer.wrap(entry).getLong(1 + Long.BYTES),
+                        new String(key, UTF_8)));
+    }
+
+    public boolean hasClaim(long ballot, long writeId) {
+        return overlay.get(Section.CLAIMS.key(ballot, writeId)).isPresent();
+    }
+
+    private List<Wanted> oldestFirst(Section section, @Nullable Wanted after, int limit) {
+        return overlay.scan(
+                after == null ? section.key() : Section.after(section.key(after.key(), after.sinceMs())),
+                section.end(),
                 limit,
                 (entry, key) -> new Wanted(Section.firstNumber(entry), new String(key, UTF_8)));
     }

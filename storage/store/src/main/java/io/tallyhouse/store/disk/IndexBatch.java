@@ -3,6 +3,7 @@ package io.tallyhouse.store.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
+import io.tallyhouse.store.Uploader;
 import io.tallyhouse.store.agreement.BallotClock;
 import io.tallyhouse.store.agreement.VoteTally;
 import io.tallyhouse.store.format.DiskState;
@@ -98,9 +99,15 @@ public final class IndexBatch {
             if (!vote.getHeld() && store(proposal.getPayload(), row)) {
                 vote.setHeld(true);
             }
-            if (!vote.getHeld() && !proposal.getBytesMayFollow()) {
+            if (!vote.getHeld()
+                    && !proposal.getBytesMayFollow()
+                    && !proposal.getWrite().getInBucket()) {
                 return false;
             }
+        }
+        Index.Claim claim = Index.Claim.of(proposal.getKey(), old.getVote().getWrite());
+        if (claim.ballot() != 0 && !claim.equals(Index.Claim.of(claim.key(), vote.getWrite()))) {
+            setClaim(Section.DROPPED_CLAIMS, claim, true);
         }
         replace(proposal.getKey(), old, row.setVote(vote).setSequence(advanceFeed()));
         return true;
@@ -120,8 +127,35 @@ public final class IndexBatch {
 
     /** Gives a row the bytes of {@code write}. False if it no longer wants them, or they are an upload that has gone. */
     public boolean refill(String key, Write write, Payload payload) {
-        Vote vote = row(key).getVote();
-        return VoteTally.isFor(vote, write.getId()) && !vote.getHeld() && relocate(key, payload);
+        Row row = row(key);
+        return VoteTally.isFor(row.getVote(), write.getId()) && row.hasWantedSinceMs() && relocate(key, payload);
+    }
+
+    /** Gives up a row's bytes, if it still says that they are in the bucket. The caller knows that to be decided. */
+    public void free(Index.Claim claim) {
+        Row old = row(claim.key());
+        Write write = old.getVote().getWrite();
+        if (write.getInBucket() && claim.equals(Index.Claim.of(claim.key(), write))) {
+            Row.Builder row = old.toBuilder().clearLocation();
+            row.getVoteBuilder().setHeld(false);
+            replace(claim.key(), old, row);
+        }
+    }
+
+    public void forgetDropped(Index.Claim claim) {
+        setClaim(Section.DROPPED_CLAIMS, claim, false);
+    }
+
+    /** For a row that an earlier release may have written. */
+    public void markIfLarge(String key) {
+        Row old = row(key);
+        if (isLarge(old.getVote()) && !old.getLarge()) {
+            replace(key, old, old.toBuilder());
+        }
+    }
+
+    public static boolean isLarge(Vote vote) {
+        return vote.getWrite().getSize() > Uploader.PACKED_BYTES;
     }
 
     /**
@@ -150,6 +184,7 @@ public final class IndexBatch {
         trackVote(key, row, 1);
         trackLocation(key, row, 1);
         trackWanted(key, row, 1);
+        trackLarge(key, row, 1);
     }
 
     public void setLoose(long file, boolean loose) {
@@ -197,7 +232,9 @@ public final class IndexBatch {
     }
 
     private void replace(String key, Row old, Row.Builder changed) {
-        if (!changed.getVote().hasWrite() || changed.getVote().getHeld()) {
+        Vote vote = changed.getVote();
+        changed.setLarge(isLarge(vote));
+        if (!vote.hasWrite() || vote.getHeld() || vote.getWrite().getInBucket()) {
             changed.clearWantedSinceMs();
         } else if (!changed.hasWantedSinceMs()) {
             changed.setWantedSinceMs(nowMs);
@@ -214,6 +251,8 @@ public final class IndexBatch {
         }
         trackWanted(key, old, -1);
         trackWanted(key, row, 1);
+        trackLarge(key, old, -1);
+        trackLarge(key, row, 1);
     }
 
     private void trackVote(String key, Row row, int sign) {
@@ -259,6 +298,33 @@ public final class IndexBatch {
             edit(Section.WANTED.key(key, row.getWantedSinceMs()), sign > 0, () -> key.getBytes(UTF_8));
             state.setWanted(state.getWanted() + sign);
         }
+    }
+
+    private void trackLarge(String key, Row row, int sign) {
+        if (!row.getLarge()) {
+            return;
+        }
+        Write write = row.getVote().getWrite();
+        if (write.getClaim() != 0) {
+            setClaim(Section.CLAIMS, Index.Claim.of(key, write), sign > 0);
+        }
+        if (write.getInBucket() && !row.hasLocation()) {
+            state.setMovedBytes(state.getMovedBytes() + sign * write.getSize());
+            return;
+        }
+        state.setUnmovedBytes(state.getUnmovedBytes() + sign * write.getSize());
+        if (write.getInBucket()) {
+            setClaim(Section.FREEABLE, Index.Claim.of(key, write), sign > 0);
+        } else {
+            edit(Section.OUTGOING.key(key, write.getWrittenAtMs()), sign > 0, () -> key.getBytes(UTF_8));
+        }
+    }
+
+    private void setClaim(Section section, Index.Claim claim, boolean present) {
+        edit(
+                section.key(claim.ballot(), claim.writeId()),
+                present,
+                () -> claim.key().getBytes(UTF_8));
     }
 
     private void edit(byte[] key, boolean present, Supplier<byte[]> value) {

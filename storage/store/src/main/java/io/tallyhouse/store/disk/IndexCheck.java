@@ -9,8 +9,16 @@ import java.util.List;
  * Each of its rows is a vote that the node once cast, so they all stay, and the rest is derived from them again.
  */
 record IndexCheck(IndexDatabase database, RedoLog log, Index index) {
-    private static final List<Section> MADE_AGAIN =
-            List.of(Section.FEED, Section.LINKS, Section.PACKED, Section.TOMBSTONES, Section.PACK_USE, Section.WANTED);
+    private static final List<Section> MADE_AGAIN = List.of(
+            Section.FEED,
+            Section.LINKS,
+            Section.PACKED,
+            Section.TOMBSTONES,
+            Section.PACK_USE,
+            Section.WANTED,
+            Section.CLAIMS,
+            Section.OUTGOING,
+            Section.FREEABLE);
 
     boolean findsGap() {
         CheckpointChain links = new CheckpointChain(database);
@@ -32,7 +40,10 @@ record IndexCheck(IndexDatabase database, RedoLog log, Index index) {
                 .clearObjects()
                 .clearObjectBytes()
                 .clearTombstones()
-                .clearWanted());
+                .clearWanted()
+                .clearUnmovedBytes()
+                .clearMovedBytes()
+                .clearLargeRowsMarked());
         index.pagesOfRows()
                 .forEach(page ->
                         writer.commit(batch -> page.forEach(row -> batch.deriveFrom(row.getKey(), row.getValue()))));

@@ -8,6 +8,8 @@ import java.util.Arrays;
 
 /** The parts of the index. Each key starts with its section's byte; numbers are big-endian and never negative. */
 public enum Section {
+    /** Claim and write id: the key whose row names that copy in the bucket. */
+    CLAIMS('b'),
     /** The one {@code Checkpoint}. */
     CHECKPOINT('c'),
     /** The one {@code DiskState}. */
@@ -20,8 +22,12 @@ public enum Section {
     LINKS('k'),
     /** File number: nothing. A file that no row names, because it is being uploaded or is yet to be deleted. */
     LOOSE_FILES('l'),
+    /** Time of the write, and key: the key of a large object that is not in the bucket. */
+    OUTGOING('o'),
     /** Pack number and offset: the key whose bytes lie there. */
     PACKED('p'),
+    /** Claim and write id: the key of an object that is in the bucket, and still has bytes here. */
+    FREEABLE('q'),
     /** Key: its {@code Row}. */
     ROWS('r'),
     /** The one empty row, there from when a gap is found until the other sections agree with the rows again. */
@@ -31,7 +37,9 @@ public enum Section {
     /** Pack number: how many of its bytes rows name. */
     PACK_USE('u'),
     /** Time and key: the key, whose bytes have been missing or damaged since then. */
-    WANTED('w');
+    WANTED('w'),
+    /** Claim and write id: the key whose row named that copy in the bucket until a later vote. */
+    DROPPED_CLAIMS('x');
 
     /** Tags are letters. */
     static final int TAGS = 26;

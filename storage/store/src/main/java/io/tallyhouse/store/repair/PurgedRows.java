@@ -35,11 +35,13 @@ record PurgedRows(
         Map<String, Response> fences,
         Set<String> intact,
         long unsureThrough) {
-    /** Scans every row, but only if the disk is older than a tombstone that has been purged. */
+    /** Scans every row, but only if the disk is older than a tombstone that has been purged, or than a rebuild or vouch. */
     void dropAll() {
         Index index = disk.index();
-        if (fences.entrySet().stream()
-                .noneMatch(partner -> partner.getValue().getPurgedThrough() > index.cursorInto(partner.getKey()))) {
+        if (unsureThrough == 0
+                && fences.entrySet().stream()
+                        .noneMatch(partner ->
+                                partner.getValue().getPurgedThrough() > index.cursorInto(partner.getKey()))) {
             return;
         }
         List<Map.Entry<String, Row>> rows = index.rows("", "", Placement.BATCH_KEYS);
@@ -69,7 +71,7 @@ record PurgedRows(
     /** A write that the partners may have lost looks just like a deleted one. A new vote puts it past their cursors. */
     private void forgetUnlessLost(Map.Entry<String, Row> row, IndexBatch batch) {
         Vote vote = row.getValue().getVote();
-        if (vote.hasWrite() && vote.getHeld() && vote.getBallot() < unsureThrough) {
+        if ((vote.getHeld() || vote.getWrite().getInBucket()) && vote.getBallot() < unsureThrough) {
             batch.vote(
                     vote.getBallot() + 1,
                     Proposal.newBuilder()

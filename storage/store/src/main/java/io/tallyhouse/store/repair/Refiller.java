@@ -16,7 +16,7 @@ import io.tallyhouse.store.agreement.QuorumReader;
 import io.tallyhouse.store.agreement.StagedBytes;
 import io.tallyhouse.store.disk.Index;
 import io.tallyhouse.store.disk.StoreDisk;
-import io.tallyhouse.store.format.Vote;
+import io.tallyhouse.store.format.Row;
 import io.tallyhouse.store.format.Write;
 import java.io.Closeable;
 import java.io.InputStream;
@@ -108,9 +108,9 @@ public final class Refiller implements Closeable {
 
     private void fetchAndEnd(String key, boolean throttled) {
         try {
-            Vote vote = disk.index().row(key).getVote();
-            if (vote.hasWrite() && !vote.getHeld()) {
-                fetchUnlessDeleted(key, vote.getWrite(), throttled);
+            Row row = disk.index().row(key);
+            if (row.hasWantedSinceMs()) {
+                fetchUnlessDeleted(key, row.getVote().getWrite(), throttled);
             }
         } finally {
             synchronized (this) {

@@ -9,32 +9,15 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.store.bucket.LoopbackBucket;
 import io.tallyhouse.tests.client.CommandRun;
-import java.net.URI;
-import java.util.Map;
-import org.gaul.s3proxy.S3Proxy;
-import org.gaul.s3proxy.auth.AuthenticationType;
-import org.gaul.s3proxy.nio2blob.TransientNio2BlobStore;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Backups in a real S3 server on loopback. The SDK is given everything, so that it looks nowhere else. */
+/** Backups in a real S3 server on loopback. */
 class BucketBackupIT {
-    private static final String PLACE = "s3://backups/of/warehouse";
-    private static final String SECRET = "aws.secretAccessKey";
-    private static final Map<String, String> SDK_SETTINGS = Map.of(
-            "aws.accessKeyId",
-            "key",
-            SECRET,
-            "secret",
-            "aws.disableEc2Metadata",
-            "true",
-            "aws.configFile",
-            "target/no-aws-config",
-            "aws.sharedCredentialsFile",
-            "target/no-aws-credentials");
+    private static final String PLACE = "s3://bucket/of/warehouse";
 
     @RegisterExtension
     static final TestCluster SOURCE = BackupCase.cluster(1, 2);
@@ -42,26 +25,8 @@ class BucketBackupIT {
     @RegisterExtension
     static final TestCluster TARGET = BackupCase.cluster(1, 2);
 
-    private S3Proxy server;
-
-    @BeforeEach
-    void startServer() throws Exception {
-        SDK_SETTINGS.forEach(System::setProperty);
-        TransientNio2BlobStore store = new TransientNio2BlobStore();
-        store.createContainer("backups");
-        server = S3Proxy.builder()
-                .blobStore(store)
-                .endpoint(URI.create("http://127.0.0.1:0"))
-                .awsAuthentication(AuthenticationType.AWS_V4, "key", "secret")
-                .build();
-        server.start();
-    }
-
-    @AfterEach
-    void stopServer() throws Exception {
-        server.stop();
-        SDK_SETTINGS.keySet().forEach(System::clearProperty);
-    }
+    @AutoClose
+    private final LoopbackBucket bucket = new LoopbackBucket();
 
     @Test
     void backupsInABucketAreMadePrunedVerifiedAndRestored() {
@@ -91,7 +56,7 @@ class BucketBackupIT {
     void aMissingBucketOrAWrongKeyIsReportedAtTheStart() {
         backUp("s3://absent/x").failsWith(1, "cannot read s3://absent/x/tallyhouse-backups");
         backUp("gs://backups").failsWith(1, "is neither a directory nor of the form s3://bucket/prefix");
-        System.setProperty(SECRET, "wrong");
+        System.setProperty(LoopbackBucket.SECRET, "wrong");
         backUp(PLACE).failsWith(1, "403");
     }
 
@@ -100,7 +65,6 @@ class BucketBackupIT {
     }
 
     private CommandRun run(String words, Object last) {
-        return CommandRun.of(
-                words, last, "--endpoint", "http://127.0.0.1:" + server.getPort(), "--region", "us-east-1");
+        return CommandRun.of(words, last, "--endpoint", bucket.endpoint(), "--region", "us-east-1");
     }
 }

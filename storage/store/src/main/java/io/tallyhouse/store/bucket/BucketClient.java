@@ -1,0 +1,252 @@
+package io.tallyhouse.store.bucket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.BaseEncoding;
+import com.google.common.util.concurrent.RateLimiter;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.membership.ClusterIdentity;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.store.BucketException;
+import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.store.StoreSettings;
+import io.tallyhouse.store.disk.Blocks;
+import java.io.Closeable;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.SdkSystemSetting;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+
+/** The requests to this cluster's part of the bucket. Each failure is {@code UNAVAILABLE}, and is logged here. */
+public final class BucketClient implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(BucketClient.class);
+
+    /** A read keeps its connection for as long as its own client takes, so the pool must not be what limits them. */
+    private static final int MAX_CONNECTIONS = 10_000;
+
+    private static final Duration UPLOAD_SILENCE = Duration.ofMinutes(1);
+    private static final int ATTEMPTS = 2;
+    private static final double WARNINGS_PER_SECOND = 0.1;
+    private static final long LEAST_PART_BLOCKS = 512;
+    private static final long MAX_PARTS = 10_000;
+    private static final String KEY_METADATA = "key";
+
+    /** @param key of the object that this is a copy of; empty in one that no node wrote */
+    record Found(long framedSize, String key) {}
+
+    /** The framed blocks of part of an object. */
+    @FunctionalInterface
+    interface Source {
+        InputStream open(long firstBlock, long endBlock);
+    }
+
+    private final BucketAddress address;
+    private final Supplier<ClusterIdentity> identity;
+    private final S3Client reads;
+    private final S3Client chores;
+    private final Counter failures;
+    private final RateLimiter warnings = RateLimiter.create(WARNINGS_PER_SECOND);
+
+    public BucketClient(
+            BucketAddress address, Supplier<ClusterIdentity> identity, Settings settings, MeterRegistry meters) {
+        this.address = address;
+        this.identity = identity;
+        this.failures = meters.counter("store.bucket.failures");
+        Optional<URI> endpoint = settings.get(StoreSettings.BUCKET_ENDPOINT);
+        this.reads = client(endpoint, settings.get(StoreSettings.REQUEST_TIMEOUT));
+        this.chores = client(endpoint, UPLOAD_SILENCE);
+    }
+
+    BucketAddress address() {
+        return address;
+    }
+
+    String urlOf(Object name) {
+        return "s3://" + address.bucket() + "/" + keyOf(name);
+    }
+
+    /** Without the right to list, S3 answers 403 for an object that is absent. */
+    void requireListable() {
+        call(() -> reads.listObjectsV2(request ->
+                request.bucket(address.bucket()).prefix(address.prefix()).maxKeys(1)));
+    }
+
+    Optional<Found> find(Object name) {
+        return call(() -> {
+            try {
+                HeadObjectResponse head = reads.headObject(
+                        request -> request.bucket(address.bucket()).key(keyOf(name)));
+                String key = head.metadata().getOrDefault(KEY_METADATA, "");
+                return Optional.of(new Found(
+                        head.contentLength(),
+                        BaseEncoding.base64Url().canDecode(key)
+                                ? new String(BaseEncoding.base64Url().decode(key), UTF_8)
+                                : ""));
+            } catch (NoSuchKeyException absent) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    ResponseInputStream<?> open(CopyName name, long from, long to) {
+        return call(() -> reads.getObject(
+                request -> request.bucket(address.bucket()).key(keyOf(name)).range("bytes=" + from + "-" + (to - 1))));
+    }
+
+    void putEmpty(String name) {
+        call(() -> reads.putObject(request -> request.bucket(address.bucket()).key(keyOf(name)), RequestBody.empty()));
+    }
+
+    void upload(CopyName name, String key, long size, Source source) {
+        Map<String, String> metadata =
+                Map.of(KEY_METADATA, BaseEncoding.base64Url().encode(key.getBytes(UTF_8)));
+        long blocks = Blocks.count(size);
+        long partBlocks = Math.max(LEAST_PART_BLOCKS, Math.ceilDiv(blocks, MAX_PARTS));
+        if (blocks <= partBlocks) {
+            call(() -> chores.putObject(
+                    request -> request.bucket(address.bucket()).key(keyOf(name)).metadata(metadata),
+                    body(source, size, 0, blocks)));
+            return;
+        }
+        String upload = call(() -> chores.createMultipartUpload(request ->
+                        request.bucket(address.bucket()).key(keyOf(name)).metadata(metadata)))
+                .uploadId();
+        List<CompletedPart> parts = new ArrayList<>();
+        for (long first = 0; first < blocks; first += partBlocks) {
+            int number = parts.size() + 1;
+            RequestBody body = body(source, size, first, Math.min(blocks, first + partBlocks));
+            String tag = call(() -> chores.uploadPart(
+                            request -> request.bucket(address.bucket())
+                                    .key(keyOf(name))
+                                    .uploadId(upload)
+                                    .partNumber(number),
+                            body))
+                    .eTag();
+            parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+        }
+        call(() -> chores.completeMultipartUpload(request -> request.bucket(address.bucket())
+                .key(keyOf(name))
+                .uploadId(upload)
+                .multipartUpload(whole -> whole.parts(parts))));
+    }
+
+    void delete(Object name) {
+        call(() ->
+                reads.deleteObject(request -> request.bucket(address.bucket()).key(keyOf(name))));
+    }
+
+    /** Those of a placement group's copies that pass the test. Objects of other names are not ours. */
+    List<CopyName> list(int group, Predicate<CopyName> wanted) {
+        return call(() -> chores
+                .listObjectsV2Paginator(
+                        request -> request.bucket(address.bucket()).prefix(keyOf(group + "/")))
+                .contents()
+                .stream()
+                .flatMap(object -> nameOf(object.key()).stream())
+                .filter(wanted)
+                .toList());
+    }
+
+    /** The parts of an upload that never ended show in no listing of objects. */
+    void abortUploads(int group, Predicate<CopyName> unwanted) {
+        call(() -> chores
+                        .listMultipartUploadsPaginator(
+                                request -> request.bucket(address.bucket()).prefix(keyOf(group + "/")))
+                        .uploads()
+                        .stream()
+                        .filter(upload -> nameOf(upload.key())
+                                .filter(name -> name.group() == group)
+                                .filter(unwanted)
+                                .isPresent())
+                        .toList())
+                .forEach(upload -> call(() -> chores.abortMultipartUpload(request ->
+                        request.bucket(address.bucket()).key(upload.key()).uploadId(upload.uploadId()))));
+    }
+
+    RequestException failure(Exception problem) {
+        return failure(
+                problem instanceof NoSuchKeyException ? "has lost this one" : "cannot be used for now",
+                String.valueOf(problem.getMessage()),
+                problem);
+    }
+
+    RequestException damage(CopyName name) {
+        return failure("gave damaged bytes", urlOf(name) + " is damaged", null);
+    }
+
+    /** Also ends the requests that are under way. */
+    @Override
+    public void close() {
+        reads.close();
+        chores.close();
+    }
+
+    private RequestException failure(String trouble, String detail, @Nullable Exception problem) {
+        failures.increment();
+        if (warnings.tryAcquire()) {
+            LOG.warn("A request to the bucket {} failed: {}", address, detail);
+        }
+        return BucketException.unavailable("the bucket that keeps older files " + trouble, detail, problem);
+    }
+
+    private String keyOf(Object name) {
+        if (!identity.get().isKnown()) {
+            throw Failure.UNAVAILABLE.because("the cluster has no id yet");
+        }
+        return address.prefix() + identity.get().id() + "/" + name;
+    }
+
+    private Optional<CopyName> nameOf(String bucketKey) {
+        String own = keyOf("");
+        return bucketKey.startsWith(own) ? CopyName.parse(bucketKey.substring(own.length())) : Optional.empty();
+    }
+
+    /** A client that has been closed throws {@link IllegalStateException}. */
+    private <T> T call(Supplier<T> request) {
+        try {
+            return request.get();
+        } catch (SdkException | UncheckedIOException | IllegalStateException problem) {
+            throw failure(problem);
+        }
+    }
+
+    private static RequestBody body(Source source, long size, long firstBlock, long endBlock) {
+        long bytes = Math.min(size, endBlock * Blocks.BLOCK_BYTES) - firstBlock * Blocks.BLOCK_BYTES;
+        return RequestBody.fromContentProvider(
+                () -> source.open(firstBlock, endBlock), Blocks.framedSize(bytes), "application/octet-stream");
+    }
+
+    private S3Client client(Optional<URI> endpoint, Duration silence) {
+        try {
+            return BucketAddress.client(endpoint, SdkSystemSetting.AWS_REGION.getStringValue())
+                    .httpClientBuilder(Apache5HttpClient.builder()
+                            .maxConnections(MAX_CONNECTIONS)
+                            .socketTimeout(silence))
+                    .overrideConfiguration(client -> client.retryStrategy(retries -> retries.maxAttempts(ATTEMPTS)))
+                    .build();
+        } catch (SdkException problem) {
+            throw new IllegalArgumentException(
+                    "cannot use the bucket %s: %s".formatted(address, problem.getMessage()), problem);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.tallyhouse.store.bucket;
+
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.store.disk.Blocks;
+import io.tallyhouse.store.format.Read;
+import java.io.Closeable;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkException;
+
+/** Verified blocks of one copy in the bucket. Reads that follow each other share one request. */
+final class BucketRange implements Closeable {
+    private final BucketClient bucket;
+    private final CopyName name;
+    private final long end;
+    private @Nullable ResponseInputStream<?> response;
+    private long position;
+
+    /** @param endOffset in the object; no later block will be asked for */
+    BucketRange(BucketClient bucket, CopyName name, long size, long endOffset) {
+        this.bucket = bucket;
+        this.name = name;
+        this.end = Math.min(Blocks.framedSize(size), Blocks.count(endOffset) * Blocks.FRAMED_BLOCK_BYTES);
+    }
+
+    ByteString fetch(Read read) {
+        long start = read.getFirstBlock() * Blocks.FRAMED_BLOCK_BYTES;
+        if (response == null || position != start) {
+            close();
+            response = bucket.open(name, start, end);
+            position = start;
+        }
+        byte[] bytes = new byte[(int) Math.min(end - start, (long) read.getBlockCount() * Blocks.FRAMED_BLOCK_BYTES)];
+        try {
+            ByteStreams.readFully(response, bytes);
+            position += bytes.length;
+            if (position == end) {
+                response.close();
+                response = null;
+            }
+        } catch (IOException | SdkException problem) {
+            close();
+            throw bucket.failure(problem);
+        }
+        ByteString blocks = UnsafeByteOperations.unsafeWrap(bytes);
+        if (!Blocks.areIntact(read.getKey(), read.getFirstBlock(), blocks)) {
+            close();
+            throw bucket.damage(name);
+        }
+        return blocks;
+    }
+
+    /** Closing the response would read the rest of it. */
+    @Override
+    public void close() {
+        if (response != null) {
+            response.abort();
+            response = null;
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package io.tallyhouse.store.bucket;
+
+import static io.tallyhouse.store.StoreCluster.assertFails;
+import static io.tallyhouse.store.StoreCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.store.StoreSettings;
+import io.tallyhouse.store.Uploader;
+import io.tallyhouse.store.bucket.LoopbackBucket.Blob;
+import io.tallyhouse.store.bucket.LoopbackBucket.Step;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Objects go to the bucket, are read from it and leave it. */
+class BucketTest extends BucketCase {
+    @Test
+    void largeObjectsMoveAreReadByRangeAndAreDeleted() throws IOException {
+        cluster.startAll();
+        List<StoredObject> objects =
+                List.of(put("../é//" + "k".repeat(1000), JUST_LARGE), put("even", 2 << 20), put("parts", IN_PARTS));
+        awaitMoved(3);
+        StoredObject small = put("small", Uploader.PACKED_BYTES);
+
+        Random random = new Random(1);
+        for (StoredObject object : objects) {
+            assertReadable(object);
+            byte[] content = contentOf(object.key(), object.size());
+            for (int read = 0; read < 10; read++) {
+                int from = random.nextInt(content.length);
+                int length = random.nextInt(Math.min(LARGE, content.length - from) + 1);
+                try (InputStream range =
+                        cluster.via("b").read(object, from, read % 2 == 0 ? length : content.length - from)) {
+                    assertThat(range.readNBytes(length)).isEqualTo(Arrays.copyOfRange(content, from, from + length));
+                }
+            }
+            assertThat(store().stat(object.key())).contains(object);
+            assertThat(store().findIntact(List.of(object.key()))).containsExactly(Optional.of(object));
+        }
+        assertThat(put("even", 2 << 20)).isEqualTo(objects.get(1));
+        assertFails(Failure.ALREADY_EXISTS, "other content", () -> put("even", LARGE));
+        eventually(() -> assertThat(cluster.metric("a", "store.object.bytes")).isEqualTo((double) small.size()));
+
+        store().deleteAll(objects.stream().map(StoredObject::version).toList());
+
+        eventually(() -> assertThat(bucket.copies()).isEmpty());
+        eventually(() -> assertThat(total("store.bucket.bytes")).isZero());
+        assertFails(Failure.NOT_FOUND, "deleted", () -> assertReadable(objects.getFirst()));
+    }
+
+    @Test
+    void aYoungObjectStaysUntilTheDisksAreNearlyFull() throws IOException {
+        set(StoreSettings.BUCKET_AFTER, 3600);
+        cluster.startAll();
+        StoredObject object = put("k", LARGE);
+        staysSo(() -> assertThat(bucket.copies()).isEmpty());
+        assertThat(total("store.bucket.backlog.age.seconds")).isZero();
+
+        set(StoreSettings.RESERVED_BYTES, Long.MAX_VALUE / 4);
+        cluster.holders.forEach(cluster::restart);
+
+        awaitMoved(1);
+        assertReadable(object);
+    }
+
+    @Test
+    void aReaderFollowsAnObjectThatMovesUnderIt() throws IOException {
+        cluster.startAll();
+        holdFirst(Step.PUT);
+        StoredObject object = put("k", LARGE);
+        try (InputStream content = store().read(object, 0, LARGE)) {
+            byte[] start = content.readNBytes(100);
+            released.complete(null);
+            awaitMoved(1);
+
+            assertThat(Bytes.concat(start, content.readAllBytes())).isEqualTo(contentOf("k", LARGE));
+        }
+    }
+
+    @Test
+    void aHolderThatDoesNotSeeTheCopyKeepsItsOwn() throws IOException {
+        cluster.startAll();
+        set(StoreSettings.BUCKET, "s3://bucket/mistyped");
+        cluster.restart(moverOf("k"));
+        cluster.awaitRepaired();
+        staysSo(() -> assertThat(total("store.recovering")).isZero());
+        StoredObject object = put("k", LARGE);
+
+        eventually(() -> assertThat(total("store.bucket.missing")).isGreaterThan(4));
+
+        assertThat(total("store.object.bytes")).isGreaterThanOrEqualTo(2.0 * LARGE);
+        assertReadable(object);
+    }
+
+    @Test
+    void damageAndLossInTheBucketAreReported() throws IOException {
+        cluster.startAll();
+        StoredObject object = put("k", LARGE);
+        awaitMoved(1);
+
+        String copy = damageTheCopy();
+        assertUnreadable(object, "damaged bytes");
+
+        bucket.delete(copy);
+        assertUnreadable(object, "has lost");
+        assertThat(store().findIntact(List.of("k"))).containsExactly(Optional.empty());
+    }
+
+    @Test
+    void repairAndMovesCopyNoBytes() throws IOException {
+        cluster.startAll();
+        StoredObject object = put("k", LARGE);
+        awaitMoved(1);
+        bucket.stop();
+
+        cluster.stop("b");
+        cluster.wipe("b");
+        cluster.start("b");
+        cluster.awaitRepaired();
+        cluster.beginMove("a", "d");
+        cluster.tellAll();
+        cluster.endMoves();
+        cluster.tellAll();
+        eventually(() -> assertThat(cluster.metric("a", "store.objects")).isZero());
+
+        bucket.start();
+        assertThat(cluster.metric("d", "store.bucket.bytes")).isEqualTo(LARGE);
+        staysSo(() -> assertReadable(object));
+        store().deleteAll(List.of(object.version()));
+        awaitMoved(0);
+    }
+
+    @Test
+    void aSweepTakesOnlyThisClustersStrays() throws IOException {
+        set(StoreSettings.ERASE, 1);
+        cluster.startAll();
+        bucket.before(step -> {
+            if (step == Step.COMPLETE && !released.isDone()) {
+                reached.complete(null);
+                throw LoopbackBucket.slowDown();
+            }
+        });
+        StoredObject object = put("k", JUST_LARGE);
+        awaitMoved(1);
+        String stray = bucket.copies().getFirst();
+        Blob blob = bucket.get(stray);
+        StoredObject unfinished = put("parts", IN_PARTS);
+        eventually(() -> assertThat(reached).isDone());
+        assertThat(bucket.unfinishedUploads()).isPositive();
+        store().deleteAll(List.of(object.version(), unfinished.version()));
+        awaitMoved(0);
+
+        String ofAnother = stray.replace("/ours/", "/ours2/");
+        String ofNoNode = stray.replaceAll("-.*", "-0123456789abcdef");
+        bucket.put(ofAnother, blob);
+        bucket.put(ofNoNode, new Blob(blob.content(), Map.of()));
+        bucket.put(stray, blob);
+
+        eventually(() -> assertThat(bucket.unfinishedUploads()).isZero());
+        staysSo(() -> assertThat(bucket.copies()).containsExactlyInAnyOrder(ofAnother, ofNoNode));
+    }
+
+    @Test
+    void wrongSettingsAreReportedAtTheStart() {
+        cluster.startAll();
+        put("k", LARGE);
+        awaitMoved(1);
+        cluster.stop("a");
+
+        assertStartFails("s3://absent/cold", "cannot use the bucket s3://absent/cold/");
+        assertStartFails("s3://bucket/other", "s3://bucket/other/ours/in-use is missing");
+        assertStartFails("", "needs store.bucket.url");
+        assertStartFails("bucket", "s3://bucket/prefix");
+        System.setProperty(LoopbackBucket.SECRET, "wrong");
+        assertStartFails("s3://bucket/cold", "403");
+    }
+
+    private void assertStartFails(String url, String reason) {
+        set(StoreSettings.BUCKET, url);
+        assertThatThrownBy(() -> cluster.restart("a")).hasMessageContaining(reason);
+    }
+}

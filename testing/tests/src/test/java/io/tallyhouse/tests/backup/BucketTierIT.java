@@ -1,0 +1,100 @@
+package io.tallyhouse.tests.backup;
+
+import static io.tallyhouse.tests.backup.BackupCase.assertSound;
+import static io.tallyhouse.tests.backup.BackupCase.forgetful;
+import static io.tallyhouse.tests.backup.BackupCase.name;
+import static io.tallyhouse.tests.backup.BackupCase.noise;
+import static io.tallyhouse.tests.backup.BackupCase.overwrite;
+import static io.tallyhouse.tests.backup.BackupCase.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.client.Pin;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.harness.Clicks;
+import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.store.bucket.LoopbackBucket;
+import io.tallyhouse.tests.client.CommandRun;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tables whose files are in the bucket. The store's own tests cover faults during a move. */
+class BucketTierIT {
+    @AutoClose
+    private static final LoopbackBucket BUCKET = new LoopbackBucket();
+
+    @RegisterExtension
+    static final TestCluster SOURCE = cluster();
+
+    @RegisterExtension
+    static final TestCluster TARGET = cluster();
+
+    @Test
+    void pinsSqlBackupsCollectionAndCheckReachThem(@TempDir Path backups) {
+        TenantCredentials credentials = SOURCE.newTenant();
+        Tenant tenant = SOURCE.client().tenant(credentials);
+        Table table = forgetful(tenant, "clicks");
+        table.append(noise(9_000));
+        String pinned = awaitOnlyCopy(SOURCE, List.of());
+        assertThat(sql(tenant, "SELECT count(DISTINCT name) FROM clicks")).containsExactly("[9000]");
+
+        String live;
+        try (Pin pin = table.pin(Duration.ofMinutes(5))) {
+            overwrite(table, noise(10_000));
+            live = awaitOnlyCopy(SOURCE, List.of(pinned));
+            CommandRun.of("backup --to", backups, "--dir", SOURCE.directory()).json();
+            assertSound(SOURCE);
+            assertThat(pin.rows()).hasSize(9_000);
+        }
+        await().atMost(TestCluster.PATIENCE).until(BUCKET::copies, List.of(live)::equals);
+
+        BUCKET.delete(live);
+        assertThat(CommandRun.of("check --dir", SOURCE.directory()).toString())
+                .containsIgnoringCase("missing")
+                .contains(".parquet");
+
+        CommandRun.of("restore --resume --from", backups, "--dir", TARGET.directory())
+                .json();
+        awaitEmptyBacklog(TARGET);
+        assertThat(BUCKET.copies())
+                .isNotEmpty()
+                .noneMatch(copy -> copy.contains(Path.of(live).getName(1).toString()));
+        assertThat(Clicks.readIds(TARGET.client().tenant(credentials).table(name("clicks"))))
+                .hasSize(10_000);
+        assertSound(TARGET);
+    }
+
+    private static String awaitOnlyCopy(TestCluster cluster, List<String> besides) {
+        awaitEmptyBacklog(cluster);
+        return await().atMost(TestCluster.PATIENCE)
+                .until(
+                        () -> BUCKET.copies().stream()
+                                .filter(copy -> !besides.contains(copy))
+                                .toList(),
+                        copies -> copies.size() == 1)
+                .getFirst();
+    }
+
+    private static void awaitEmptyBacklog(TestCluster cluster) {
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> cluster.counter("store_bucket_backlog_bytes") == 0
+                        && cluster.counter("store_bucket_bytes") > 0);
+    }
+
+    private static TestCluster cluster() {
+        return BackupCase.cluster(1, 2)
+                .with("store.bucket.url", "s3://bucket/cold")
+                .with("store.bucket.endpoint", BUCKET.endpoint())
+                .with("store.bucket.after-seconds", 0)
+                .withJvmOptions(LoopbackBucket.SDK_SETTINGS.entrySet().stream()
+                        .map(setting -> "-D" + setting.getKey() + "=" + setting.getValue())
+                        .toArray(String[]::new));
+    }
+}
