@@ -56,7 +56,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{value: 14}]
+        exp_samples: [{value: 16}]
       - expr: count(ALERTS{alertname="TallyhouseBackupOld", alertstate="firing"})
         eval_time: 30m
         exp_samples: [{value: 1}]

@@ -127,15 +127,18 @@ final class Holder {
         onceCaughtUp("arrivals", arrivals::copyRows);
         onceCaughtUp("review", arrivals::review);
         keepStanding(poller);
+        keepDisk(refiller, sweeper);
+        keepPacks(copies, coordinator, strained, settings);
+        bucket.map(client -> new BucketDuties(disk, coordinator, poller, client))
+                .ifPresentOrElse(duties -> keepBucket(duties, settings, meters), metrics::watchNoBucket);
+    }
+
+    private void keepDisk(Refiller refiller, TombstoneSweeper sweeper) {
         jobs.repeat("space", pause, disk.space()::refresh);
         jobs.repeat("write", pause, disk.writer()::retryIfFailing);
         onceCaughtUp("refill", refiller::refillAll);
         onceCaughtUp("purge", sweeper::purgeTombstones);
         onceCaughtUp("sweep", sweeper::deleteLooseFiles);
-        keepPacks(copies, coordinator, strained, settings);
-        bucket.ifPresentOrElse(
-                client -> keepBucket(new BucketDuties(disk, coordinator, poller, client), settings, meters),
-                metrics::watchNoBucket);
     }
 
     private void keepBucket(BucketDuties duties, Settings settings, MeterRegistry meters) {
