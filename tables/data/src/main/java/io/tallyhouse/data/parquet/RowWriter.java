@@ -42,11 +42,6 @@ public final class RowWriter {
             TableProperties.PARQUET_PAGE_SIZE_BYTES,
             "65536");
 
-    /** Below this, setting up Zstandard for each column is nearly half of a file's cost, and the footer most of its size. */
-    private static final long VERY_FEW_ROWS = 32;
-
-    private static final Map<String, String> FOR_VERY_FEW_ROWS = Map.of(TableProperties.PARQUET_COMPRESSION, "snappy");
-
     /** Iceberg gives each file a new Hadoop configuration, which would parse all of Hadoop's defaults if it found them. */
     private static final ClassLoader WITHOUT_RESOURCES = new ClassLoader(RowWriter.class.getClassLoader()) {
         @Override
@@ -76,7 +71,6 @@ public final class RowWriter {
                     .setAll(PROPERTIES)
                     .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Integer.toString(rowGroupBytes))
                     .setAll(expectedRows < FEW_ROWS ? FOR_FEW_ROWS : Map.of())
-                    .setAll(expectedRows < VERY_FEW_ROWS ? FOR_VERY_FEW_ROWS : Map.of())
                     .metricsConfig(statistics)
                     .createWriterFunc((_, columns) -> InternalWriter.createWriter(stored, RawStrings.in(columns)))
                     .build();

@@ -3,13 +3,14 @@ package io.tallyhouse.ingest.text;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.tallyhouse.ingest.text.Value.Kind;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -73,26 +74,22 @@ public final class JsonSyntax {
 
     /** Numbers keep their spelling, where Jackson's own copy would pass them through a double. */
     private static String copy(JsonParser parser) throws IOException {
-        StringBuilder text = new StringBuilder();
-        int depth = 0;
-        boolean followsValue = false;
-        for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
-            if (followsValue && !token.isStructEnd()) {
-                text.append(',');
-            }
-            if (token == JsonToken.FIELD_NAME || token == JsonToken.VALUE_STRING) {
-                JsonStringEncoder.getInstance().quoteAsString(parser.getText(), text.append('"'));
-                text.append(token == JsonToken.FIELD_NAME ? "\":" : "\"");
-            } else {
-                text.append(parser.getText());
-            }
-            if (text.length() > Event.MAX_CHARS) {
-                throw Event.tooLarge(parser.currentLocation().getLineNr());
-            }
-            followsValue = token.isScalarValue() || token.isStructEnd();
-            depth += token.isStructStart() ? 1 : 0;
-            if (token.isStructEnd() && --depth == 0) {
-                break;
+        StringWriter text = new StringWriter();
+        try (JsonGenerator out = JSON.createGenerator(text)) {
+            int depth = 0;
+            for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
+                if (token.isNumeric()) {
+                    out.writeNumber(parser.getText());
+                } else {
+                    out.copyCurrentEvent(parser);
+                }
+                if (text.getBuffer().length() > Event.MAX_CHARS) {
+                    throw Event.tooLarge(parser.currentLocation().getLineNr());
+                }
+                depth += token.isStructStart() ? 1 : 0;
+                if (token.isStructEnd() && --depth == 0) {
+                    break;
+                }
             }
         }
         return text.toString();
