@@ -1,5 +1,6 @@
 package io.tallyhouse.data.columns;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import java.util.Optional;
 import org.apache.iceberg.Schema;
@@ -19,6 +20,7 @@ public final class DeclaredTypes {
     private static final String PREFIX = "Declared as ";
     private static final String LIST = "[]";
     private static final String MAP = "MAP(";
+    private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
 
     private DeclaredTypes() {}
 
@@ -108,7 +110,9 @@ public final class DeclaredTypes {
     }
 
     private static String text(NestedField field) {
-        String comment = Strings.nullToEmpty(field.doc()).lines().findFirst().orElse("");
+        String whole = Strings.nullToEmpty(field.doc());
+        int end = LINE_BREAK.indexIn(whole);
+        String comment = end < 0 ? whole : whole.substring(0, end);
         if (comment.equals(JSON)) {
             return JSON;
         }

@@ -59,6 +59,10 @@ record Moment(
 
     /** Empty if it is not spelt as a date; throws if it is, but there is no such date. */
     static Optional<Moment> find(String text, Optional<Boolean> dayFirst) {
+        return Optional.ofNullable(IsoMoments.find(text)).or(() -> findByPatterns(text, dayFirst));
+    }
+
+    static Optional<Moment> findByPatterns(String text, Optional<Boolean> dayFirst) {
         for (Pattern spelling : UNAMBIGUOUS) {
             Matcher parts = spelling.matcher(text);
             if (parts.matches()) {

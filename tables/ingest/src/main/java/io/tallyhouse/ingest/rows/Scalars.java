@@ -165,7 +165,7 @@ record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
 
     private long micros(Value value, Types.TimestampType type) {
         String text = value.text().strip();
-        if (!EPOCH.matcher(text).matches()) {
+        if (text.indexOf('-', 1) > 0 || !EPOCH.matcher(text).matches()) {
             Moment moment = Moment.parse(word(value), options.dayFirst());
             changes.truncateTimeIf(moment.isTruncated());
             return type.shouldAdjustToUTC() ? moment.instantMicros(options.timezone()) : moment.localMicros();
