@@ -1,5 +1,8 @@
 package io.tallyhouse.query.results;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import io.tallyhouse.model.Futures;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.queries.proto.Result;
 import io.tallyhouse.catalog.queries.proto.ResultStream;
@@ -20,7 +23,10 @@ public final class PageWriter extends OutputStream {
     /** A result of this size stays in its query's row, which saves a write, a read, a listing and a delete in the store. */
     private static final int MAX_INLINE_BYTES = 4 << 10;
 
-    private static final int MAX_MESSAGE_BYTES = 32 << 20;
+    /** The query goes on while so much is on its way to the store. */
+private static final int MAX_UNSTORED_BYTES = 4 << 20;
+
+private static final int MAX_MESSAGE_BYTES = 32 << 20;
     /** A continuation marker, and the length of the message's metadata, which is zero at the end of the stream. */
     private static final int PREFIX_BYTES = 8;
 
@@ -34,7 +40,11 @@ public final class PageWriter extends OutputStream {
     private ByteString page = ByteString.empty();
     private ByteString unparsed = ByteString.empty();
     private long neededBytes = PREFIX_BYTES;
-    private boolean mayHaveStored;
+    private volatile boolean hasFailed;
+private final Semaphore room = new Semaphore(MAX_UNSTORED_BYTES);
+
+/** It completes once every page so far has been stored, or has failed. */
+private CompletableFuture<?> stored = CompletableFuture.completedFuture(true);
 
     /** @param onStored is told as pages become readable before the end, and must not block */
     PageWriter(
@@ -69,14 +79,13 @@ public final class PageWriter extends OutputStream {
         if (!page.isEmpty() && result.getPages() == 0 && page.size() <= MAX_INLINE_BYTES) {
             result.setInlinePage(page.concat(END)).setPages(1).setBytes(page.size());
         } else if (!page.isEmpty()) {
-            storePage();
-        }
-        return result;
+            storePage(); } Futures.await(stored); return result;
     }
 
-    /** The name of its run, if that may have pages in the store. */
-    public Optional<String> storedRun() {
-        return mayHaveStored ? Optional.of(result.getRun()) : Optional.empty();
+    /** The name of its run, if that may have pages in the store. It waits for those on their way. */
+public Optional<String> storedRun() {
+stored.handle((_, _) -> true).join();
+return result.getPages() > 0 ? Optional.of(result.getRun()) : Optional.empty();
     }
 
     private void parse() {
@@ -108,18 +117,27 @@ public final class PageWriter extends OutputStream {
         }
         if (page.size() >= PAGE_BYTES) {
             storePage();
-            onStored.accept(ResultStream.newBuilder().setRun(result.getRun()).setPages(result.getPages()));
+ResultStream.Builder soFar = ResultStream.newBuilder().setRun(result.getRun()).setPages(result.getPages());
+var _ = stored.thenRun(() -> onStored.accept(soFar));
         }
     }
 
     private void storePage() {
-        mayHaveStored = true;
-        store.accept(result.getPages(), page.concat(END));
+        int number = result.getPages();
+ByteString bytes = page.concat(END);
+int permits = Math.min(bytes.size(), MAX_UNSTORED_BYTES);
+room.acquireUninterruptibly(permits);
+CompletableFuture<Void> put = CompletableFuture.runAsync(() -> store.accept(number, bytes), Thread::startVirtualThread)
+  .whenComplete((_, failure) -> {
+    if (failure != null) { hasFailed = true; }
+    room.release(permits);
+  });
+stored = CompletableFuture.allOf(stored, put);
         result.setPages(result.getPages() + 1).setBytes(result.getBytes() + page.size());
         page = ByteString.empty();
-    }
+if (hasFailed) { Futures.await(stored); } }
 
-    private boolean has(long bytes) {
+private boolean has(long bytes) {
         if (bytes > MAX_MESSAGE_BYTES) {
             throw Failure.TOO_LARGE.because("a row of the result is over %d MiB".formatted(MAX_MESSAGE_BYTES >> 20));
         }

@@ -233,7 +233,8 @@ final class QueryRun {
 
     private Result tryOnce() throws InterruptedException {
         resending = committing;
-        PageWriter pages = workshop.results().writer(query.getId(), this::publish);
+        // A query on trial may be handed back, which would fail it if it had been read.
+PageWriter pages = workshop.results().writer(query.getId(), new PageNotices(query, workshop, () -> !isOnTrial.getAsBoolean() && !abandoned.get()));
         Statement statement = new Statement(
                 UUID.fromString(query.getId().getUuid()),
                 Integer.toString(query.getId().getTenant()),
@@ -252,23 +253,6 @@ final class QueryRun {
             Thread.startVirtualThread(() -> pages.storedRun().ifPresent(this::erase));
             throw failure;
         }
-    }
-
-    /** A query on trial may be handed back, which would fail it if it had been read. */
-    private void publish(ResultStream.Builder stored) {
-        if (isOnTrial.getAsBoolean() || abandoned.get()) {
-            return;
-        }
-        Thread.startVirtualThread(() -> {
-            try {
-                workshop.waiters().changed(workshop.ledgerOf(query).publish(query, stored));
-            } catch (RequestException failure) {
-                LOG.debug(
-                        "the readers of query {} wait for a later page: {}",
-                        query.getId().getUuid(),
-                        failure.getMessage());
-            }
-        });
     }
 
     private void erase(String run) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.sandbox;
 
+import com.google.common.io.ByteStreams;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
@@ -91,7 +92,11 @@ final class Channel {
                     kill(Failure.TOO_LARGE.because("a row of the result, or the statement's plan, takes over 64 MiB"));
                     return;
                 }
-                deliver(Report.parseFrom(UnsafeByteOperations.unsafeWrap(in.readNBytes(length))));
+                byte[] report = new byte[length];
+ByteStreams.readFully(in, report);
+CodedInputStream fields = UnsafeByteOperations.unsafeWrap(report).newCodedInput();
+fields.enableAliasing(true);
+deliver(Report.parseFrom(fields));
             }
         } catch (IOException | RuntimeException broken) {
             LOG.debug("Cannot read from the child", broken);

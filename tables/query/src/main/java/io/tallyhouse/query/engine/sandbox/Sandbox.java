@@ -158,13 +158,15 @@ public final class Sandbox {
     /** Writes a query's result as an Arrow stream, and returns its number of rows. */
     public long export(String sql, OutputStream results) {
         call(Order.newBuilder().setOpen(sql));
-        while (true) {
-            Reply piece = call(Order.newBuilder().setFetch(true));
+        Reply piece = call(Order.newBuilder().setFetch(true));
+        while (!piece.getIsLast()) {
+            // The child makes the next piece while this one is kept.
+            CompletableFuture<Reply> next = ask(Order.newBuilder().setFetch(true));
             write(piece.getValue(), results);
-            if (piece.getIsLast()) {
-                return piece.getRows();
-            }
+            piece = await(next);
         }
+        write(piece.getValue(), results);
+        return piece.getRows();
     }
 
     /** The listener gets the child's requests for batches, and must not block. */
