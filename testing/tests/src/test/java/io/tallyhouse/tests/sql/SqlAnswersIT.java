@@ -116,7 +116,7 @@ class SqlAnswersIT extends SqlTest {
         run("CREATE TABLE events PARTITIONED BY (day(happened)) AS " + EVENTS);
         run("CREATE VIEW recent AS SELECT happened AS t, user_id AS who FROM events WHERE happened >= '2027-01-20'");
 
-        assertThat(filesFor("SELECT count(*) FROM events")).isEqualTo(21);
+        assertThat(filesFor("SELECT max(id) FROM events")).isEqualTo(21);
         assertThat(filesFor("SELECT count(*) FROM events WHERE happened::DATE = '2027-01-03'"))
                 .isEqualTo(1);
         assertThat(filesFor("SELECT count(*) FROM events WHERE happened > now() + INTERVAL 500 YEAR"))
@@ -249,7 +249,54 @@ class SqlAnswersIT extends SqlTest {
     }
 
     @Test
-    void scansAStreamAgainForEachStepOfARecursion() {
+void aQueryOfNoColumnReadsNoFile() {
+both("CREATE TABLE t AS SELECT range AS n FROM range(5000)");
+both("INSERT INTO t VALUES (NULL)");
+
+for (String sql : List.of("SELECT count(*) FROM t", "SELECT 7 FROM t LIMIT 3", "SELECT count(*) FROM t, t AS u")) {
+assertSameAsPlain(sql);
+assertThat(filesFor(sql)).as(sql).isZero();
+}
+assertSameAsPlain("SELECT count(n), (SELECT count(*) FROM t) FROM t");
+assertSameAsPlain("SELECT count(*) FILTER (n > 9) FROM t");
+assertSameAsPlain("SELECT count(*) FROM t WHERE n % 2 = 0");
+}
+
+@Test
+void filesThatDifferInOtherColumnsAreReadTogether() {
+run("CREATE TABLE t (gone INT, a INT, b INT) WITH ('compaction.enabled' = 'false')");
+plain.run("CREATE TABLE t (gone INT, a INT, b INT)");
+"""
+INSERT INTO t VALUES (1, 2, 3)
+ALTER TABLE t DROP COLUMN gone
+INSERT INTO t VALUES (4, 5)
+ALTER TABLE t ADD COLUMN c VARCHAR
+INSERT INTO t VALUES (6, 7, 'x')
+""".lines().forEach(this::both);
+assertThat(String.join("", rows("EXPLAIN SELECT sum(a) FROM t"))).doesNotContainIgnoringCase("union");
+assertThat(String.join("", rows("EXPLAIN SELECT max(c) FROM t"))).containsIgnoringCase("union");
+
+// The same names now stand for other columns.
+"""
+ALTER TABLE t RENAME COLUMN a TO gone
+ALTER TABLE t RENAME COLUMN b TO a
+ALTER TABLE t ADD COLUMN b INT
+INSERT INTO t VALUES (8, 9, 'y', 10)
+""".lines().forEach(this::both);
+"""
+FROM t
+SELECT a FROM t
+SELECT sum(gone), sum(b) FROM t
+SELECT c FROM t WHERE a > 3
+SELECT list(a ORDER BY gone DESC) FILTER (b IS NULL) FROM t
+SELECT list_transform([1, 2], lambda x: x + a) FROM t
+SELECT t.c, u.b FROM t JOIN t AS u ON t.a + 1 = u.gone
+SELECT a FROM t WHERE EXISTS (FROM t AS u WHERE u.gone > t.gone AND u.c IS NOT NULL)
+""".lines().forEach(this::assertSameAsPlain);
+}
+
+@Test
+void scansAStreamAgainForEachStepOfARecursion() {
         String edges = "SELECT n AS child, n // 2 AS parent, {'tags': [n, NULL]} AS more FROM range(1, 5000) AS t(n)";
         run("CREATE TABLE edges PARTITIONED BY (truncate(2000, child)) AS " + edges);
         plain.run("CREATE TABLE edges AS " + edges);

@@ -1,5 +1,10 @@
 package io.tallyhouse.query.engine.scan;
 
+import com.google.common.graph.Traverser;
+import com.google.common.collect.Streams;
+import com.google.common.collect.Sets;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,15 +18,24 @@ import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 
 /**
- * Reads from DuckDB's optimized plan which rows of each table a query needs. DuckDB has by then expanded views, folded
+ * Reads from DuckDB's optimized plan which rows and columns of each table a query needs. DuckDB has by then expanded views, folded
  * constants and pushed filters as far down as is right, so a filter counts only if nothing but projections
  * and other filters lie between it and the scan.
  */
 final class Demands {
-    /** @param stopsEarly whether only a LIMIT's worth of its rows is read */
-    record Demand(Expression filter, boolean stopsEarly) {
+    /**
+     * @param stopsEarly whether only a LIMIT's worth of its rows is read
+     * @param columns the positions of those that the answer depends on, or else {@link #ALL} among them
+     */
+    record Demand(Expression filter, boolean stopsEarly, Set<Integer> columns) {
+        static final Demand EVERYTHING = new Demand(Expressions.alwaysTrue(), false, Set.of(ALL));
+
         Demand or(Demand other) {
-            return new Demand(Expressions.or(filter, other.filter), stopsEarly && other.stopsEarly);
+            return new Demand(Expressions.or(filter, other.filter), stopsEarly && other.stopsEarly, Set.copyOf(Sets.union(columns, other.columns)));
+        }
+
+        boolean uses(int position) {
+            return columns.contains(position) || columns.contains(ALL);
         }
     }
 
@@ -33,7 +47,10 @@ final class Demands {
         }
     }
 
-    private static final String FILTER = "LOGICAL_FILTER";
+    /** A position that cannot be followed may be any column's. */
+private static final int ALL = -1;
+
+private static final String FILTER = "LOGICAL_FILTER";
     private static final Set<String> ROW_BY_ROW = Set.of("LOGICAL_PROJECTION", FILTER);
 
     private final IntFunction<Schema> schemas;
@@ -48,11 +65,12 @@ final class Demands {
     /** A scan that the plan does not have is left out. */
     static Map<Integer, Demand> of(JsonNode tree, IntFunction<Schema> schemas, boolean isInUtc) {
         Demands demands = new Demands(schemas, isInUtc);
-        tree.path("plans").forEach(plan -> demands.visit(plan, List.of(), false));
+        tree.path("plans").forEach(plan -> demands.visit(plan, List.of(), false, Set.of(ALL)));
         return demands.byScan;
     }
 
-    private void visit(JsonNode operator, List<Conditions> above, boolean isLimited) {
+    /** @param used the positions in its output that its parent reads */
+private void visit(JsonNode operator, List<Conditions> above, boolean isLimited, Set<Integer> used) {
         String type = operator.path("type").asText();
         if (StandIn.is(operator)) {
             int id = StandIn.scanId(operator);
@@ -61,7 +79,7 @@ final class Demands {
                     .map(each ->
                             new FilterPushdown(each.positions(), schemas.apply(id), isInUtc).allOf(each.expressions()))
                     .reduce(Expressions.alwaysTrue(), Expressions::and);
-            byScan.merge(id, new Demand(filter, isLimited), Demand::or);
+            byScan.merge(id, new Demand(filter, isLimited, used.stream().map(position -> scanned(operator, position)).collect(Collectors.toSet())), Demand::or);
         }
         List<Conditions> passed = new ArrayList<>();
         if (ROW_BY_ROW.contains(type)) {
@@ -71,9 +89,24 @@ final class Demands {
             passed.add(new Conditions(operator.path("expressions"), IntUnaryOperator.identity()));
         }
         for (JsonNode child : operator.path("children")) {
-            visit(child, passed, type.equals("LOGICAL_LIMIT") || (isLimited && ROW_BY_ROW.contains(type)));
-        }
-    }
+            visit(child, passed, type.equals("LOGICAL_LIMIT") || (isLimited && ROW_BY_ROW.contains(type)), inputsUsed(operator, used)); } }
+
+private static Set<Integer> inputsUsed(JsonNode operator, Set<Integer> outputsUsed) {
+Stream<Integer> positions = switch (operator.path("type").asText()) {
+case "LOGICAL_PROJECTION", "LOGICAL_AGGREGATE_AND_GROUP_BY" -> named(operator);
+case FILTER -> Stream.concat(named(operator), outputsUsed.stream().map(position -> passedOn(operator, position)));
+default -> Stream.of(ALL);
+};
+return positions.collect(Collectors.toSet());
+}
+
+/** The positions in its input that an operator's own expressions name. */
+private static Stream<Integer> named(JsonNode operator) {
+return operator.propertyStream().filter(field -> !field.getKey().equals("children"))
+.flatMap(field -> Streams.stream(Traverser.<JsonNode>forTree(parent -> parent).breadthFirst(List.of(field.getValue()))))
+.filter(node -> Set.of("BOUND_REF", "BOUND_COLUMN_REF").contains(node.path("type").asText()))
+.map(FilterPushdown::position);
+}
 
     private static int passedOn(JsonNode operator, int position) {
         if (operator.path("type").asText().equals(FILTER)) {

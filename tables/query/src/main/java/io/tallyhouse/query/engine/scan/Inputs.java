@@ -83,7 +83,7 @@ final class Inputs implements AutoCloseable {
             synchronized (writing) {
                 try {
                     Allowance allowance = new Allowance();
-                    reader.accept(ReadQuery.of(scan, wanted, tasks, layouts(allowance), allowance));
+                    reader.accept(ReadQuery.of(scan, wanted, !inPassing, tasks, layouts(allowance), allowance));
                     return true;
                 } catch (Allowance.Exceeded _) {
                     withdraw(this);

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.scan;
 
+import java.util.IdentityHashMap;
 import com.google.common.base.Ascii;
 import com.google.common.collect.FluentIterable;
 import com.google.common.graph.Traverser;
@@ -45,16 +46,18 @@ public final class ReadQuery {
     private final PinnedTable table;
     private final boolean withPlaces;
     private final IntPredicate wanted;
+private final boolean isView;
     private final Allowance allowance;
     private final Map<UUID, StoredColumn> layouts;
-    private final Map<StoredColumn, StoredColumn> withIds = new HashMap<>();
+    private final IdentityHashMap<StoredColumn, StoredColumn> withIds = new IdentityHashMap<>();
     private final Map<PartitionId, Integer> partitionNumbers = new HashMap<>();
     private final Map<String, Integer> pathNumbers = new HashMap<>();
 
-    private ReadQuery(Scan scan, IntPredicate wanted, Map<UUID, StoredColumn> layouts, Allowance allowance) {
+    private ReadQuery(Scan scan, IntPredicate wanted, boolean isView, Map<UUID, StoredColumn> layouts, Allowance allowance) {
         this.table = scan.table();
         this.withPlaces = scan.withPlaces();
         this.wanted = wanted;
+this.isView = isView;
         this.allowance = allowance;
         this.layouts = layouts;
     }
@@ -71,10 +74,14 @@ public final class ReadQuery {
 
     /** The columns, and no rows. */
     static String shape(Schema schema, boolean withPlaces) {
-        return "SELECT %s WHERE false"
-                .formatted(Sql.list(
+        return nulls(schema, withPlaces) + " WHERE false";
+}
+
+/** The start of a query in which each column is NULL. */
+static String nulls(Schema schema, boolean withPlaces) {
+return "SELECT " + Sql.list(
                         typesByName(schema, withPlaces).entrySet(),
-                        column -> "NULL::%s AS %s".formatted(column.getValue(), column.getKey())));
+                        column -> "NULL::%s AS %s".formatted(column.getValue(), column.getKey()));
     }
 
     /** The columns in their order, with their names quoted. */
@@ -88,14 +95,15 @@ public final class ReadQuery {
         return types;
     }
 
-    /** @param wanted by position, the columns to read; the others are NULL */
-    static String of(
-            Scan scan,
-            IntPredicate wanted,
+    /**
+     * @param wanted by position, the columns to read; the others are NULL
+     * @param isView whether those others need their names and types
+     */
+static String of(Scan scan, IntPredicate wanted, boolean isView,
             List<ScanTask> tasks,
             Map<UUID, StoredColumn> layouts,
             Allowance allowance) {
-        ReadQuery query = new ReadQuery(scan, wanted, layouts, allowance);
+        ReadQuery query = new ReadQuery(scan, wanted, isView, layouts, allowance);
         String parts =
                 tasks.stream()
                         .collect(
@@ -137,7 +145,7 @@ public final class ReadQuery {
                 rows.column("column" + column.fieldId(), from -> from.field(column));
             }
             selected.add(
-                    isWanted ? "data.column%d AS %s".formatted(column.fieldId(), Sql.name(column.name())) : "NULL");
+                    isWanted ? "data.column%d AS %s".formatted(column.fieldId(), Sql.name(column.name())) : unread(column));
         }
         Map<Integer, Integer> structIds = structIds(equalities);
         keyTypes.forEach((id, type) ->
@@ -149,7 +157,7 @@ public final class ReadQuery {
                 .formatted(
                         String.join(", ", selected),
                         withPlaces ? ", data.file_id AS %s, data.place AS %s".formatted(FILE, ROW) : "",
-                        rows.over(data, this::layout)));
+                        rows.over(data, equalities.isEmpty() ? new SharedLayouts(columns, wanted).compose(this::layout) : this::layout)));
         if (!positions.isEmpty()) {
             sql.append(withoutPositions(positions, data));
         }
@@ -157,7 +165,11 @@ public final class ReadQuery {
         return sql.toString();
     }
 
-    private String withoutPositions(List<TableFile> deletes, List<TableFile> data) {
+    private String unread(Types.NestedField column) {
+return isView ? "NULL::%s AS %s".formatted(SqlTypes.readName(column), Sql.name(column.name())) : "NULL";
+}
+
+private String withoutPositions(List<TableFile> deletes, List<TableFile> data) {
         FileQuery positions = ordered(new FileQuery(_ -> null, allowance))
                 .perFile(
                         "stated",

@@ -33,12 +33,12 @@ public final class Scans implements AutoCloseable {
     /** A query that stops at its first rows does not fetch more than this up front. */
     private static final long WORTH_STREAMING_BYTES = 16 << 20;
 
-    /** These would turn a long IN list into a join, or only take time. */
+    /** These would turn a long IN list into a join, hide which columns a join reads, or only take time. */
     private static final String FOR_PRUNING =
-            Optimizers.without("in_clause", "join_order", "build_side_probe_side", "common_subplan");
+            Optimizers.without("in_clause", "projection_pullup", "join_order", "build_side_probe_side", "common_subplan");
 
     /** @param isWhole whether there are no more tasks than these */
-    private record Listed(Scan scan, List<ScanTask> tasks, boolean isWhole, boolean stopsEarly) {
+    private record Listed(Scan scan, List<ScanTask> tasks, boolean isWhole, Demands.Demand demand) {
         long eagerBytes() {
             return tasks.stream().mapToLong(task -> task.data().eagerBytes()).sum();
         }
@@ -80,14 +80,14 @@ public final class Scans implements AutoCloseable {
         if (scans.isEmpty()) {
             return;
         }
-        List<Listed> listings = ParallelSteps.map(List.copyOf(demands(query).entrySet()), LISTINGS_AT_ONCE, demand -> {
+        List<Optional<Listed>> listings = ParallelSteps.map(List.copyOf(demands(query).entrySet()), LISTINGS_AT_ONCE, demand -> {
             Scan scan = scans.get(demand.getKey());
             if (prunes) {
                 scan.narrowTo(demand.getValue().filter());
             }
-            return list(scan, demand.getValue().stopsEarly());
-        });
-        load(listings);
+            boolean isCounted = prunes && demand.getValue().columns().isEmpty() && tryDefineByCount(scan);
+return isCounted ? Optional.empty() : Optional.of(list(scan, demand.getValue())); });
+load(listings.stream().flatMap(Optional::stream).toList());
     }
 
     /** Declares a view of just these files. */
@@ -96,7 +96,7 @@ public final class Scans implements AutoCloseable {
         scan.narrowTo(tasks);
         // They come from another scan, whose filter says which of their rows matter.
         scan.narrowTo(Expressions.alwaysFalse());
-        load(List.of(list(scan, false)));
+        load(List.of(list(scan, Demands.Demand.EVERYTHING)));
     }
 
     public boolean reads(PinnedTable table) {
@@ -158,10 +158,21 @@ public final class Scans implements AutoCloseable {
         // A mistake in the query shows here, before any file is fetched. Otherwise the plan has no form in JSON.
         sandbox.run("SELECT count(*) FROM (DESCRIBE %s)".formatted(query));
         return scans.stream()
-                .collect(Collectors.toMap(Scan::id, _ -> new Demands.Demand(Expressions.alwaysTrue(), false)));
+                .collect(Collectors.toMap(Scan::id, _ -> Demands.Demand.EVERYTHING));
     }
 
-    private Listed list(Scan scan, boolean stopsEarly) {
+    /** A query that reads no column needs only the number of rows. The catalog has it, unless delete files remove some. */
+private boolean tryDefineByCount(Scan scan) {
+long rows = 0;
+for (ScanTask task : scan.tasks()) {
+if (!task.deletes().isEmpty()) { return false; }
+rows += task.data().listed().file().recordCount();
+}
+define(scan, ReadQuery.nulls(scan.table().schema(), scan.withPlaces()) + " FROM repeat(true, %d)".formatted(rows));
+return true;
+}
+
+private Listed list(Scan scan, Demands.Demand demand) {
         Iterator<ScanTask> all = scan.tasks().iterator();
         listedFiles.keep(TaskListing.deletesIn(all));
         List<ScanTask> first = new ArrayList<>();
@@ -177,7 +188,7 @@ public final class Scans implements AutoCloseable {
         if (isWhole) {
             scan.narrowTo(first);
         }
-        return new Listed(scan, first, isWhole, stopsEarly);
+        return new Listed(scan, first, isWhole, demand);
     }
 
     private void load(List<Listed> listings) {
@@ -189,7 +200,7 @@ public final class Scans implements AutoCloseable {
         }
         ParallelSteps.map(held, LISTINGS_AT_ONCE, each -> {
             Listed listed = each.getKey();
-            if (!each.getValue().read(listed.scan(), _ -> true, listed.tasks(), rows -> define(listed.scan(), rows))) {
+            if (!each.getValue().read(listed.scan(), listed.demand()::uses, listed.tasks(), rows -> define(listed.scan(), rows))) {
                 stream(listed);
             }
             return listed;
@@ -197,7 +208,7 @@ public final class Scans implements AutoCloseable {
     }
 
     private Optional<Inputs.Hold> tryHold(Listed listed) {
-        if (!listed.isWhole() || (listed.stopsEarly() && listed.eagerBytes() > WORTH_STREAMING_BYTES)) {
+        if (!listed.isWhole() || (listed.demand().stopsEarly() && listed.eagerBytes() > WORTH_STREAMING_BYTES)) {
             return Optional.empty();
         }
         return inputs.tryHold(listed.scan().table(), ScanTask.files(listed.tasks()));
