@@ -19,6 +19,7 @@ import org.apache.iceberg.io.FileAppender;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.parquet.Parquet;
 import org.apache.parquet.hadoop.ParquetOutputFormat;
+import org.apache.parquet.util.DynMethods;
 import org.jspecify.annotations.Nullable;
 
 /** Writes rows as a {@link ParquetFile} gives them, with field ids and statistics. One that is never finished stores nothing. */
@@ -30,6 +31,14 @@ public final class RowWriter {
             TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, "32");
 
     private static final int ROW_GROUP_BYTES = 32 << 20;
+
+    /** A reader skips, and shares among its threads, only whole row groups. This is DuckDB's own size. */
+    public static final int ROW_GROUP_ROWS = 122_880;
+
+    /** Iceberg's writer limits a row group only by its bytes, and has no public way to end one. */
+    private static final DynMethods.UnboundMethod END_ROW_GROUP = new DynMethods.Builder("flushRowGroup")
+            .hiddenImpl("org.apache.iceberg.parquet.ParquetWriter", boolean.class)
+            .build();
 
     /** Below this, a dictionary, Zstandard's usual tables and a page buffer of 1 MiB cost much to set up, and save little. */
     private static final long FEW_ROWS = 2048;
@@ -52,6 +61,7 @@ public final class RowWriter {
 
     private final OutputFile file;
     private final FileAppender<StructLike> appender;
+    private long rows;
 
     /** @param expectedRows only chooses the encoding */
     public RowWriter(OutputFile file, Schema schema, MetricsConfig statistics, long expectedRows) {
@@ -94,6 +104,9 @@ public final class RowWriter {
         Scheduler.giveWay();
         try {
             appender.add(row);
+            if (++rows % ROW_GROUP_ROWS == 0) {
+                END_ROW_GROUP.invoke(appender, false);
+            }
         } catch (UncheckedIOException problem) {
             throw unavailable(problem);
         }

@@ -3,6 +3,8 @@ package io.tallyhouse.maintenance.compaction;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.tallyhouse.data.decoder.RowFile;
+import io.tallyhouse.data.decoder.RowOrder;
+import io.tallyhouse.data.decoder.RowSorter;
 import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
@@ -10,24 +12,28 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.iceberg.StructLike;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Data files of one partition, copied into one without their deleted rows, and not yet committed.
  *
- * @param inputs in the order of their rows in the output
+ * @param inputs in the order of their rows in the output, unless that is sorted
  * @param deletes the delete files that were applied
  * @param output empty if no row was left. It has the sequence number of the job's snapshot, so that later equality
  *     deletes apply to it and earlier ones do not
  */
 record FileMerge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows deleted, Optional<FileEntry> output) {
-    /** Leaves out the files that prove unreadable. Empty if what remains is not worth a commit. */
-    static Optional<FileMerge> write(Job job, List<FileEntry> files, List<FileEntry> partitionDeletes) {
-        return write(job, files, partitionDeletes, 2);
-    }
+    private static final int ROWS_BETWEEN_RENEWALS = 1024;
 
-    /** @param fewest how many files with no deletes are worth a commit */
-    static Optional<FileMerge> write(Job job, List<FileEntry> files, List<FileEntry> partitionDeletes, int fewest) {
+    /**
+     * Leaves out the files that prove unreadable. Empty if what remains is not worth a commit.
+     *
+     * @param fewest how many files with no deletes are worth a commit
+     */
+    static Optional<FileMerge> write(
+            Job job, List<FileEntry> files, List<FileEntry> partitionDeletes, int fewest, Optional<RowOrder> order) {
         List<FileEntry> deletes = applying(partitionDeletes, files);
         DeletedRows deleted = deletedRows(job, files, deletes);
 
@@ -38,7 +44,10 @@ record FileMerge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows de
                     DeleteScope.partitionOf(inputs.getFirst()),
                     job.layout().schema(),
                     inputs);
-            if (copy(job, inputs, deleted, output)
+            boolean isCopied = order.isPresent()
+                    ? copySorted(job, inputs, deleted, order.get(), output)
+                    : copy(job, inputs, deleted, output::add);
+            if (isCopied
                     && (inputs.size() >= fewest || !applying(deletes, inputs).isEmpty())) {
                 long expectedRows = inputs.stream()
                         .mapToLong(input -> rowsKept(input, deleted))
@@ -48,7 +57,9 @@ record FileMerge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows de
                         inputs,
                         applying(deletes, inputs),
                         deleted,
-                        expectedRows == 0 ? Optional.empty() : Optional.of(output.finishData(job.snapshotId()))));
+                        expectedRows == 0
+                                ? Optional.empty()
+                                : Optional.of(marked(output.finishData(job.snapshotId()), order))));
             }
         }
         return Optional.empty();
@@ -60,6 +71,10 @@ record FileMerge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows de
         deleted.addPositionDeletes(ofKind(deletes, FileKind.POSITION_DELETES));
         new EqualityMatcher(job, files, deleted).match(ofKind(deletes, FileKind.EQUALITY_DELETES));
         return deleted;
+    }
+
+    boolean isSorted() {
+        return output.filter(file -> file.getSortOrderId() != 0).isPresent();
     }
 
     /** Where the rows at these positions of the inputs are in the output. */
@@ -78,15 +93,37 @@ record FileMerge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows de
         return moved;
     }
 
+    private static FileEntry marked(FileEntry file, Optional<RowOrder> order) {
+        return order.map(sorted -> file.toBuilder().setSortOrderId(sorted.id()).build())
+                .orElse(file);
+    }
+
+    /** The keys of equality deletes have been let go by now, so the sort can have a part of their memory. */
+    private static boolean copySorted(
+            Job job, List<FileEntry> inputs, DeletedRows deleted, RowOrder order, NewFile output) {
+        try (RowSorter sorter = new RowSorter(order, job.context().keyBytes() / 4)) {
+            if (!copy(job, inputs, deleted, sorter::add)) {
+                return false;
+            }
+            sorter.forEachInOrder(row -> {
+                if (output.rows() % ROWS_BETWEEN_RENEWALS == 0) {
+                    job.keepAlive();
+                }
+                output.add(row);
+            });
+            return true;
+        }
+    }
+
     /** Takes unreadable files out of {@code inputs}. Returns false if one of them has spoilt the output. */
-    private static boolean copy(Job job, List<FileEntry> inputs, DeletedRows deleted, NewFile output) {
+    private static boolean copy(Job job, List<FileEntry> inputs, DeletedRows deleted, Consumer<StructLike> output) {
         for (RowFile input : job.openForCopying(List.copyOf(inputs))) {
             RoaringBitmap leftOut = deleted.in(input.entry());
             boolean[] begun = {false};
             boolean copied = job.tryReading(() -> input.forEachRow(job.layout().schema(), (row, position) -> {
                 if (!leftOut.contains(position)) {
                     begun[0] = true;
-                    output.add(row);
+                    output.accept(row);
                 }
             }));
             if (!copied) {

@@ -1,15 +1,18 @@
 package io.tallyhouse.maintenance.compaction;
 
+import com.google.common.base.Suppliers;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.data.decoder.ReaderProcesses;
 import io.tallyhouse.data.decoder.RowFile;
 import io.tallyhouse.data.decoder.RowFiles;
+import io.tallyhouse.data.decoder.RowOrder;
 import io.tallyhouse.data.decoder.UnreadableFileException;
 import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.maintenance.PinnedHead;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.Snapshot;
@@ -29,6 +32,8 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.SortOrderParser;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +63,7 @@ final class Job {
     private final RowFiles files;
     private final Set<Long> unreadableWriteIds = new HashSet<>();
     private final Map<String, KnownUpload> uploads = new HashMap<>();
+    private final Supplier<Optional<RowOrder>> order = Suppliers.memoize(this::readOrder);
     private boolean mayWrite;
     private boolean writing;
 
@@ -109,6 +115,20 @@ final class Job {
 
     TableLayout layout() {
         return layout;
+    }
+
+    /** The table's sort order, if it has one that we can sort by. */
+    Optional<RowOrder> order() {
+        return order.get();
+    }
+
+    private Optional<RowOrder> readOrder() {
+        int id = layout.definition().getDefaultSortOrderId();
+        return id == SortOrder.unsorted().orderId()
+                ? Optional.empty()
+                : catalog().tables().parts(table, DefinitionPart.Kind.SORT_ORDER, List.of(id)).stream()
+                        .findFirst()
+                        .flatMap(part -> RowOrder.of(SortOrderParser.fromJson(layout.schema(), part.getJson())));
     }
 
     Snapshot snapshot() {

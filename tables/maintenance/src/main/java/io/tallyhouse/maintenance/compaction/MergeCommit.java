@@ -38,7 +38,9 @@ final class MergeCommit {
 
     boolean land() {
         boolean landed = commit(job.snapshotId(), List.of());
-        for (int round = 0; !landed && round < CATCH_UPS; round++) {
+        // Sorted rows cannot be followed by position. Their partition is no longer quiet, so its next merge will not
+        // sort.
+        for (int round = 0; !landed && !merge.isSorted() && round < CATCH_UPS; round++) {
             job.keepAlive();
             try (PinnedHead now =
                     new PinnedHead(job.catalog().pins(), job.context().clock(), job.table())) {

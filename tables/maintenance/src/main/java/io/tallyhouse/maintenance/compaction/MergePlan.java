@@ -1,5 +1,7 @@
 package io.tallyhouse.maintenance.compaction;
 
+import io.tallyhouse.data.decoder.RowOrder;
+import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import java.util.ArrayList;
@@ -8,10 +10,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Chooses a partition's merges: full tiers first, then files that are worth rewriting for their deletes alone. */
+/** Chooses a partition's merges: full tiers first, then files that are worth rewriting for their deletes or their order. */
 final class MergePlan {
     private static final double WORTHWHILE_DELETED_SHARE = 0.3;
 
@@ -20,12 +23,14 @@ final class MergePlan {
 
     private final List<FileEntry> candidates;
     private final Tiers tiers;
+    private final Optional<RowOrder> order;
     private final Map<String, Long> positionDeletesByPath = new HashMap<>();
     private final NavigableMap<Long, Long> equalityDeletesFrom = new TreeMap<>();
     private final long rows;
 
     /** @param candidates those of the partition's data files that may be rewritten */
-    MergePlan(PartitionFiles files, List<FileEntry> candidates, Tiers tiers) {
+    MergePlan(PartitionFiles files, List<FileEntry> candidates, Tiers tiers, Optional<RowOrder> order) {
+        this.order = order;
         this.candidates = candidates;
         this.tiers = tiers;
         this.rows = files.data().stream().mapToLong(FileEntry::getRecordCount).sum();
@@ -49,7 +54,8 @@ final class MergePlan {
         merges.forEach(taken::addAll);
         merges.addAll(tiers.pack(
                 candidates.stream()
-                        .filter(file -> !taken.contains(file) && isWorthRewriting(file, quiet))
+                        .filter(file -> !taken.contains(file)
+                                && (isWorthRewriting(file, quiet) || (quiet && isWorthSorting(file))))
                         .toList(),
                 1));
         return merges;
@@ -64,6 +70,13 @@ final class MergePlan {
             return share > 0;
         }
         return share >= WORTHWHILE_DELETED_SHARE && fitsOneMerge(file, tiers);
+    }
+
+    /** A reader gains nothing from the order of a file that has only one row group. */
+    private boolean isWorthSorting(FileEntry file) {
+        return order.filter(wanted -> wanted.id() != file.getSortOrderId()).isPresent()
+                && (file.getRecordCount() > RowWriter.ROW_GROUP_ROWS || tiers.isFull(file))
+                && fitsOneMerge(file, tiers);
     }
 
     private static boolean fitsOneMerge(FileEntry file, Tiers tiers) {

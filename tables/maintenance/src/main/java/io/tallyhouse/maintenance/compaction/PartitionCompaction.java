@@ -2,6 +2,7 @@ package io.tallyhouse.maintenance.compaction;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
+import io.tallyhouse.data.decoder.RowOrder;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.PartitionId;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -45,7 +46,7 @@ final class PartitionCompaction {
             return Outcome.UNFINISHED;
         }
         PartitionFiles files = lister.list(job, id);
-        MergePlan plan = new MergePlan(files, job.rewritable(files.data(), files.deletes()), tiers);
+        MergePlan plan = new MergePlan(files, job.rewritable(files.data(), files.deletes()), tiers, job.order());
         if (plan.merges(true).isEmpty() && !isTidyingDue(job, files, true)) {
             return files.data().stream().anyMatch(job::isReserved) ? Outcome.UNSETTLED : Outcome.SETTLED;
         }
@@ -54,7 +55,7 @@ final class PartitionCompaction {
         if (merges.isEmpty()) {
             return tidyDeletes(job, files, quiet);
         }
-        Outcome outcome = merge(files, merges);
+        Outcome outcome = merge(files, merges, job.order().filter(_ -> quiet));
         if (files.deletes().isEmpty()) {
             return outcome;
         }
@@ -73,16 +74,18 @@ final class PartitionCompaction {
         List<FileEntry> candidates = job.rewritable(files.data(), files.deletes());
         List<FileEntry> overdue = erasure.overdue(job, candidates, files.deletes());
         // Deletes hold keys too, and nothing may have touched their partition since they went stale.
-        return overdue.isEmpty() ? tidyDeletes(job, files, true) : merge(files, tiers.pack(overdue, 1));
+        return overdue.isEmpty()
+                ? tidyDeletes(job, files, true)
+                : merge(files, tiers.pack(overdue, 1), Optional.empty());
     }
 
-    private Outcome merge(PartitionFiles files, List<List<FileEntry>> merges) {
+    private Outcome merge(PartitionFiles files, List<List<FileEntry>> merges, Optional<RowOrder> order) {
         Outcome outcome = files.whole() ? Outcome.UNSETTLED : Outcome.UNFINISHED;
         for (List<FileEntry> inputs : merges) {
             if (isTurnOver()) {
                 return Outcome.UNFINISHED;
             }
-            Optional<FileMerge> merge = FileMerge.write(job, inputs, files.deletes());
+            Optional<FileMerge> merge = FileMerge.write(job, inputs, files.deletes(), order.isPresent() ? 1 : 2, order);
             if (merge.isPresent() && !new MergeCommit(job, merge.get()).land()) {
                 outcome = Comparators.max(outcome, Outcome.OVERTAKEN);
             }

@@ -45,6 +45,7 @@ final class PartitionLister {
         List<FileEntry> data = new ArrayList<>();
         List<FileEntry> deletes = new ArrayList<>();
         Queue<Long> fullFilesAddedAt = EvictingQueue.create(RECENT_FULL_FILES);
+        Queue<FileEntry> fullButUnsorted = EvictingQueue.create(RECENT_FULL_FILES);
         FileScan.Builder scan = FileScan.newBuilder()
                 .setSnapshotId(job.snapshotId())
                 .setPartition(id)
@@ -65,6 +66,9 @@ final class PartitionLister {
                 data.add(file);
             } else {
                 fullFilesAddedAt.add(file.getAddedSnapshot());
+                job.order()
+                        .filter(order -> order.id() != file.getSortOrderId())
+                        .ifPresent(_ -> fullButUnsorted.add(file));
             }
         }
         if (fullFilesAddedAt.size() == RECENT_FULL_FILES) {
@@ -73,6 +77,7 @@ final class PartitionLister {
                 fullThrough.put(new Key(job.table(), id), through);
             }
         }
+        data.addAll(fullButUnsorted);
         return new PartitionFiles(id, data, deletes, true);
     }
 }

@@ -91,7 +91,7 @@ final class Retyping {
                 return Outcome.UNSETTLED;
             }
             Optional<FileMerge> merge =
-                    FileMerge.write(job, narrow, partition.get().deletes(), 1);
+                    FileMerge.write(job, narrow, partition.get().deletes(), 1, Optional.empty());
             if (merge.isPresent() && !new MergeCommit(job, merge.get()).land()) {
                 return Outcome.OVERTAKEN;
             }

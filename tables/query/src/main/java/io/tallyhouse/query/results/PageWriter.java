@@ -1,16 +1,16 @@
 package io.tallyhouse.query.results;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import io.tallyhouse.model.Futures;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.queries.proto.Result;
 import io.tallyhouse.catalog.queries.proto.ResultStream;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.Futures;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.arrow.flatbuf.Message;
@@ -24,9 +24,9 @@ public final class PageWriter extends OutputStream {
     private static final int MAX_INLINE_BYTES = 4 << 10;
 
     /** The query goes on while so much is on its way to the store. */
-private static final int MAX_UNSTORED_BYTES = 4 << 20;
+    private static final int MAX_UNSTORED_BYTES = 4 << 20;
 
-private static final int MAX_MESSAGE_BYTES = 32 << 20;
+    private static final int MAX_MESSAGE_BYTES = 32 << 20;
     /** A continuation marker, and the length of the message's metadata, which is zero at the end of the stream. */
     private static final int PREFIX_BYTES = 8;
 
@@ -41,10 +41,10 @@ private static final int MAX_MESSAGE_BYTES = 32 << 20;
     private ByteString unparsed = ByteString.empty();
     private long neededBytes = PREFIX_BYTES;
     private volatile boolean hasFailed;
-private final Semaphore room = new Semaphore(MAX_UNSTORED_BYTES);
+    private final Semaphore room = new Semaphore(MAX_UNSTORED_BYTES);
 
-/** It completes once every page so far has been stored, or has failed. */
-private CompletableFuture<?> stored = CompletableFuture.completedFuture(true);
+    /** It completes once every page so far has been stored, or has failed. */
+    private CompletableFuture<?> stored = CompletableFuture.completedFuture(true);
 
     /** @param onStored is told as pages become readable before the end, and must not block */
     PageWriter(
@@ -79,13 +79,16 @@ private CompletableFuture<?> stored = CompletableFuture.completedFuture(true);
         if (!page.isEmpty() && result.getPages() == 0 && page.size() <= MAX_INLINE_BYTES) {
             result.setInlinePage(page.concat(END)).setPages(1).setBytes(page.size());
         } else if (!page.isEmpty()) {
-            storePage(); } Futures.await(stored); return result;
+            storePage();
+        }
+        Futures.await(stored);
+        return result;
     }
 
     /** The name of its run, if that may have pages in the store. It waits for those on their way. */
-public Optional<String> storedRun() {
-stored.handle((_, _) -> true).join();
-return result.getPages() > 0 ? Optional.of(result.getRun()) : Optional.empty();
+    public Optional<String> storedRun() {
+        stored.handle((_, _) -> true).join();
+        return result.getPages() > 0 ? Optional.of(result.getRun()) : Optional.empty();
     }
 
     private void parse() {
@@ -117,27 +120,34 @@ return result.getPages() > 0 ? Optional.of(result.getRun()) : Optional.empty();
         }
         if (page.size() >= PAGE_BYTES) {
             storePage();
-ResultStream.Builder soFar = ResultStream.newBuilder().setRun(result.getRun()).setPages(result.getPages());
-var _ = stored.thenRun(() -> onStored.accept(soFar));
+            ResultStream.Builder soFar =
+                    ResultStream.newBuilder().setRun(result.getRun()).setPages(result.getPages());
+            var _ = stored.thenRun(() -> onStored.accept(soFar));
         }
     }
 
     private void storePage() {
         int number = result.getPages();
-ByteString bytes = page.concat(END);
-int permits = Math.min(bytes.size(), MAX_UNSTORED_BYTES);
-room.acquireUninterruptibly(permits);
-CompletableFuture<Void> put = CompletableFuture.runAsync(() -> store.accept(number, bytes), Thread::startVirtualThread)
-  .whenComplete((_, failure) -> {
-    if (failure != null) { hasFailed = true; }
-    room.release(permits);
-  });
-stored = CompletableFuture.allOf(stored, put);
+        ByteString bytes = page.concat(END);
+        int permits = Math.min(bytes.size(), MAX_UNSTORED_BYTES);
+        room.acquireUninterruptibly(permits);
+        CompletableFuture<Void> put = CompletableFuture.runAsync(
+                        () -> store.accept(number, bytes), Thread::startVirtualThread)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        hasFailed = true;
+                    }
+                    room.release(permits);
+                });
+        stored = CompletableFuture.allOf(stored, put);
         result.setPages(result.getPages() + 1).setBytes(result.getBytes() + page.size());
         page = ByteString.empty();
-if (hasFailed) { Futures.await(stored); } }
+        if (hasFailed) {
+            Futures.await(stored);
+        }
+    }
 
-private boolean has(long bytes) {
+    private boolean has(long bytes) {
         if (bytes > MAX_MESSAGE_BYTES) {
             throw Failure.TOO_LARGE.because("a row of the result is over %d MiB".formatted(MAX_MESSAGE_BYTES >> 20));
         }

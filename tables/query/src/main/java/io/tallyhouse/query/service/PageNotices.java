@@ -38,7 +38,9 @@ final class PageNotices implements Consumer<ResultStream.Builder> {
     private void sendAll() {
         while (true) {
             ResultStream told = latest;
-            Workshop.attempt("tell of a query's pages", () -> workshop.waiters().changed(workshop.ledgerOf(query).publish(query, told.toBuilder())));
+            Workshop.attempt(
+                    "tell of a query's pages",
+                    () -> workshop.waiters().changed(workshop.ledgerOf(query).publish(query, told.toBuilder())));
             Uninterruptibles.sleepUninterruptibly(PAUSE);
             synchronized (this) {
                 if (told.equals(latest)) {

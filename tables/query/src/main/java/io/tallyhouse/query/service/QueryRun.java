@@ -15,7 +15,6 @@ import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
 import io.tallyhouse.catalog.queries.proto.Result;
-import io.tallyhouse.catalog.queries.proto.ResultStream;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -234,7 +233,10 @@ final class QueryRun {
     private Result tryOnce() throws InterruptedException {
         resending = committing;
         // A query on trial may be handed back, which would fail it if it had been read.
-PageWriter pages = workshop.results().writer(query.getId(), new PageNotices(query, workshop, () -> !isOnTrial.getAsBoolean() && !abandoned.get()));
+        PageWriter pages = workshop.results()
+                .writer(
+                        query.getId(),
+                        new PageNotices(query, workshop, () -> !isOnTrial.getAsBoolean() && !abandoned.get()));
         Statement statement = new Statement(
                 UUID.fromString(query.getId().getUuid()),
                 Integer.toString(query.getId().getTenant()),

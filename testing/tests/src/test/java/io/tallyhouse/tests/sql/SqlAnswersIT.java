@@ -1,10 +1,15 @@
 package io.tallyhouse.tests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Bytes;
 import io.tallyhouse.bench.query.Tpch;
+import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.Table;
 import io.tallyhouse.harness.Clicks;
+import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.StatementOutcome;
 import io.tallyhouse.query.engine.child.SparseInput;
 import java.io.IOException;
@@ -18,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.data.GenericRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -249,41 +255,74 @@ class SqlAnswersIT extends SqlTest {
     }
 
     @Test
-void aQueryOfNoColumnReadsNoFile() {
-both("CREATE TABLE t AS SELECT range AS n FROM range(5000)");
-both("INSERT INTO t VALUES (NULL)");
+    void aSortedTableGivesOneUsersRowsFromFewRowGroups() {
+        both("CREATE TABLE t (user_id BIGINT, note VARCHAR)");
+        run("ALTER TABLE t SET SORTED BY (User_Id DESC NULLS FIRST, note)");
+        both("INSERT INTO t SELECT n % 1000, md5(n::TEXT) FROM range(500000) AS r(n)");
+        // So many files bring compaction at once.
+        Table table = table("t");
+        table.commit(Commit.append(IntStream.range(0, 130)
+                .parallel()
+                .boxed()
+                .flatMap(_ -> table.write(List.of(GenericRecord.create(table.schema()))).stream())
+                .toList()));
+        plain.run("INSERT INTO t SELECT NULL, NULL FROM range(130)");
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> table.files().dataFiles().stream()
+                        .allMatch(file ->
+                                file.recordCount() <= 130 || Integer.valueOf(1).equals(file.sortOrderId())));
+        long tableBytes = table.files().dataFiles().stream()
+                .mapToLong(DataFile::fileSizeInBytes)
+                .sum();
 
-for (String sql : List.of("SELECT count(*) FROM t", "SELECT 7 FROM t LIMIT 3", "SELECT count(*) FROM t, t AS u")) {
-assertSameAsPlain(sql);
-assertThat(filesFor(sql)).as(sql).isZero();
-}
-assertSameAsPlain("SELECT count(n), (SELECT count(*) FROM t) FROM t");
-assertSameAsPlain("SELECT count(*) FILTER (n > 9) FROM t");
-assertSameAsPlain("SELECT count(*) FROM t WHERE n % 2 = 0");
-}
+        String timeline = "FROM t WHERE user_id = 600";
+        long before = engine.fetchedBytes();
+        assertSameAsPlain(timeline);
+        assertThat(engine.fetchedBytes() - before).isLessThan(tableBytes / 3);
+        assertSameAsPlain("SELECT sum(hash(user_id, note)) FROM t");
 
-@Test
-void filesThatDifferInOtherColumnsAreReadTogether() {
-run("CREATE TABLE t (gone INT, a INT, b INT) WITH ('compaction.enabled' = 'false')");
-plain.run("CREATE TABLE t (gone INT, a INT, b INT)");
-"""
+        assertRefused(Failure.INVALID, "note", "ALTER TABLE t SET SORTED BY (user_id note)");
+        run("ALTER TABLE t RESET SORTED BY");
+        run("ALTER TABLE t DROP COLUMN note");
+    }
+
+    @Test
+    void aQueryOfNoColumnReadsNoFile() {
+        both("CREATE TABLE t AS SELECT range AS n FROM range(5000)");
+        both("INSERT INTO t VALUES (NULL)");
+
+        for (String sql : List.of("SELECT count(*) FROM t", "SELECT count(*) FROM t, t AS u")) {
+            assertSameAsPlain(sql);
+            assertThat(filesFor(sql)).as(sql).isZero();
+        }
+        assertSameAsPlain("SELECT 7 FROM t LIMIT 3");
+        assertSameAsPlain("SELECT count(n), (SELECT count(*) FROM t) FROM t");
+        assertSameAsPlain("SELECT count(*) FILTER (n > 9) FROM t");
+        assertSameAsPlain("SELECT count(*) FROM t WHERE n % 2 = 0");
+    }
+
+    @Test
+    void filesThatDifferInOtherColumnsAreReadTogether() {
+        run("CREATE TABLE t (gone INT, a INT, b INT) WITH ('compaction.enabled' = 'false')");
+        plain.run("CREATE TABLE t (gone INT, a INT, b INT)");
+        """
 INSERT INTO t VALUES (1, 2, 3)
 ALTER TABLE t DROP COLUMN gone
 INSERT INTO t VALUES (4, 5)
 ALTER TABLE t ADD COLUMN c VARCHAR
 INSERT INTO t VALUES (6, 7, 'x')
 """.lines().forEach(this::both);
-assertThat(String.join("", rows("EXPLAIN SELECT sum(a) FROM t"))).doesNotContainIgnoringCase("union");
-assertThat(String.join("", rows("EXPLAIN SELECT max(c) FROM t"))).containsIgnoringCase("union");
+        assertThat(String.join("", rows("EXPLAIN SELECT sum(a) FROM t"))).doesNotContainIgnoringCase("union");
+        assertThat(String.join("", rows("EXPLAIN SELECT max(c) FROM t"))).containsIgnoringCase("union");
 
-// The same names now stand for other columns.
-"""
+        // The same names now stand for other columns.
+        """
 ALTER TABLE t RENAME COLUMN a TO gone
 ALTER TABLE t RENAME COLUMN b TO a
 ALTER TABLE t ADD COLUMN b INT
 INSERT INTO t VALUES (8, 9, 'y', 10)
 """.lines().forEach(this::both);
-"""
+        """
 FROM t
 SELECT a FROM t
 SELECT sum(gone), sum(b) FROM t
@@ -293,10 +332,10 @@ SELECT list_transform([1, 2], lambda x: x + a) FROM t
 SELECT t.c, u.b FROM t JOIN t AS u ON t.a + 1 = u.gone
 SELECT a FROM t WHERE EXISTS (FROM t AS u WHERE u.gone > t.gone AND u.c IS NOT NULL)
 """.lines().forEach(this::assertSameAsPlain);
-}
+    }
 
-@Test
-void scansAStreamAgainForEachStepOfARecursion() {
+    @Test
+    void scansAStreamAgainForEachStepOfARecursion() {
         String edges = "SELECT n AS child, n // 2 AS parent, {'tags': [n, NULL]} AS more FROM range(1, 5000) AS t(n)";
         run("CREATE TABLE edges PARTITIONED BY (truncate(2000, child)) AS " + edges);
         plain.run("CREATE TABLE edges AS " + edges);

@@ -1,8 +1,8 @@
 package io.tallyhouse.query.engine.sandbox;
 
-import com.google.common.io.ByteStreams;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -93,10 +93,11 @@ final class Channel {
                     return;
                 }
                 byte[] report = new byte[length];
-ByteStreams.readFully(in, report);
-CodedInputStream fields = UnsafeByteOperations.unsafeWrap(report).newCodedInput();
-fields.enableAliasing(true);
-deliver(Report.parseFrom(fields));
+                ByteStreams.readFully(in, report);
+                CodedInputStream fields =
+                        UnsafeByteOperations.unsafeWrap(report).newCodedInput();
+                fields.enableAliasing(true);
+                deliver(Report.parseFrom(fields));
             }
         } catch (IOException | RuntimeException broken) {
             LOG.debug("Cannot read from the child", broken);

@@ -1,11 +1,9 @@
 package io.tallyhouse.query.engine.scan;
 
-import com.google.common.graph.Traverser;
-import com.google.common.collect.Streams;
-import com.google.common.collect.Sets;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +11,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
@@ -31,7 +31,10 @@ final class Demands {
         static final Demand EVERYTHING = new Demand(Expressions.alwaysTrue(), false, Set.of(ALL));
 
         Demand or(Demand other) {
-            return new Demand(Expressions.or(filter, other.filter), stopsEarly && other.stopsEarly, Set.copyOf(Sets.union(columns, other.columns)));
+            return new Demand(
+                    Expressions.or(filter, other.filter),
+                    stopsEarly && other.stopsEarly,
+                    Set.copyOf(Sets.union(columns, other.columns)));
         }
 
         boolean uses(int position) {
@@ -48,9 +51,9 @@ final class Demands {
     }
 
     /** A position that cannot be followed may be any column's. */
-private static final int ALL = -1;
+    private static final int ALL = -1;
 
-private static final String FILTER = "LOGICAL_FILTER";
+    private static final String FILTER = "LOGICAL_FILTER";
     private static final Set<String> ROW_BY_ROW = Set.of("LOGICAL_PROJECTION", FILTER);
 
     private final IntFunction<Schema> schemas;
@@ -70,7 +73,7 @@ private static final String FILTER = "LOGICAL_FILTER";
     }
 
     /** @param used the positions in its output that its parent reads */
-private void visit(JsonNode operator, List<Conditions> above, boolean isLimited, Set<Integer> used) {
+    private void visit(JsonNode operator, List<Conditions> above, boolean isLimited, Set<Integer> used) {
         String type = operator.path("type").asText();
         if (StandIn.is(operator)) {
             int id = StandIn.scanId(operator);
@@ -79,7 +82,15 @@ private void visit(JsonNode operator, List<Conditions> above, boolean isLimited,
                     .map(each ->
                             new FilterPushdown(each.positions(), schemas.apply(id), isInUtc).allOf(each.expressions()))
                     .reduce(Expressions.alwaysTrue(), Expressions::and);
-            byScan.merge(id, new Demand(filter, isLimited, used.stream().map(position -> scanned(operator, position)).collect(Collectors.toSet())), Demand::or);
+            byScan.merge(
+                    id,
+                    new Demand(
+                            filter,
+                            isLimited,
+                            used.stream()
+                                    .map(position -> scanned(operator, position))
+                                    .collect(Collectors.toSet())),
+                    Demand::or);
         }
         List<Conditions> passed = new ArrayList<>();
         if (ROW_BY_ROW.contains(type)) {
@@ -89,24 +100,34 @@ private void visit(JsonNode operator, List<Conditions> above, boolean isLimited,
             passed.add(new Conditions(operator.path("expressions"), IntUnaryOperator.identity()));
         }
         for (JsonNode child : operator.path("children")) {
-            visit(child, passed, type.equals("LOGICAL_LIMIT") || (isLimited && ROW_BY_ROW.contains(type)), inputsUsed(operator, used)); } }
+            visit(
+                    child,
+                    passed,
+                    type.equals("LOGICAL_LIMIT") || (isLimited && ROW_BY_ROW.contains(type)),
+                    inputsUsed(operator, used));
+        }
+    }
 
-private static Set<Integer> inputsUsed(JsonNode operator, Set<Integer> outputsUsed) {
-Stream<Integer> positions = switch (operator.path("type").asText()) {
-case "LOGICAL_PROJECTION", "LOGICAL_AGGREGATE_AND_GROUP_BY" -> named(operator);
-case FILTER -> Stream.concat(named(operator), outputsUsed.stream().map(position -> passedOn(operator, position)));
-default -> Stream.of(ALL);
-};
-return positions.collect(Collectors.toSet());
-}
+    private static Set<Integer> inputsUsed(JsonNode operator, Set<Integer> outputsUsed) {
+        Stream<Integer> positions = switch (operator.path("type").asText()) {
+            case "LOGICAL_PROJECTION", "LOGICAL_AGGREGATE_AND_GROUP_BY" -> named(operator);
+            case FILTER ->
+                Stream.concat(named(operator), outputsUsed.stream().map(position -> passedOn(operator, position)));
+            default -> Stream.of(ALL);
+        };
+        return positions.collect(Collectors.toSet());
+    }
 
-/** The positions in its input that an operator's own expressions name. */
-private static Stream<Integer> named(JsonNode operator) {
-return operator.propertyStream().filter(field -> !field.getKey().equals("children"))
-.flatMap(field -> Streams.stream(Traverser.<JsonNode>forTree(parent -> parent).breadthFirst(List.of(field.getValue()))))
-.filter(node -> Set.of("BOUND_REF", "BOUND_COLUMN_REF").contains(node.path("type").asText()))
-.map(FilterPushdown::position);
-}
+    /** The positions in its input that an operator's own expressions name. */
+    private static Stream<Integer> named(JsonNode operator) {
+        return operator.propertyStream()
+                .filter(field -> !field.getKey().equals("children"))
+                .flatMap(field -> Streams.stream(
+                        Traverser.<JsonNode>forTree(parent -> parent).breadthFirst(List.of(field.getValue()))))
+                .filter(node -> Set.of("BOUND_REF", "BOUND_COLUMN_REF")
+                        .contains(node.path("type").asText()))
+                .map(FilterPushdown::position);
+    }
 
     private static int passedOn(JsonNode operator, int position) {
         if (operator.path("type").asText().equals(FILTER)) {

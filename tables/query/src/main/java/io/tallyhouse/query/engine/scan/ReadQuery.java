@@ -1,6 +1,5 @@
 package io.tallyhouse.query.engine.scan;
 
-import java.util.IdentityHashMap;
 import com.google.common.base.Ascii;
 import com.google.common.collect.FluentIterable;
 import com.google.common.graph.Traverser;
@@ -17,6 +16,7 @@ import io.tallyhouse.query.engine.syntax.SqlTypes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,18 +46,19 @@ public final class ReadQuery {
     private final PinnedTable table;
     private final boolean withPlaces;
     private final IntPredicate wanted;
-private final boolean isView;
+    private final boolean isView;
     private final Allowance allowance;
     private final Map<UUID, StoredColumn> layouts;
     private final IdentityHashMap<StoredColumn, StoredColumn> withIds = new IdentityHashMap<>();
     private final Map<PartitionId, Integer> partitionNumbers = new HashMap<>();
     private final Map<String, Integer> pathNumbers = new HashMap<>();
 
-    private ReadQuery(Scan scan, IntPredicate wanted, boolean isView, Map<UUID, StoredColumn> layouts, Allowance allowance) {
+    private ReadQuery(
+            Scan scan, IntPredicate wanted, boolean isView, Map<UUID, StoredColumn> layouts, Allowance allowance) {
         this.table = scan.table();
         this.withPlaces = scan.withPlaces();
         this.wanted = wanted;
-this.isView = isView;
+        this.isView = isView;
         this.allowance = allowance;
         this.layouts = layouts;
     }
@@ -75,11 +76,12 @@ this.isView = isView;
     /** The columns, and no rows. */
     static String shape(Schema schema, boolean withPlaces) {
         return nulls(schema, withPlaces) + " WHERE false";
-}
+    }
 
-/** The start of a query in which each column is NULL. */
-static String nulls(Schema schema, boolean withPlaces) {
-return "SELECT " + Sql.list(
+    /** The start of a query in which each column is NULL. */
+    static String nulls(Schema schema, boolean withPlaces) {
+        return "SELECT "
+                + Sql.list(
                         typesByName(schema, withPlaces).entrySet(),
                         column -> "NULL::%s AS %s".formatted(column.getValue(), column.getKey()));
     }
@@ -99,7 +101,10 @@ return "SELECT " + Sql.list(
      * @param wanted by position, the columns to read; the others are NULL
      * @param isView whether those others need their names and types
      */
-static String of(Scan scan, IntPredicate wanted, boolean isView,
+    static String of(
+            Scan scan,
+            IntPredicate wanted,
+            boolean isView,
             List<ScanTask> tasks,
             Map<UUID, StoredColumn> layouts,
             Allowance allowance) {
@@ -145,7 +150,9 @@ static String of(Scan scan, IntPredicate wanted, boolean isView,
                 rows.column("column" + column.fieldId(), from -> from.field(column));
             }
             selected.add(
-                    isWanted ? "data.column%d AS %s".formatted(column.fieldId(), Sql.name(column.name())) : unread(column));
+                    isWanted
+                            ? "data.column%d AS %s".formatted(column.fieldId(), Sql.name(column.name()))
+                            : unread(column));
         }
         Map<Integer, Integer> structIds = structIds(equalities);
         keyTypes.forEach((id, type) ->
@@ -157,7 +164,11 @@ static String of(Scan scan, IntPredicate wanted, boolean isView,
                 .formatted(
                         String.join(", ", selected),
                         withPlaces ? ", data.file_id AS %s, data.place AS %s".formatted(FILE, ROW) : "",
-                        rows.over(data, equalities.isEmpty() ? new SharedLayouts(columns, wanted).compose(this::layout) : this::layout)));
+                        rows.over(
+                                data,
+                                equalities.isEmpty()
+                                        ? new SharedLayouts(columns, wanted).compose(this::layout)
+                                        : this::layout)));
         if (!positions.isEmpty()) {
             sql.append(withoutPositions(positions, data));
         }
@@ -166,10 +177,10 @@ static String of(Scan scan, IntPredicate wanted, boolean isView,
     }
 
     private String unread(Types.NestedField column) {
-return isView ? "NULL::%s AS %s".formatted(SqlTypes.readName(column), Sql.name(column.name())) : "NULL";
-}
+        return isView ? "NULL::%s AS %s".formatted(SqlTypes.readName(column), Sql.name(column.name())) : "NULL";
+    }
 
-private String withoutPositions(List<TableFile> deletes, List<TableFile> data) {
+    private String withoutPositions(List<TableFile> deletes, List<TableFile> data) {
         FileQuery positions = ordered(new FileQuery(_ -> null, allowance))
                 .perFile(
                         "stated",

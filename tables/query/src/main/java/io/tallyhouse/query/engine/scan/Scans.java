@@ -34,8 +34,8 @@ public final class Scans implements AutoCloseable {
     private static final long WORTH_STREAMING_BYTES = 16 << 20;
 
     /** These would turn a long IN list into a join, hide which columns a join reads, or only take time. */
-    private static final String FOR_PRUNING =
-            Optimizers.without("in_clause", "projection_pullup", "join_order", "build_side_probe_side", "common_subplan");
+    private static final String FOR_PRUNING = Optimizers.without(
+            "in_clause", "projection_pullup", "join_order", "build_side_probe_side", "common_subplan");
 
     /** @param isWhole whether there are no more tasks than these */
     private record Listed(Scan scan, List<ScanTask> tasks, boolean isWhole, Demands.Demand demand) {
@@ -80,14 +80,16 @@ public final class Scans implements AutoCloseable {
         if (scans.isEmpty()) {
             return;
         }
-        List<Optional<Listed>> listings = ParallelSteps.map(List.copyOf(demands(query).entrySet()), LISTINGS_AT_ONCE, demand -> {
-            Scan scan = scans.get(demand.getKey());
-            if (prunes) {
-                scan.narrowTo(demand.getValue().filter());
-            }
-            boolean isCounted = prunes && demand.getValue().columns().isEmpty() && tryDefineByCount(scan);
-return isCounted ? Optional.empty() : Optional.of(list(scan, demand.getValue())); });
-load(listings.stream().flatMap(Optional::stream).toList());
+        List<Optional<Listed>> listings =
+                ParallelSteps.map(List.copyOf(demands(query).entrySet()), LISTINGS_AT_ONCE, demand -> {
+                    Scan scan = scans.get(demand.getKey());
+                    if (prunes) {
+                        scan.narrowTo(demand.getValue().filter());
+                    }
+                    boolean isCounted = prunes && demand.getValue().columns().isEmpty() && tryDefineByCount(scan);
+                    return isCounted ? Optional.empty() : Optional.of(list(scan, demand.getValue()));
+                });
+        load(listings.stream().flatMap(Optional::stream).toList());
     }
 
     /** Declares a view of just these files. */
@@ -157,22 +159,25 @@ load(listings.stream().flatMap(Optional::stream).toList());
         }
         // A mistake in the query shows here, before any file is fetched. Otherwise the plan has no form in JSON.
         sandbox.run("SELECT count(*) FROM (DESCRIBE %s)".formatted(query));
-        return scans.stream()
-                .collect(Collectors.toMap(Scan::id, _ -> Demands.Demand.EVERYTHING));
+        return scans.stream().collect(Collectors.toMap(Scan::id, _ -> Demands.Demand.EVERYTHING));
     }
 
     /** A query that reads no column needs only the number of rows. The catalog has it, unless delete files remove some. */
-private boolean tryDefineByCount(Scan scan) {
-long rows = 0;
-for (ScanTask task : scan.tasks()) {
-if (!task.deletes().isEmpty()) { return false; }
-rows += task.data().listed().file().recordCount();
-}
-define(scan, ReadQuery.nulls(scan.table().schema(), scan.withPlaces()) + " FROM repeat(true, %d)".formatted(rows));
-return true;
-}
+    private boolean tryDefineByCount(Scan scan) {
+        long rows = 0;
+        for (ScanTask task : scan.tasks()) {
+            if (!task.deletes().isEmpty()) {
+                return false;
+            }
+            rows += task.data().listed().file().recordCount();
+        }
+        define(
+                scan,
+                ReadQuery.nulls(scan.table().schema(), scan.withPlaces()) + " FROM repeat(true, %d)".formatted(rows));
+        return true;
+    }
 
-private Listed list(Scan scan, Demands.Demand demand) {
+    private Listed list(Scan scan, Demands.Demand demand) {
         Iterator<ScanTask> all = scan.tasks().iterator();
         listedFiles.keep(TaskListing.deletesIn(all));
         List<ScanTask> first = new ArrayList<>();
@@ -200,7 +205,8 @@ private Listed list(Scan scan, Demands.Demand demand) {
         }
         ParallelSteps.map(held, LISTINGS_AT_ONCE, each -> {
             Listed listed = each.getKey();
-            if (!each.getValue().read(listed.scan(), listed.demand()::uses, listed.tasks(), rows -> define(listed.scan(), rows))) {
+            if (!each.getValue()
+                    .read(listed.scan(), listed.demand()::uses, listed.tasks(), rows -> define(listed.scan(), rows))) {
                 stream(listed);
             }
             return listed;

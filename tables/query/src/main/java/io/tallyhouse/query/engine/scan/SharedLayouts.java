@@ -24,19 +24,29 @@ final class SharedLayouts implements UnaryOperator<StoredColumn> {
     private final IdentityHashMap<StoredColumn, StoredColumn> replaced = new IdentityHashMap<>();
 
     SharedLayouts(List<Types.NestedField> columns, IntPredicate isUsed) {
-        List<Types.NestedField> used = IntStream.range(0, columns.size()).filter(isUsed).mapToObj(columns::get).toList();
+        List<Types.NestedField> used = IntStream.range(0, columns.size())
+                .filter(isUsed)
+                .mapToObj(columns::get)
+                .toList();
         this.usedIds = TypeUtil.indexById(Types.StructType.of(used)).keySet();
     }
 
     @Override
     public StoredColumn apply(StoredColumn layout) {
-        return replaced.computeIfAbsent(layout, _ -> keepsItsNames(layout)
-                ? firstByUsedColumns.computeIfAbsent(withoutPlaces(layout.children().stream().filter(this::isUsed).toList()), _ -> layout)
-                : layout);
+        return replaced.computeIfAbsent(
+                layout,
+                _ -> keepsItsNames(layout)
+                        ? firstByUsedColumns.computeIfAbsent(
+                                withoutPlaces(layout.children().stream()
+                                        .filter(this::isUsed)
+                                        .toList()),
+                                _ -> layout)
+                        : layout);
     }
 
     private boolean isUsed(StoredColumn column) {
-        return (column.id() != null && usedIds.contains(column.id())) || column.children().stream().anyMatch(this::isUsed);
+        return (column.id() != null && usedIds.contains(column.id()))
+                || column.children().stream().anyMatch(this::isUsed);
     }
 
     /** DuckDB renames a column whose name is taken, by another or by one of its own. */
@@ -46,6 +56,9 @@ final class SharedLayouts implements UnaryOperator<StoredColumn> {
     }
 
     private static List<StoredColumn> withoutPlaces(List<StoredColumn> columns) {
-        return columns.stream().map(column -> new StoredColumn(column.name(), column.id(), column.type(), withoutPlaces(column.children()), 0)).toList();
+        return columns.stream()
+                .map(column -> new StoredColumn(
+                        column.name(), column.id(), column.type(), withoutPlaces(column.children()), 0))
+                .toList();
     }
 }

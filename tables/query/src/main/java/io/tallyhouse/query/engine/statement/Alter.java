@@ -87,6 +87,13 @@ final class Alter {
                         draft.current().updatePartitionSpec(PartitionIds.following(draft.current(), spec)));
             };
         }
+        if (tokens.accept("SET SORTED BY") || tokens.peek("RESET SORTED BY")) {
+            SqlTokens fields = tokens.accept("RESET SORTED BY") ? SqlTokens.of("") : tokens.parenthesized();
+            return draft -> draft.commit(
+                    draft.current(),
+                    draft.current()
+                            .replaceSortOrder(TableClauses.order(draft.current().schema(), fields.copy())));
+        }
         if (tokens.accept("SET TBLPROPERTIES") || tokens.accept("SET")) {
             Map<String, String> properties = TableClauses.properties(tokens.parenthesized());
             return properties(update -> properties.forEach(update::set));

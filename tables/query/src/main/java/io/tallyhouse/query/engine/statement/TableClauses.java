@@ -7,8 +7,11 @@ import io.tallyhouse.query.engine.syntax.SqlTokens;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.NullOrder;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortDirection;
+import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.types.Types;
 
 /** The clauses that CREATE TABLE and ALTER TABLE share. */
@@ -71,6 +74,22 @@ final class TableClauses {
             }
         }
         return spec.build();
+    }
+
+    /** A list such as {@code user_id, at DESC NULLS FIRST}. As in ORDER BY, nulls come last by default. */
+    static SortOrder order(Schema schema, SqlTokens fields) {
+        SortOrder.Builder order = SortOrder.builderFor(schema);
+        for (SqlTokens field : fields.isEmpty() ? List.<SqlTokens>of() : fields.list()) {
+            String column = field.name().pathIn(schema);
+            SortDirection direction =
+                    field.accept("ASC") || !field.accept("DESC") ? SortDirection.ASC : SortDirection.DESC;
+            NullOrder nulls = field.accept("NULLS LAST") || !field.accept("NULLS FIRST")
+                    ? NullOrder.NULLS_LAST
+                    : NullOrder.NULLS_FIRST;
+            field.expectEnd();
+            order.sortBy(column, direction, nulls);
+        }
+        return order.build();
     }
 
     /** A list such as {@code 'compaction.enabled' = 'false'}. */
