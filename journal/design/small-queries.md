@@ -41,4 +41,6 @@ There are trials only while long queries hold the regular slots, or a crowd of s
 query has its process. Reads are tried in the order of how many their tenant already had waiting, so one tenant's hundred long reads do not delay another's short one. Writes get no trial, since one that had begun to commit could not be taken back.
 
 We have no time for this case. Our one run of `bench query --cases MODELS`, with twelve slots on four cores that tests shared, had not ended after 170 s, and we did not find out why.
-A read has only one trial, so if overload stretches a short one past two seconds, it waits for a regular slot as it did before. That may be what happened.
+A read has only one trial, so a short one that overload stretched past two seconds waited for a regular slot. A trial now goes on until its process has had a second of CPU,
+for up to 20 seconds. We never proved that this was the cause: the case also ran 550 queries on starved cores, and now runs at most 150.
+It now finishes. With three nodes and twelve models on three cores, five small queries took 540 ms at the median, against a target of 200.

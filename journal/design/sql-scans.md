@@ -53,3 +53,16 @@ DuckDB's pushdown. Deletes are anti-joins, and only for the files that some dele
 A cache that only evicts when full could keep a deleted person for months. Asking the store whether each file still exists
 would cost a request a file, again and again. Instead a file stays ten minutes after it was last read under a pin, which is a pin's
 default lease. The price is that an hourly dashboard always starts cold.
+
+## Planning by the columns in use
+
+A table that gained a field on each of 300 days took 6.8 times plain DuckDB's time, because each layout was a branch of a `UNION ALL`. A bare count opened every file.
+
+The plan that we make for pruning also shows which columns a scan's parents name. We follow them only through filters, up to the first projection or aggregate, and take
+any other operator to use all. Unused columns become typed NULLs.
+
+- Files that agree on the used columns are one reading. DuckDB finds a later file's columns by name, so their names, ids and types must all agree.
+- With no column in use, the table is a run of NULL rows as long as the catalog's row counts say. That trusts the count that a file was committed with, as Iceberg's engines do.
+  A table with delete files is read as before. A count with a filter still reads files.
+
+Tests check the plan's shape and that no file is read. We have timed neither change.
