@@ -50,3 +50,16 @@ A copy of a write that is live, but not recorded as moved, is never deleted, and
 Testing this found [an older bug](../bugs/returning-disk-waits-for-a-purge.md).
 
 If every node is put back to an old copy of its directory, nothing shows it, and newer copies are swept an hour after the start. The manual says so.
+
+## What we measured
+
+One run against MinIO 2025.01.20 on loopback, with files of 128 MiB. Three new nodes, MinIO and the client shared three cores of a busy machine, and the JVMs were still compiling, so every round was faster than the last.
+
+| | rounds 1, 2 and 3 |
+|---|---|
+| reading through a node, one stream | 160, 249 and 361 MB/s, for 12.2, 7.8 and 3.9 CPU-seconds a GB |
+| reading MinIO directly | 802, 661 and 873 MB/s |
+
+That is 0.2 to 0.4 of the direct rate, and misses our aim of 0.8. We have not profiled it or run it warm. A read fetches, checks and sends in turn, and does not read ahead.
+
+The run also killed all three nodes during four moves. Afterwards all 13 files read back right, and the bucket had exactly 13 copies. Meanwhile the sweep reported the abandoned copies as possibly forgotten while the objects were being moved again. It now counts only those from before a rebuild or vouch.

@@ -132,8 +132,10 @@ public final class BucketCollector {
             if (key.isEmpty() || !duties.nameOf(claim).equals(name)) {
                 continue;
             }
-            if (mayHaveBeenForgotten(claim) || !collectSeen(claim)) {
+            if (mayHaveBeenForgotten(claim)) {
                 kept++;
+            } else {
+                var _ = collectSeen(claim);
             }
         }
         keptByGroup.put(group, kept);
