@@ -274,12 +274,13 @@ public final class Node implements AutoCloseable {
                         new AuditRoutes(new Audit(catalog, objects, clock)::page, cluster::stoppedAnywhere)),
                 settings,
                 metrics));
-        listen(s3, gateway, security.tls());
+        listen(s3, gateway, security.tls(), cluster);
         sql.startWorker(own(queries), cluster, metrics);
     }
 
-    private void listen(S3Server s3, Gateway gateway, Tls tls) {
+    private void listen(S3Server s3, Gateway gateway, Tls tls, ClusterService cluster) {
         HttpServer server = own(new HttpServer(tls));
+        server.askToBeAvoidedWhile(() -> stopping || isSlow(cluster));
         s3.listen(server, config.s3ListenAddress());
         gateway.listen(server, config.httpListenAddress());
     }

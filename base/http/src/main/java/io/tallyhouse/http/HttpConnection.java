@@ -122,6 +122,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return was;
     }
 
+    boolean shouldBeAvoided() {
+        return open.shouldBeAvoided();
+    }
+
     boolean isStopping() {
         return open.isStopping();
     }

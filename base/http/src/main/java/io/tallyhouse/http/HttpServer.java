@@ -1,5 +1,6 @@
 package io.tallyhouse.http;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.ServerBootstrap;
@@ -46,13 +47,20 @@ public final class HttpServer implements AutoCloseable {
     private final Tls tls;
     private final List<HttpPort> ports = new CopyOnWriteArrayList<>();
 
+    private volatile BooleanSupplier unwell = () -> false;
+
     public HttpServer(Tls tls) {
         this.tls = tls;
     }
 
+    /** While the condition holds, and during a stop, replies ask clients to use another node. It must be cheap. */
+    public void askToBeAvoidedWhile(BooleanSupplier condition) {
+        unwell = condition;
+    }
+
     /** @param sessions gives each new connection its session */
     public HttpPort listen(InetSocketAddress address, PortLimits limits, Supplier<HttpSession> sessions) {
-        OpenConnections open = new OpenConnections(limits.maxConnections());
+        OpenConnections open = new OpenConnections(limits.maxConnections(), () -> unwell.getAsBoolean());
         HttpDecoderConfig decoding = new HttpDecoderConfig()
                 .setMaxInitialLineLength(limits.maxLineBytes())
                 .setMaxHeaderSize(MAX_HEADER_BYTES)

@@ -1,5 +1,6 @@
 package io.tallyhouse.http;
 
+import java.util.function.BooleanSupplier;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -13,11 +14,13 @@ final class OpenConnections {
     private static final int KNOWN_PER_STRANGER = 4;
 
     private final int maxKnown;
+    private final BooleanSupplier unwell;
     private final SequencedSet<HttpConnection> strangers = new LinkedHashSet<>();
     private final SequencedSet<HttpConnection> known = new LinkedHashSet<>();
     private volatile boolean stopping;
 
-    OpenConnections(int maxKnown) {
+    OpenConnections(int maxKnown, BooleanSupplier unwell) {
+        this.unwell = unwell;
         this.maxKnown = maxKnown;
     }
 
@@ -55,6 +58,10 @@ final class OpenConnections {
 
     boolean isStopping() {
         return stopping;
+    }
+
+    boolean shouldBeAvoided() {
+        return stopping || unwell.getAsBoolean();
     }
 
     /** The clock algorithm: one that was used since the hand last passed gets another round. */

@@ -1,5 +1,6 @@
 package io.tallyhouse.http;
 
+import io.tallyhouse.model.Avoidance;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -113,6 +114,9 @@ public final class ServerExchange {
             reusable &= !awaitsConsent && !isStopping();
             if (!reusable) {
                 HttpUtil.setKeepAlive(reply, false);
+            }
+            if (connection.shouldBeAvoided()) {
+                reply.headers().set(Avoidance.HEADER, true);
             }
         }
         lastWrite = connection.write(message);

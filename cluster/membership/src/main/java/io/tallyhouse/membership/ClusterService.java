@@ -214,11 +214,13 @@ public final class ClusterService implements Cluster, AutoCloseable {
                 keeper.topology().openShards(),
                 keeper.topology().established()));
         LeaderBalancer leaders = new LeaderBalancer(self, root.groups(), survey.replicas(), rates::latest, liveness);
-        repeat(ROUND, this::beat);
+        repeat(ROUND, () -> {
+            beat();
+            leaders.resignIfSlow(keeper.topology().groups());
+        });
         repeat(ROUND, this::learnIdentity);
         repeat(ROUND, new Controller(root, survey.replicas(), survey.planner())::runRound);
         repeat(SLOW_ROUND, () -> leaders.runRound(keeper.topology().groups()));
-        repeat(ROUND, () -> leaders.resignIfSlow(keeper.topology().groups()));
         repeat(SLOW_ROUND, reconciler::retireUnwanted);
         StoppageLog log = new StoppageLog();
         repeat(SLOW_ROUND, () -> log.runRound(Stoppages.explain(ownStoppages())));
@@ -237,7 +239,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
         liveness.listened(ROUND, map.nodes());
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setMapVersion(map.version())
-                .setSlow(slowness.judge(ROUND))
+                .setSlow(slowNodes().contains(self))
                 .setReturning(true)
                 .putAllCommandsPerSecond(rates.advance(ROUND, root.groups().ledHere(), liveness::commandsPerSecond));
         parts.ifPresent(local -> heartbeat
@@ -250,8 +252,16 @@ public final class ClusterService implements Cluster, AutoCloseable {
                 .addAllAwaitedHolders(local.awaitedHolders())
                 .putAllFigures(local.figures()));
         heartbeat.setSpare(headroom.isShownBy(heartbeat.getLatenessUsMap()));
+        // The verdict takes in this round's probes, and goes out with them.
+        if (members.contains(self)) {
+            liveness.hear(self, heartbeat.build());
+            liveness.amend(self, heartbeat.setSlow(slowness.judge(ROUND)).build());
+        }
+        Heartbeat judged = heartbeat.build();
         for (String node : members) {
-            var _ = root.gossip().beat(node, heartbeat.build());
+            if (!node.equals(self)) {
+                var _ = root.gossip().beat(node, judged);
+            }
         }
     }
 

@@ -48,6 +48,12 @@ public final class Liveness {
         }
     }
 
+    /** Replaces the node's latest heartbeat. */
+    synchronized void amend(String node, Heartbeat heartbeat) {
+        requireNonNull(latest.get(node)).removeLast();
+        hear(node, heartbeat);
+    }
+
     /** Silence is counted in rounds and not by the clock, so that a node that was paused blames nobody. */
     synchronized void listened(Duration round, List<ClusterNode> nodes) {
         List<String> members = Lists.transform(nodes, ClusterNode::id);

@@ -106,13 +106,17 @@ final class Attempts {
         HttpRequest request = exchange.request().apply(target);
         int number = ++latest;
         nextSendNanos = exchange.resend() == Resend.NEVER ? totalNanos : elapsedNanos() + silenceNanos;
+        Runnable ended = nodes.begin(target);
         open.put(number, Thread.startVirtualThread(() -> {
+            Answer answer;
             try {
-                answers.add(
-                        new Answer(number, target, http.send(request, HttpResponse.BodyHandlers.ofByteArray()), null));
+                answer = new Answer(number, target, http.send(request, HttpResponse.BodyHandlers.ofByteArray()), null);
             } catch (IOException | InterruptedException | RuntimeException failed) {
-                answers.add(new Answer(number, target, null, failed));
+                answer = new Answer(number, target, null, failed);
+            } finally {
+                ended.run();
             }
+            answers.add(answer);
         }));
     }
 
@@ -123,9 +127,12 @@ final class Attempts {
         if (reply == null) {
             judgeError(answer.node(), Objects.requireNonNull(answer.error()));
         } else if (reply.statusCode() < 300) {
-            nodes.trust(answer.node());
+            nodes.heard(answer.node(), reply);
             return reply;
         } else {
+            if (Nodes.asksToBeAvoided(reply)) {
+                nodes.suspect(answer.node());
+            }
             judgeRefusal(exchange.refusal().apply(reply));
         }
         if (anEndedOneMayHaveApplied && exchange.resend() == Resend.NEVER) {
@@ -177,7 +184,8 @@ final class Attempts {
     }
 
     private void backOff(@Nullable HttpResponse<byte[]> reply) {
-        Long askedSeconds = reply == null
+        // The wait that a slow or stopping node asks for is for itself. Any other will say so if it wants one too.
+        Long askedSeconds = reply == null || (Nodes.asksToBeAvoided(reply) && nodes.anyIsWell(urls))
                 ? null
                 : Longs.tryParse(reply.headers().firstValue("Retry-After").orElse(""));
         long askedNanos = askedSeconds == null ? 0 : TimeUnit.SECONDS.toNanos(Math.clamp(askedSeconds, 0, 86_400));

@@ -1,5 +1,7 @@
 package io.tallyhouse.client.http;
 
+import io.tallyhouse.model.Avoidance;
+import java.util.Objects;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
 import java.net.URI;
@@ -16,8 +18,8 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends calls to whichever nodes are well. A node that fails or stays silent is passed over until it answers a probe,
- * so only the calls that were already on their way to it lose time.
+ * Sends calls to whichever nodes are well. A node that fails, stays silent or asks to be avoided is passed over until it
+ * answers a probe, so only the calls that were already on their way to it lose time.
  */
 public final class Nodes implements AutoCloseable {
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
@@ -26,6 +28,7 @@ public final class Nodes implements AutoCloseable {
     private final Timeouts timeouts;
     private final InstantSource clock;
     private final Map<URI, Long> suspectsByProbeNanos = new ConcurrentHashMap<>();
+    private final Map<URI, SlowStart> returning = new ConcurrentHashMap<>();
     private final AtomicInteger turn = new AtomicInteger();
     private final UploadRoutes uploadRoutes = new UploadRoutes();
     private volatile boolean closed;
@@ -61,7 +64,7 @@ public final class Nodes implements AutoCloseable {
     }
 
     URI first(List<URI> urls, @Nullable URI preferred) {
-        if (preferred != null && urls.contains(preferred) && isWell(preferred)) {
+        if (preferred != null && urls.contains(preferred) && isWell(preferred) && hasRoom(preferred)) {
             return preferred;
         }
         return from(urls, Math.floorMod(turn.getAndIncrement(), urls.size()));
@@ -75,18 +78,49 @@ public final class Nodes implements AutoCloseable {
         suspectsByProbeNanos.putIfAbsent(node, System.nanoTime());
     }
 
-    void trust(URI node) {
-        suspectsByProbeNanos.remove(node);
+    /** The node has answered, and is used again unless it asks not to be. */
+    void heard(URI node, HttpResponse<?> reply) {
+        if (asksToBeAvoided(reply)) {
+            suspect(node);
+        } else if (suspectsByProbeNanos.remove(node) != null) {
+            returning.put(node, new SlowStart());
+        }
+    }
+
+    static boolean asksToBeAvoided(HttpResponse<?> reply) {
+        return reply.headers().firstValue(Avoidance.HEADER).isPresent();
+    }
+
+    boolean anyIsWell(List<URI> urls) {
+        return urls.stream().anyMatch(this::isWell);
+    }
+
+    /** Returns what to run when the call has ended. */
+    Runnable begin(URI node) {
+        SlowStart start = returning.get(node);
+        return start == null ? () -> {} : start.begin();
     }
 
     private URI from(List<URI> urls, int start) {
+        URI full = null;
         for (int step = 0; step < urls.size(); step++) {
             URI node = urls.get((start + step) % urls.size());
             if (isWell(node)) {
-                return node;
+                if (hasRoom(node)) {
+                    return node;
+                }
+                full = node;
             }
         }
-        return urls.get(start);
+        return Objects.requireNonNullElse(full, urls.get(start));
+    }
+
+    private boolean hasRoom(URI node) {
+        SlowStart start = returning.get(node);
+        if (start != null && start.isOver()) {
+            returning.remove(node, start);
+        }
+        return start == null || !start.isFull();
     }
 
     private boolean isWell(URI node) {
@@ -109,9 +143,9 @@ public final class Nodes implements AutoCloseable {
                 .build();
         Thread.startVirtualThread(() -> {
             try {
-                if (http.send(health, HttpResponse.BodyHandlers.discarding()).statusCode()
-                        < Failure.UNAVAILABLE.httpStatus()) {
-                    trust(node);
+                HttpResponse<Void> reply = http.send(health, HttpResponse.BodyHandlers.discarding());
+                if (reply.statusCode() < Failure.UNAVAILABLE.httpStatus()) {
+                    heard(node, reply);
                 }
             } catch (IOException | InterruptedException stillUnwell) {
                 suspect(node);

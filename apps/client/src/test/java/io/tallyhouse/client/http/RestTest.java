@@ -1,5 +1,7 @@
 package io.tallyhouse.client.http;
 
+import io.tallyhouse.model.Avoidance;
+import java.util.concurrent.CompletableFuture;
 import static io.tallyhouse.client.http.ScriptedNode.HANG;
 import static io.tallyhouse.client.http.ScriptedNode.HANG_UP;
 import static io.tallyhouse.client.http.ScriptedNode.OK;
@@ -67,6 +69,60 @@ class RestTest {
 
         hung.healthy = true;
         await().until(() -> post(rest, Resend.WITH_KEY) == 7 && hung.requests.size() > 1);
+    }
+
+    @Test
+    void aNodeThatAsksToBeAvoidedIsPassedOverEvenForTheTablesThatItLed() throws IOException {
+        ScriptedNode slow = node(
+                exchange -> withHeader(Rest.LEADER_HEADER, "http://" + exchange.getRequestHeaders().getFirst("Host"), OK)
+                        .handle(exchange),
+                withHeader(Avoidance.HEADER, true, OK),
+                OK);
+        Rest table = rest(slow, node(OK));
+        post(table, Resend.WITH_KEY);
+        Rest other = table.fork();
+        await().until(() -> post(other, Resend.WITH_KEY) == 7 && slow.requests.size() == 2);
+
+        for (int call = 0; call < 10; call++) {
+            post(table, Resend.WITH_KEY);
+        }
+
+        assertThat(table.leader()).isEqualTo(slow.url());
+        assertThat(slow.requests).hasSize(2);
+        slow.healthy = true;
+        await().until(() -> post(table, Resend.WITH_KEY) == 7 && slow.requests.size() > 2);
+    }
+
+    @Test
+    void aStoppingNodesRetryAfterDoesNotDelayTheNextNode() throws IOException {
+        ScriptedNode stopping =
+                node(withHeader(Avoidance.HEADER, true, withHeader("Retry-After", 3600, refuse(Failure.UNAVAILABLE))));
+
+        assertThat(post(rest(stopping, node(OK)), Resend.NEVER)).isEqualTo(7);
+        assertFails(rest(stopping), Resend.NEVER, Failure.UNAVAILABLE);
+        assertThat(stopping.requests).as("with no other node, the wait is obeyed").hasSize(2);
+    }
+
+    @Test
+    void aNodeThatIsBackGetsOneCallAtATime() throws IOException {
+        ScriptedNode cold = node(HANG_UP, HANG);
+        ScriptedNode warm = node(OK);
+        cold.healthy = true;
+        Rest rest = rest(cold, warm);
+        post(rest, Resend.WITH_KEY);
+        Runnable call = () -> {
+            var _ = CompletableFuture.runAsync(() -> post(rest, Resend.WITH_KEY), Thread::startVirtualThread);
+        };
+        await().until(() -> {
+            call.run();
+            return cold.requests.size() > 1;
+        });
+        int before = cold.requests.size() + warm.requests.size();
+
+        IntStream.range(0, 20).forEach(_ -> call.run());
+
+        await().until(() -> cold.requests.size() + warm.requests.size() >= before + 20);
+        assertThat(cold.requests).hasSize(2);
     }
 
     @Test

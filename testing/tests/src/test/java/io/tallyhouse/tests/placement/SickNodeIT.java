@@ -1,5 +1,7 @@
 package io.tallyhouse.tests.placement;
 
+import java.net.URI;
+import io.tallyhouse.model.Avoidance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -129,12 +131,18 @@ class SickNodeIT {
 
     private static void assertRelieved() throws Exception {
         assertThat(get(sick, "/health").body()).contains(NodeRoutes.ONLY_SLOW);
+        for (URI port : List.of(sick.url(), sick.s3Url())) {
+            assertThat(RawHttp.send("GET", port.resolve("/health"), CLUSTER.adminToken(), "").headers().firstValue(Avoidance.HEADER))
+                    .isPresent();
+        }
         ClusterStatus status = CLUSTER.admin().cluster();
         assertThat(Stream.concat(Stream.of(status.root()), status.shards().stream()))
                 .extracting(ClusterStatus.Shard::leader)
                 .containsOnly("node2", "node3");
         for (TestNode other : CLUSTER.otherThan(sick)) {
-            assertThat(get(other, "/health").statusCode()).isEqualTo(200);
+            HttpResponse<String> health = get(other, "/health");
+            assertThat(health.statusCode()).isEqualTo(200);
+            assertThat(health.headers().firstValue(Avoidance.HEADER)).isEmpty();
         }
     }
 
