@@ -71,6 +71,18 @@ final class NodeProcess implements Platform {
         diskDelayNanos = nanos;
     }
 
+    void slowDown(long nanos) {
+        long stepNanos = chance.nanos(30, 500);
+        if (chance.oneIn(2)) {
+            slowDisk(stepNanos);
+            world.after(nanos, () -> slowDisk(0));
+        } else {
+            for (long atNanos = 0; atNanos < nanos; atNanos += stepNanos) {
+                world.after(atNanos, () -> pause(stepNanos * 9 / 10));
+            }
+        }
+    }
+
     void stallDisk(long nanos) {
         diskStalledUntilNanos = world.nowNanos() + nanos;
     }

@@ -10,6 +10,8 @@ public enum SimulatedFault {
     PAUSE,
     /** The others go on meanwhile, and it does not hear of that when it wakes. */
     PAUSE_THEN_DEAFNESS,
+    /** It runs for a tenth of the time, or each of its syncs is late, so it is never quite given up. */
+    SLOW_NODE,
     STALLED_DISK,
     /** Of one machine or all, with a little room left or none. */
     FULL_DISK,

@@ -117,6 +117,7 @@ public final class SimulatedNemesis {
             }
             case PAUSE -> victim.process().pause(lengthNanos());
             case PAUSE_THEN_DEAFNESS -> pauseThenDeafen(victim);
+            case SLOW_NODE -> victim.process().slowDown(3 * lengthNanos());
             case STALLED_DISK -> victim.process().stallDisk(lengthNanos());
             case FULL_DISK -> (chance.oneIn(3) ? cluster.machines() : List.of(victim)).forEach(this::fill);
             case PARTITION, ONE_WAY_PARTITION -> partition(victim, fault == SimulatedFault.PARTITION);
