@@ -51,7 +51,7 @@ final class Lister {
         List<Map.Entry<String, Write>> listed = new ArrayList<>();
         Scan.Builder scan = Scan.newBuilder().setPrefix(prefix).setAfter(after);
         // Tombstones take up room in a page, so pages grow until the limit is met.
-        for (int rows = limit; listed.size() < limit; rows = 2 * scan.getLimit()) {
+        for (int rows = rowsFromEach(limit); listed.size() < limit; rows = 2 * scan.getLimit()) {
             Pages pages = scanMajorities(
                     scan.setLimit(Math.min(rows, Placement.BATCH_KEYS)).build());
             // Beyond the first page to end early, a node's silence about a key means nothing.
@@ -68,6 +68,15 @@ final class Lister {
             scan.setAfterBytes(horizon.get());
         }
         return listed.subList(0, Math.min(limit, listed.size()));
+    }
+
+    /**
+     * Keys are spread by hash, so a node has only its share of a page, and the rows that are merged need not grow with the
+     * cluster. The slack is four standard deviations; a node that has more only costs another round.
+     */
+    private int rowsFromEach(int limit) {
+        double expected = limit * coordinator.placement().largestShare();
+        return (int) Math.min(limit, expected + 4 * Math.sqrt(expected) + 1);
     }
 
     private Pages scanMajorities(Scan scan) {

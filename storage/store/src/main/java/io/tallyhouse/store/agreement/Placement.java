@@ -1,5 +1,7 @@
 package io.tallyhouse.store.agreement;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -35,6 +37,7 @@ public final class Placement {
     private final Set<Holders> holderSets;
     private final Set<String> nodes;
     private final long version;
+    private final double largestShare;
     private final Map<Home, HomeGroups> homes = new ConcurrentHashMap<>();
 
     public Placement(ClusterMap map) {
@@ -46,6 +49,8 @@ public final class Placement {
             throw new IllegalArgumentException("the cluster has no store node");
         }
         version = groups.stream().mapToLong(Holders::epoch).max().orElseThrow();
+        Multiset<String> held = groups.stream().flatMap(group -> group.all().stream()).collect(ImmutableMultiset.toImmutableMultiset());
+        largestShare = nodes.stream().mapToDouble(held::count).max().orElseThrow() / groups.size();
     }
 
     /** Follows the cluster's map, and gives the same object until a placement group changes. */
@@ -58,6 +63,11 @@ public final class Placement {
 
     public long version() {
         return version;
+    }
+
+    /** The fraction of all keys that the fullest node holds. */
+    public double largestShare() {
+        return largestShare;
     }
 
     public List<Assignment> assignments() {
