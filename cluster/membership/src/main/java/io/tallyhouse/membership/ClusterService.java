@@ -1,5 +1,6 @@
 package io.tallyhouse.membership;
 
+import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MoreCollectors;
@@ -98,7 +99,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
         MapKeeper keeper = new MapKeeper(home);
         ClusterService service = new ClusterService(keeper, transport, groups, replicas, shardMachines, settings);
         try {
-            service.root.gossip().serve(service::vouch, service::ownStoppages);
+            service.root.gossip().serve(service::vouch, service::ownStoppages, service::ownFigures);
             new Joining(service.self, configured, home.isCurrent(), service.root, service.reconciler, settings).await();
             service.run(configured.stream()
                     .filter(node -> node.id().equals(service.self))
@@ -166,7 +167,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
 
     /** Asks every group's leader at once, and blocks until each has answered or timed out. */
     public ClusterReport status() {
-        return survey.of(keeper.topology(), this::stoppedAnywhere);
+        return survey.of(keeper.topology(), this::stoppedAnywhere, root.gossip());
     }
 
     /** Why parts are stopped and what to do, by what every node that answers knows. Blocks. */
@@ -198,6 +199,10 @@ public final class ClusterService implements Cluster, AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+    }
+
+    private Map<String, Double> ownFigures() {
+        return parts.map(LocalParts::figures).orElse(Map.of());
     }
 
     private LocalParts localParts() {
@@ -249,8 +254,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
                 .setWork(local.work())
                 .putAllLatenessUs(Maps.transformValues(local.lateness(), TimeUnit.MICROSECONDS::convert))
                 .putAllCompletePlacementGroups(local.completePlacementGroups())
-                .addAllAwaitedHolders(local.awaitedHolders())
-                .putAllFigures(local.figures()));
+                .addAllAwaitedHolders(local.awaitedHolders()));
         heartbeat.setSpare(headroom.isShownBy(heartbeat.getLatenessUsMap()));
         // The verdict takes in this round's probes, and goes out with them.
         if (members.contains(self)) {

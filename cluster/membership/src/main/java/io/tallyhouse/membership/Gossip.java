@@ -1,5 +1,7 @@
 package io.tallyhouse.membership;
 
+import java.util.Map;
+import io.tallyhouse.membership.wire.NodeFigures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -41,7 +43,7 @@ public final class Gossip {
         this.threads = threads;
     }
 
-    void serve(Runnable vouch, Supplier<List<Stoppage>> stoppages) {
+    void serve(Runnable vouch, Supplier<List<Stoppage>> stoppages, Supplier<Map<String, Double>> figures) {
         transport.onCall(Service.CLUSTER, (node, bytes) -> {
             ClusterCall call = StoredMaps.parse(ClusterCall.parser(), bytes);
             return switch (call.getKindCase()) {
@@ -50,6 +52,8 @@ public final class Gossip {
                 case FETCH_MAP ->
                     completedFuture(StoredMaps.toStored(keeper.topology()).toByteString());
                 case FETCH_STOPPAGES -> completedFuture(Stoppages.encode(stoppages.get()));
+                case FETCH_FIGURES ->
+                    answerInBackground(() -> NodeFigures.newBuilder().putAllFigures(figures.get()).build().toByteString());
                 case VOUCH -> inBackground(vouch);
                 case KIND_NOT_SET -> throw Failure.UNSUPPORTED.because("this release does not know the cluster call");
             };
@@ -84,6 +88,12 @@ public final class Gossip {
                 .toList();
     }
 
+    /** Empty if the node does not answer. */
+    CompletableFuture<Map<String, Double>> fetchFigures(String node) {
+        return ask(node, ClusterCall.newBuilder().setFetchFigures(true))
+                .thenApply(answer -> StoredMaps.parse(NodeFigures.parser(), answer).getFiguresMap());
+    }
+
     void vouch(String node) {
         Futures.await(call(node, ClusterCall.newBuilder().setVouch(true), VOUCH_TIMEOUT));
     }
@@ -114,23 +124,35 @@ public final class Gossip {
         return echo.build().toByteString();
     }
 
-    /** A node that does not answer gives no bytes. */
     private List<ByteString> askAll(ClusterCall.Builder question) {
         List<CompletableFuture<ByteString>> asked = keeper.topology().nodes().stream()
-                .filter(node -> !liveness.isSilent(node.id()))
-                .map(node -> call(node.id(), question, TIMEOUT).exceptionally(_ -> ByteString.EMPTY))
+                .map(node -> ask(node.id(), question))
                 .toList();
         return asked.stream().map(Futures::await).toList();
+    }
+
+    /** A node that does not answer gives no bytes. */
+    private CompletableFuture<ByteString> ask(String node, ClusterCall.Builder question) {
+        return liveness.isSilent(node)
+                ? completedFuture(ByteString.EMPTY)
+                : call(node, question, TIMEOUT).exceptionally(_ -> ByteString.EMPTY);
     }
 
     private CompletableFuture<ByteString> call(String node, ClusterCall.Builder call, Duration timeout) {
         return transport.call(node, Service.CLUSTER, call.build().toByteString(), timeout);
     }
 
-    /** A stop refuses or interrupts the task, which is no error. */
     private CompletableFuture<ByteString> inBackground(Runnable task) {
-        return completedFuture(ByteString.EMPTY)
-                .whenCompleteAsync((_, _) -> task.run(), threads)
+        return answerInBackground(() -> {
+            task.run();
+            return ByteString.EMPTY;
+        });
+    }
+
+    /** A stop refuses or interrupts the task, which is no error. */
+    private CompletableFuture<ByteString> answerInBackground(Supplier<ByteString> task) {
+        return completedFuture(task)
+                .thenApplyAsync(Supplier::get, threads)
                 .exceptionallyCompose(problem -> CompletableFuture.failedFuture(
                         threads.isShutdown() ? Failure.UNKNOWN.because("the node is stopping") : problem));
     }

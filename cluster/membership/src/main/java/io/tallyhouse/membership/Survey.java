@@ -1,5 +1,6 @@
 package io.tallyhouse.membership;
 
+import com.google.common.collect.Streams;
 import com.google.common.collect.Lists;
 import io.tallyhouse.membership.ClusterReport.GroupStatus;
 import io.tallyhouse.membership.ClusterReport.NodeStatus;
@@ -19,7 +20,9 @@ import java.util.stream.IntStream;
 /** Gathers the cluster's status. */
 record Survey(Transport transport, Replicas replicas, Liveness liveness, Planner planner) {
     /** Asks every group's leader at once, and blocks until each has answered or timed out. */
-    ClusterReport of(Topology topology, Supplier<List<String>> stopped) {
+    ClusterReport of(Topology topology, Supplier<List<String>> stopped, Gossip gossip) {
+        List<CompletableFuture<Map<String, Double>>> figures =
+                topology.nodes().stream().map(node -> gossip.fetchFigures(node.id())).toList();
         List<CompletableFuture<GroupStatus>> asked = IntStream.rangeClosed(0, topology.openShards())
                 .mapToObj(group -> replicas.status(group).thenApply(status -> describe(topology, group, status)))
                 .toList();
@@ -28,7 +31,7 @@ record Survey(Transport transport, Replicas replicas, Liveness liveness, Planner
         return new ClusterReport(
                 topology.version(),
                 planner.isSettled(topology),
-                Lists.transform(topology.nodes(), node -> describe(topology, node)),
+                Streams.zip(topology.nodes().stream(), figures.stream(), (node, its) -> describe(topology, node, Futures.await(its))).toList(),
                 groups.getFirst(),
                 groups.subList(1, groups.size()),
                 (int) topology.placementGroups().stream()
@@ -37,7 +40,7 @@ record Survey(Transport transport, Replicas replicas, Liveness liveness, Planner
                 explanations);
     }
 
-    private NodeStatus describe(Topology topology, ClusterNode node) {
+    private NodeStatus describe(Topology topology, ClusterNode node, Map<String, Double> figures) {
         Heartbeat heartbeat = liveness.of(node.id());
         return new NodeStatus(
                 node,
@@ -49,7 +52,7 @@ record Survey(Transport transport, Replicas replicas, Liveness liveness, Planner
                         .filter(group -> group.has(node.id()))
                         .count(),
                 heartbeat.getWork(),
-                heartbeat.getFiguresMap());
+                figures);
     }
 
     private GroupStatus describe(Topology topology, int group, Optional<Replicas.Status> status) {
