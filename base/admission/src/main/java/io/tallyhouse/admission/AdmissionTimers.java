@@ -24,19 +24,16 @@ public final class AdmissionTimers implements AutoCloseable {
     private static final long TICK_MS = 20;
     private static final int MAX_UNREAD_REPORTS = 256;
 
-    /** One for each job, so that none waits for another. */
-    private static final int THREADS = 4;
-
     private final Admission admission;
     private final Semaphore unread = new Semaphore(MAX_UNREAD_REPORTS);
-    private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
-            THREADS,
-            Thread.ofPlatform().name("admission-", 1).daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+
+    // Ticks must not wait for reports. One pool with several threads would wake three of them for each tick.
+    private final ScheduledExecutorService ticks = newThread("admission-tick");
+    private final ScheduledExecutorService reports = newThread("admission-usage");
 
     public AdmissionTimers(Admission admission) {
         this.admission = admission;
-        repeat(TICK_MS, admission::tick);
+        repeat(ticks, TICK_MS, admission::tick);
     }
 
     /**
@@ -52,10 +49,10 @@ public final class AdmissionTimers implements AutoCloseable {
         admission.refusals().share(transport, peers);
         transport.onMessage(Service.USAGE, (node, report) -> {
             if (unread.tryAcquire()) {
-                timer.execute(() -> hear(node, report));
+                reports.execute(() -> hear(node, report));
             }
         });
-        repeat(Accounts.REPORT_PERIOD.toMillis(), () -> {
+        repeat(reports, Accounts.REPORT_PERIOD.toMillis(), () -> {
             UsageReport news = admission.accounts().settle(backlogs.get());
             if (news.getTenantsCount() > 0) {
                 ByteString report = news.toByteString();
@@ -66,7 +63,8 @@ public final class AdmissionTimers implements AutoCloseable {
 
     @Override
     public void close() {
-        timer.shutdownNow();
+        ticks.shutdownNow();
+        reports.shutdownNow();
     }
 
     private void hear(String node, ByteString report) {
@@ -79,7 +77,12 @@ public final class AdmissionTimers implements AutoCloseable {
         }
     }
 
-    private void repeat(long intervalMs, Runnable job) {
+    private static ScheduledExecutorService newThread(String name) {
+        return new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name(name).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    private static void repeat(ScheduledExecutorService timer, long intervalMs, Runnable job) {
         Runnable guarded = () -> {
             try {
                 job.run();

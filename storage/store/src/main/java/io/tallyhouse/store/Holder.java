@@ -224,8 +224,10 @@ final class Holder {
     }
 
     private void keepStanding(PartnerPoller poller) {
-        jobs.repeat("poll", PartnerPoller.PAUSE, poller::callAll);
-        jobs.repeat("stoppages", PartnerPoller.PAUSE, reporter::refresh);
+        jobs.repeat("poll", PartnerPoller.PAUSE, () -> {
+            poller.callAll();
+            reporter.refresh();
+        });
         jobs.repeat("recovery", RECOVERY_PAUSE, recovery::catchUp);
         onceCaughtUp("identity", PartnerPoller.PAUSE, identity::checkCurrentPartners);
         onceCaughtUp("words", PartnerPoller.PAUSE, recovery::learnOfWords);

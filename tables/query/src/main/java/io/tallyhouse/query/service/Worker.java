@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class Worker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final Duration TICK = Duration.ofMillis(50);
+    private static final Duration IDLE_TICK = Duration.ofSeconds(1);
     /** It carries progress one way and cancellations the other. */
     private static final Duration BEAT = Duration.ofMillis(300);
     /** A rerun may cost hours, so queries wait this long for a bad disk before their leases are left to end. */
@@ -198,13 +199,18 @@ final class Worker implements AutoCloseable {
     private void serve() {
         try {
             while (true) {
-                var _ = wakeUps.tryAcquire(TICK.toNanos(), TimeUnit.NANOSECONDS);
+                var _ = wakeUps.tryAcquire((isIdle() ? IDLE_TICK : TICK).toNanos(), TimeUnit.NANOSECONDS);
                 wakeUps.drainPermits();
                 Workshop.attempt("schedule queries", this::step);
             }
         } catch (InterruptedException _) {
             LOG.debug("the worker for queries has stopped");
         }
+    }
+
+    private boolean isIdle() {
+        return offered.isEmpty()
+                && lines.values().stream().allMatch(line -> line.runs.isEmpty() && line.handedOnUntilNanos.isEmpty());
     }
 
     private void step() {
@@ -312,6 +318,7 @@ final class Worker implements AutoCloseable {
             if (!isFilled) {
                 claim.ifPresent(WorkerSlots.Slot::close);
             }
+            wakeUps.release();
         }
     }
 
