@@ -1,6 +1,5 @@
 package io.tallyhouse.http;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.ServerBootstrap;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** HTTP/1.1 for all of a node's ports, on a few event loops that they share. */

@@ -1,9 +1,9 @@
 package io.tallyhouse.http;
 
-import java.util.function.BooleanSupplier;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**

@@ -1,7 +1,5 @@
 package io.tallyhouse.membership;
 
-import java.util.Map;
-import io.tallyhouse.membership.wire.NodeFigures;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +9,7 @@ import io.tallyhouse.membership.root.Topology;
 import io.tallyhouse.membership.wire.ClusterCall;
 import io.tallyhouse.membership.wire.Echo;
 import io.tallyhouse.membership.wire.Heartbeat;
+import io.tallyhouse.membership.wire.NodeFigures;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.Stoppage;
@@ -18,6 +17,7 @@ import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
@@ -53,7 +53,10 @@ public final class Gossip {
                     completedFuture(StoredMaps.toStored(keeper.topology()).toByteString());
                 case FETCH_STOPPAGES -> completedFuture(Stoppages.encode(stoppages.get()));
                 case FETCH_FIGURES ->
-                    answerInBackground(() -> NodeFigures.newBuilder().putAllFigures(figures.get()).build().toByteString());
+                    answerInBackground(() -> NodeFigures.newBuilder()
+                            .putAllFigures(figures.get())
+                            .build()
+                            .toByteString());
                 case VOUCH -> inBackground(vouch);
                 case KIND_NOT_SET -> throw Failure.UNSUPPORTED.because("this release does not know the cluster call");
             };
@@ -91,7 +94,8 @@ public final class Gossip {
     /** Empty if the node does not answer. */
     CompletableFuture<Map<String, Double>> fetchFigures(String node) {
         return ask(node, ClusterCall.newBuilder().setFetchFigures(true))
-                .thenApply(answer -> StoredMaps.parse(NodeFigures.parser(), answer).getFiguresMap());
+                .thenApply(
+                        answer -> StoredMaps.parse(NodeFigures.parser(), answer).getFiguresMap());
     }
 
     void vouch(String node) {

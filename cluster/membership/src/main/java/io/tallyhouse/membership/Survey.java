@@ -1,7 +1,6 @@
 package io.tallyhouse.membership;
 
 import com.google.common.collect.Streams;
-import com.google.common.collect.Lists;
 import io.tallyhouse.membership.ClusterReport.GroupStatus;
 import io.tallyhouse.membership.ClusterReport.NodeStatus;
 import io.tallyhouse.membership.placement.Planner;
@@ -21,8 +20,9 @@ import java.util.stream.IntStream;
 record Survey(Transport transport, Replicas replicas, Liveness liveness, Planner planner) {
     /** Asks every group's leader at once, and blocks until each has answered or timed out. */
     ClusterReport of(Topology topology, Supplier<List<String>> stopped, Gossip gossip) {
-        List<CompletableFuture<Map<String, Double>>> figures =
-                topology.nodes().stream().map(node -> gossip.fetchFigures(node.id())).toList();
+        List<CompletableFuture<Map<String, Double>>> figures = topology.nodes().stream()
+                .map(node -> gossip.fetchFigures(node.id()))
+                .toList();
         List<CompletableFuture<GroupStatus>> asked = IntStream.rangeClosed(0, topology.openShards())
                 .mapToObj(group -> replicas.status(group).thenApply(status -> describe(topology, group, status)))
                 .toList();
@@ -31,7 +31,11 @@ record Survey(Transport transport, Replicas replicas, Liveness liveness, Planner
         return new ClusterReport(
                 topology.version(),
                 planner.isSettled(topology),
-                Streams.zip(topology.nodes().stream(), figures.stream(), (node, its) -> describe(topology, node, Futures.await(its))).toList(),
+                Streams.zip(
+                                topology.nodes().stream(),
+                                figures.stream(),
+                                (node, its) -> describe(topology, node, Futures.await(its)))
+                        .toList(),
                 groups.getFirst(),
                 groups.subList(1, groups.size()),
                 (int) topology.placementGroups().stream()

@@ -1,7 +1,6 @@
 package io.tallyhouse.client.http;
 
 import io.tallyhouse.model.Avoidance;
-import java.util.Objects;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
 import java.net.URI;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;

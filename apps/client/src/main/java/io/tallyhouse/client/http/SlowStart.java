@@ -1,6 +1,7 @@
 package io.tallyhouse.client.http;
 
 import java.time.Duration;
+
 /**
  * Bounds the calls that are open at a node which has just come back. Its first answers take hundreds of milliseconds while
  * it loads its code, so it begins with one call at a time and earns more by answering.

@@ -1,7 +1,5 @@
 package io.tallyhouse.client.http;
 
-import io.tallyhouse.model.Avoidance;
-import java.util.concurrent.CompletableFuture;
 import static io.tallyhouse.client.http.ScriptedNode.HANG;
 import static io.tallyhouse.client.http.ScriptedNode.HANG_UP;
 import static io.tallyhouse.client.http.ScriptedNode.OK;
@@ -14,6 +12,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpHandler;
+import io.tallyhouse.model.Avoidance;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
@@ -74,7 +74,10 @@ class RestTest {
     @Test
     void aNodeThatAsksToBeAvoidedIsPassedOverEvenForTheTablesThatItLed() throws IOException {
         ScriptedNode slow = node(
-                exchange -> withHeader(Rest.LEADER_HEADER, "http://" + exchange.getRequestHeaders().getFirst("Host"), OK)
+                exchange -> withHeader(
+                                Rest.LEADER_HEADER,
+                                "http://" + exchange.getRequestHeaders().getFirst("Host"),
+                                OK)
                         .handle(exchange),
                 withHeader(Avoidance.HEADER, true, OK),
                 OK);
@@ -100,7 +103,9 @@ class RestTest {
 
         assertThat(post(rest(stopping, node(OK)), Resend.NEVER)).isEqualTo(7);
         assertFails(rest(stopping), Resend.NEVER, Failure.UNAVAILABLE);
-        assertThat(stopping.requests).as("with no other node, the wait is obeyed").hasSize(2);
+        assertThat(stopping.requests)
+                .as("with no other node, the wait is obeyed")
+                .hasSize(2);
     }
 
     @Test

@@ -1,11 +1,11 @@
 package io.tallyhouse.store.agreement;
 
-import com.google.common.collect.ImmutableMultiset;
-import com.google.common.collect.Multiset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.membership.Assignment;
 import io.tallyhouse.membership.Cluster;
@@ -49,7 +49,8 @@ public final class Placement {
             throw new IllegalArgumentException("the cluster has no store node");
         }
         version = groups.stream().mapToLong(Holders::epoch).max().orElseThrow();
-        Multiset<String> held = groups.stream().flatMap(group -> group.all().stream()).collect(ImmutableMultiset.toImmutableMultiset());
+        Multiset<String> held =
+                groups.stream().flatMap(group -> group.all().stream()).collect(ImmutableMultiset.toImmutableMultiset());
         largestShare = nodes.stream().mapToDouble(held::count).max().orElseThrow() / groups.size();
     }
 

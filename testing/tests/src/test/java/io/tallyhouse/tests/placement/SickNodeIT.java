@@ -1,7 +1,5 @@
 package io.tallyhouse.tests.placement;
 
-import java.net.URI;
-import io.tallyhouse.model.Avoidance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -16,8 +14,10 @@ import io.tallyhouse.harness.Load;
 import io.tallyhouse.harness.RawHttp;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
+import io.tallyhouse.model.Avoidance;
 import io.tallyhouse.tests.client.CommandRun;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
@@ -132,7 +132,9 @@ class SickNodeIT {
     private static void assertRelieved() throws Exception {
         assertThat(get(sick, "/health").body()).contains(NodeRoutes.ONLY_SLOW);
         for (URI port : List.of(sick.url(), sick.s3Url())) {
-            assertThat(RawHttp.send("GET", port.resolve("/health"), CLUSTER.adminToken(), "").headers().firstValue(Avoidance.HEADER))
+            assertThat(RawHttp.send("GET", port.resolve("/health"), CLUSTER.adminToken(), "")
+                            .headers()
+                            .firstValue(Avoidance.HEADER))
                     .isPresent();
         }
         ClusterStatus status = CLUSTER.admin().cluster();
