@@ -59,3 +59,26 @@ three times each. The new code also had that day's scheduler. The figures are ea
 
 Every acknowledged commit was there once. **The target of twice the quiet p99 within 5 s is narrowly missed:** recovery took 6 to 7 s, and the p99 was then up to four times the quiet one for a few seconds before it
 settled at one to three times. We did not time the writes to the other nodes apart, nor a node with late syncs.
+
+## Why relief took so long
+
+The verdict came after about 2.5 s, so we first suspected the handovers. Timing the Java client with `bench incident SLOW_CPU` showed otherwise: the slow node led nothing, yet the p99 stayed
+high for the whole 15 s. The client remembers a leader for each table, and each table had to visit the slow node once more to learn the new one. A table that is written
+every 20 s pays that up to 20 s late, so with uneven traffic the tail never quite ends.
+
+| option | verdict |
+|---|---|
+| Remember leaders by shard in the client | It would have to know how tables map to shards, and calls without a known leader would still go to every node in turn. Not built. |
+| Have the client time each node | Every client would repeat the cluster's judgement with less to go on, and under overload would turn away from leaders and add forwarding. Not built. |
+| **The node says so in every reply** | One reply turns all of a client's tables away, through the list of suspects that it already had. |
+
+The header is `Tallyhouse-Avoid`. The node also judges itself on the probes of the same round now, and resigns in that round, which by the code saves up to a second. We did not time that by itself.
+
+Three nodes and the client shared four cores of a busy machine, with only the first compiler, at 60 whole writes a second to 180 tables. These are single runs, and give the p99 of all writes.
+
+| | quiet | first 5 s | next 10 s | each second from the fault, in ms |
+|---|---|---|---|---|
+| before | 34 ms | 307 ms | 235 ms | 525, 307, 324, 409, 218, 327, 267, 266, 289, 20, 212, 235 |
+| after | 43 ms | 610 ms | 39 ms | 884, 513, 303, 60, 32, 54, 35, 26, 36, 24, 22, 24 |
+
+A client that ignores the header, such as a stock engine or the generator of the earlier runs, gains only the quicker verdict.
