@@ -29,3 +29,30 @@ and looks from zero every five minutes in case it is wrong.
 
 **That explains a fifth of the figure at most.** Our guess for the rest is RocksDB's paced compactions, which [go on long after seeding](growing-rows.md#rewriting-slowly).
 A twentieth of full size leaves each shard too few flushes to start one, so this run could not show it.
+
+## An idle node's timers
+
+The target is 5% of a core, and **it is missed**. We read each thread's scheduler counts for 10 s on one of three empty nodes, about two minutes after the start.
+A run is counted each time a thread gets a core, so a crowded machine inflates both columns.
+
+| threads | before, at a load average of 30 | after, at 130 |
+|---|---|---|
+| Raft | 2.2%, 109 runs a second | 2.9%, 142 |
+| virtual threads | 2.0%, 217 | 1.7%, 193 |
+| compilers | 1.8%, 19 | 2.1%, 32 |
+| transport | 1.6%, 110 | 2.0%, 127 |
+| admission | 1.0%, 154 | 0.6%, 50 for its tick thread |
+| the collector's director | 0.4%, 99 | 0.6%, 98 |
+| all | 11.6%, 969 | 13.5%, 935 |
+
+Four things changed in between. Admission's tick got a thread of its own, since a scheduled pool of four woke three threads for each tick. An idle SQL worker sleeps for a second instead of 50 ms.
+Two of the store's jobs share a thread. And the operator's figures are fetched for a status, where each node used to compute them twice a second and send them to every other.
+
+**The total shows no gain.** The machine was far busier the second time, and the threads that we did not touch cost a third more, so only admission's saving is plain. What is left is mostly
+25 groups' heartbeats and the store's roll call, each ten times a second. Reaching 5% probably needs idle groups to fall silent behind one heartbeat for each pair of nodes, which changes how failures are detected. We did not try that.
+
+## A listing among many nodes
+
+Keys are placed by hash, so a listing must hear a majority of every group, and it still asks every node. But it asked each for a whole page, and so merged a page for every node.
+It now asks for the fullest node's share of a page, plus four standard deviations. Among 12 nodes a page of 200 keys asks each for 79 rows instead of 200, still in one round (`WideListingTest`).
+Among three nodes nothing changes.
