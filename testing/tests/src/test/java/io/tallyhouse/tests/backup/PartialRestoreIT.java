@@ -102,7 +102,7 @@ class PartialRestoreIT {
         Clicks.create(tenant, "dropped");
         tenant.dropTable(name("dropped"));
         tenant.createNamespace(Namespace.of("app", "inner"));
-        sql(tenant, "CREATE VIEW total AS SELECT count(*) AS n FROM clicks");
+        sql(tenant, "CREATE VIEW total AS SELECT count(*) AS n FROM \"%s\".app.clicks".formatted(tenant.name()));
         tenant.access().create("reports", TenantRole.READ);
         CLUSTER.admin().changeLimits(tenant.name(), Map.of("tables", 2L));
         Admin.Retention retention = CLUSTER.admin().setRetention(tenant.name(), new Admin.Retention(null, null, 5L));

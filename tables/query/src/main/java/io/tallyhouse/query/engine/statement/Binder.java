@@ -64,6 +64,10 @@ final class Binder {
 
     /** @param home where a name with no namespace is looked for */
     String bind(String query, Namespace home) {
+        return bind(query, home, names);
+    }
+
+    private String bind(String query, Namespace home, NamespaceResolver resolver) {
         SqlTokens tokens = withoutShortForms(NestedWith.separated(
                 SystemNames.resolved(SqlTokens.of(SqlTokens.of(query).text()))));
         JsonNode tree = tree(tokens);
@@ -88,7 +92,7 @@ final class Binder {
             throw Failure.TOO_LARGE.because(
                     "a statement can read at most %d tables and views".formatted(MAX_RELATIONS));
         }
-        List<Found> found = ParallelSteps.map(distinct, LOOK_UPS_AT_ONCE, reference -> find(reference, home));
+        List<Found> found = ParallelSteps.map(distinct, LOOK_UPS_AT_ONCE, reference -> find(reference, home, resolver));
         Map<List<?>, String> viewsByMeaning = new HashMap<>();
         for (int index = 0; index < distinct.size(); index++) {
             viewsByMeaning.put(meaning.apply(distinct.get(index)), declare(found.get(index), distinct.get(index)));
@@ -135,8 +139,8 @@ final class Binder {
         return tree;
     }
 
-    private Found find(Reference reference, Namespace home) {
-        List<TableIdentifier> spellings = reference.name().spellings(home, names::spelled);
+    private Found find(Reference reference, Namespace home, NamespaceResolver resolver) {
+        List<TableIdentifier> spellings = reference.name().spellings(home, resolver::spelled);
         return sources.find(spellings, reference.unit() + reference.moment(), () -> snapshot(reference))
                 .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("there is no table or view " + spellings.getLast()));
     }
@@ -198,7 +202,10 @@ final class Binder {
 
     private void declareView(String view, TableIdentifier name, ViewText text) {
         viewsBeingRead.push(name);
-        String query = bind(text.getSql(), Namespace.of(text.getNamespaceList().toArray(String[]::new)));
+        String query = bind(
+                text.getSql(),
+                Namespace.of(text.getNamespaceList().toArray(String[]::new)),
+                names.whenCalled(text.getTenant()));
         viewsBeingRead.pop();
         sandbox.post("CREATE VIEW %s AS FROM (%s)".formatted(view, query));
     }

@@ -13,11 +13,22 @@ import org.apache.iceberg.catalog.Namespace;
 /** Tells which namespace a name means. A dot inside a quoted name parts two levels, unless a level has it in its name. */
 final class NamespaceResolver {
     private final Tenant tenant;
+    private final String tenantName;
     private final Map<List<String>, Namespace> meanings = new ConcurrentHashMap<>();
     private final Map<Namespace, Boolean> existing = new ConcurrentHashMap<>();
 
     NamespaceResolver(Tenant tenant) {
+        this(tenant, tenant.name());
+    }
+
+    private NamespaceResolver(Tenant tenant, String tenantName) {
         this.tenant = tenant;
+        this.tenantName = tenantName;
+    }
+
+    /** For a text that was written while the tenant had this name. Empty means its present one. */
+    NamespaceResolver whenCalled(String name) {
+        return name.isEmpty() || name.equals(tenantName) ? this : new NamespaceResolver(tenant, name);
     }
 
     /** As written if that exists, and otherwise in lower case. The answer holds for the whole attempt. */
@@ -36,7 +47,7 @@ final class NamespaceResolver {
 
     /** Tools begin a name with its database, which is the tenant. A namespace of the tenant's name keeps what is in it. */
     private Namespace withoutTenant(Namespace full) {
-        if (full.length() < 2 || !full.level(0).equalsIgnoreCase(tenant.name())) {
+        if (full.length() < 2 || !full.level(0).equalsIgnoreCase(tenantName)) {
             return full;
         }
         Namespace rest = Namespace.of(Arrays.copyOfRange(full.levels(), 1, full.length()));

@@ -33,6 +33,9 @@ final class ViewStatements {
     /** Another engine's text may parse and yet mean something else: to Spark, "a" is a string. */
     private static final List<String> READABLE_DIALECTS = List.of(DIALECT, "ansi", "sql");
 
+    /** The key in a version's summary. The text may name its tenant, and a restore can give that another name. */
+    private static final String TENANT = "tallyhouse.tenant";
+
     private ViewStatements() {}
 
     static RoutePath route(Tenant tenant, TableIdentifier name) {
@@ -53,6 +56,7 @@ final class ViewStatements {
                 .sql();
         return ViewText.newBuilder()
                 .setSql(sql)
+                .setTenant(version.summary().getOrDefault(TENANT, ""))
                 .addAllNamespace(
                         List.of((version.defaultNamespace().isEmpty() ? name.namespace() : version.defaultNamespace())
                                 .levels()))
@@ -77,6 +81,7 @@ final class ViewStatements {
                 .schemaId(schema.schemaId())
                 .timestampMillis(session.statement().id().getMostSignificantBits() >>> Short.SIZE)
                 .defaultNamespace(session.home())
+                .putSummary(TENANT, session.tenant().name())
                 .addRepresentations(ImmutableSQLViewRepresentation.builder()
                         .dialect(DIALECT)
                         .sql(sql)
