@@ -50,6 +50,12 @@ public final class Bounds {
         return micros >= 0 && micros < TimeUnit.DAYS.toMicros(1);
     }
 
+    /** ClickHouse writes an int's bound in eight bytes. This gives it in four, and any other bound as it is. */
+    static ByteString narrowed(Type type, ByteString bound) {
+        boolean isWideInt = type.typeId() == Type.TypeID.INTEGER && bound.size() == Long.BYTES;
+        return isWideInt && integer(bound) == (int) integer(bound) ? bound.substring(0, Integer.BYTES) : bound;
+    }
+
     /** The same bound in eight bytes, if it was written before its int or float column was widened. */
     public static ByteString widened(Type type, ByteString bound) {
         if (bound.size() != Integer.BYTES) {

@@ -119,7 +119,7 @@ public final class FileMetrics {
         if (buffer == null || buffer.remaining() > MAX_BOUND_BYTES) {
             return null;
         }
-        ByteString bound = ByteString.copyFrom(buffer.duplicate());
+        ByteString bound = Bounds.narrowed(type, ByteString.copyFrom(buffer.duplicate()));
         if (!Bounds.fits(type, bound)) {
             throw Failure.INVALID.because("a bound for column %d is not a value of type %s".formatted(fieldId, type));
         }
