@@ -2063,6 +2063,7 @@ components:
       properties:
         credential: {type: string, description: 'Its name: up to 63 letters, digits, dots, dashes and underscores'}
         role: {enum: [read, write, admin]}
+        grants: {type: array, minItems: 1, items: {type: string}, description: 'Narrows the role, as in `read:marts`, `append:app.events` or `write:staging`'}
     Rotation:
       type: object
       additionalProperties: false
@@ -2074,6 +2075,7 @@ components:
       properties:
         credential: {type: string}
         role: {enum: [read, write, admin]}
+        grants: {type: array, items: {type: string}, description: Absent if the role covers the whole tenant}
         client-id: {type: string}
         secret-made-at-ms: {type: integer}
         previous-secret-ends-at-ms: {type: integer}

@@ -1,5 +1,6 @@
 """A tenant and its tables, reached through the HTTP routes alone."""
 
+import copy
 import io
 import uuid
 from typing import Any
@@ -61,13 +62,23 @@ class Tenant:
         self.name = f"tenant-{uuid.uuid4().hex[:8]}"
         self.url = cluster.nodes[0].url
         created = _call("POST", f"{self.url}/admin/v1/tenants", cluster.admin_token, json={"name": self.name})
-        self.client_id, self.client_secret = created["client-id"], created["client-secret"]
-        form = {"grant_type": "client_credentials", "client_id": self.client_id, "client_secret": self.client_secret}
-        self.token = _call("POST", f"{self.url}/v1/oauth/tokens", None, data=form)["access_token"]
+        self._sign_in(created)
         self.call("POST", "namespaces", json={"namespace": [NAMESPACE]})
 
     def call(self, method: str, route: str, **options: Any) -> Any:
         return _call(method, f"{self.url}/v1/{self.name}/{route}", self.token, **options)
+
+    def narrowed(self, *grants: str) -> "Tenant":
+        """The same tenant, through a new credential of the role write with these grants."""
+        request = {"credential": uuid.uuid4().hex, "role": "write", "grants": grants}
+        other = copy.copy(self)
+        other._sign_in(self.call("POST", "credentials", json=request))
+        return other
+
+    def _sign_in(self, created: dict[str, str]) -> None:
+        self.client_id, self.client_secret = created["client-id"], created["client-secret"]
+        form = {"grant_type": "client_credentials", "client_id": self.client_id, "client_secret": self.client_secret}
+        self.token = _call("POST", f"{self.url}/v1/oauth/tokens", None, data=form)["access_token"]
 
     def create_table(self) -> "NativeTable":
         name = f"events_{uuid.uuid4().hex[:8]}"

@@ -24,6 +24,7 @@ FIRST_DAY = dt.datetime.now(dt.UTC).replace(hour=0, minute=0, second=0, microsec
 class Project:
     def __init__(self, tenant: Tenant, directory: Path) -> None:
         self.tenant = tenant
+        self.credential = tenant.narrowed("read:app", "write:marts")
         self.directory = directory
         shutil.copytree(ADAPTER / "example", directory)
         self.sql("CREATE SCHEMA app")
@@ -34,8 +35,8 @@ class Project:
             "PYTHONPATH": str(ADAPTER),
             "TALLYHOUSE_URLS": ",".join(node.url for node in reversed(self.tenant.cluster.nodes)),
             "TALLYHOUSE_TENANT": self.tenant.name,
-            "TALLYHOUSE_CLIENT_ID": self.tenant.client_id,
-            "DBT_ENV_SECRET_TALLYHOUSE": self.tenant.client_secret,
+            "TALLYHOUSE_CLIENT_ID": self.credential.client_id,
+            "DBT_ENV_SECRET_TALLYHOUSE": self.credential.client_secret,
             "DO_NOT_TRACK": "1",
         }
         command = [LAUNCHER.parent / ".tools/dbt/bin/dbt", *arguments, "--vars", f"first_day: '{FIRST_DAY.date()}'"]

@@ -12,11 +12,15 @@ import psycopg
 import pytest
 import sqlalchemy as sa
 
-from tenants import NAMESPACE, Tenant
+from tenants import NAMESPACE, NativeTable, Tenant, ids_in, parquet, rows
 
 
 @pytest.fixture
 def url(tenant: Tenant) -> str:
+    return url_of(tenant)
+
+
+def url_of(tenant: Tenant) -> str:
     address = sa.make_url(tenant.cluster.nodes[1].postgres_url).set(
         username=tenant.client_id,
         password=tenant.client_secret,
@@ -117,6 +121,44 @@ def test_pandas_writes_and_reads_a_table_that_sqlalchemy_reflects(url: str) -> N
     query = sa.text("SELECT id FROM people WHERE name = :name")
     assert pd.read_sql(query, engine, params={"name": "it's"})["id"].tolist() == [1]
     engine.dispose()
+
+
+def test_grants_hold_in_sql_in_iceberg_and_in_storage(url: str, tenant: Tenant, table: NativeTable) -> None:
+    psql(url, "CREATE SCHEMA marts; CREATE SCHEMA payroll; CREATE TABLE secret AS SELECT 1 AS id")
+    psql(url, "CREATE VIEW marts.leak AS FROM secret")
+    collector = tenant.narrowed(f"append:{table.identifier}")
+    collector.call("POST", f"namespaces/{NAMESPACE}/tables/{table.name}/events", json=[{"id": 1}])
+    collector.call("POST", f"namespaces/{NAMESPACE}/tables/{table.name}/files", data=parquet(rows(2)))
+    modeller = tenant.narrowed(f"read:{table.identifier}", f"read:{NAMESPACE}.absent", "write:marts")
+
+    assert psql(url_of(modeller), f"CREATE TABLE marts.copy AS FROM {table.identifier.upper()}") == ["CREATE TABLE"]
+    assert psql(url_of(modeller), "BEGIN; DELETE FROM marts.copy WHERE id = 1; COMMIT")[1] == "DELETE 1"
+    listed = psql(url_of(modeller), "SELECT DISTINCT table_name FROM information_schema.columns ORDER BY 1")
+    assert listed == ["copy", table.name, "leak"]
+    assert psql(url_of(modeller), "SHOW SCHEMAS") == [NAMESPACE, "marts"]
+    for sender, statement, error in [
+        (modeller, "FROM secret", psycopg.errors.UndefinedTable),
+        (modeller, "FROM marts.leak", psycopg.errors.UndefinedTable),
+        (modeller, f"DELETE FROM {table.name}", psycopg.errors.InsufficientPrivilege),
+        (modeller, f"INSERT INTO {table.name} (id) VALUES (3)", psycopg.errors.InsufficientPrivilege),
+        (modeller, f"ALTER TABLE {table.name} RENAME TO marts.mine", psycopg.errors.InsufficientPrivilege),
+        (modeller, "ALTER TABLE marts.copy RENAME TO payroll.copy", psycopg.errors.InsufficientPrivilege),
+        (collector, f"FROM {table.name}", psycopg.errors.InsufficientPrivilege),
+        (collector, f"DROP TABLE {table.name}", psycopg.errors.InsufficientPrivilege),
+    ]:
+        with psycopg.connect(url_of(sender), autocommit=True) as connection, pytest.raises(error):
+            connection.execute(statement)
+
+    assert ids_in(modeller.pyiceberg().load_table(table.identifier)) == [1, 2]
+    modeller.pyiceberg().load_table("marts.copy").append(rows(4))
+    with pytest.raises(OSError, match="ACCESS_DENIED"):
+        NativeTable(modeller, table.name).upload(5)
+    staged = tenant.pyiceberg().create_table_transaction("payroll.staged", rows().schema).table_metadata
+    with pytest.raises(AssertionError, match="no table has this UUID"):
+        modeller.call("GET", f"tables/{staged.table_uuid}/credentials")
+    for grants in [[], ["read:"], ["drop:marts"], ["read:marts.*"]]:
+        with pytest.raises(AssertionError, match=": 400 "):
+            tenant.narrowed(*grants)
 
 
 def test_unread_rows_count_against_their_tenants_memory(url: str) -> None:

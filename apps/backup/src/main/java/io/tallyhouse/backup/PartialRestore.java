@@ -126,8 +126,10 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
                         Stream.of(first),
                         saved.access().getKeyring().getCredentialsList().stream()
                                 .filter(credential -> !credential.getName().equals(Client.FIRST))
-                                .map(credential ->
-                                        access.create(credential.getName(), TenantRole.named(credential.getRole()))))
+                                .map(credential -> access.create(
+                                        credential.getName(),
+                                        TenantRole.named(credential.getRole()),
+                                        credential.getGrantsList().toArray(String[]::new))))
                 .toList();
     }
 

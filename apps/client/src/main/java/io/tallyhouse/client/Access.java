@@ -1,5 +1,6 @@
 package io.tallyhouse.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.RestJson;
@@ -8,15 +9,23 @@ import io.tallyhouse.model.access.TenantRole;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One tenant's credentials and audit logs, as its admin or the operator manages them. */
 public final class Access {
-    /** @param previousSecretEndsAtMs null unless a rotation's overlap is running */
+    /**
+     * @param grants null if the role covers the whole tenant
+     * @param previousSecretEndsAtMs null unless a rotation's overlap is running
+     */
     public record Credential(
             String credential,
             String role,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<String> grants,
+
             String clientId,
             long secretMadeAtMs,
             @Nullable Long previousSecretEndsAtMs) {}
@@ -37,14 +46,13 @@ public final class Access {
                 .toList();
     }
 
-    public TenantCredentials create(String name, TenantRole role) {
-        return RestJson.as(
-                TenantCredentials.class,
-                rest.send(
-                        "POST",
-                        tenant.to("credentials"),
-                        Map.of("credential", name, "role", role.key()),
-                        Resend.WITH_KEY));
+    /** @param grants such as {@code read:marts}; with none, the role covers the whole tenant */
+    public TenantCredentials create(String name, TenantRole role, String... grants) {
+        Map<String, Object> body = new TreeMap<>(Map.of("credential", name, "role", role.key()));
+        if (grants.length > 0) {
+            body.put("grants", grants);
+        }
+        return RestJson.as(TenantCredentials.class, rest.send("POST", tenant.to("credentials"), body, Resend.WITH_KEY));
     }
 
     /** @param overlap how much longer the old secret works, with its tokens and storage credentials */

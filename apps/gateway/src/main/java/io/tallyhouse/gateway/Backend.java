@@ -4,9 +4,14 @@ import io.tallyhouse.admission.Admission;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.names.Names.Kind;
 import io.tallyhouse.catalog.tenants.AuditLog;
+import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.Grants;
+import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
@@ -65,6 +70,22 @@ public record Backend(Catalog catalog, Home home, StorageAccess storage, Instant
         return request.query("table-uuid")
                 .map(uuid -> new TableRef(
                         request.tenant().tableWithUuid(uuid).orElseThrow(() -> Kind.TABLE.missing(name)), name));
+    }
+
+    /**
+     * For a request that finds its table by id alone. The client's grants are checked against the table's name, or the one
+     * that it was staged for. Returns the client with the role that it has there.
+     */
+    public Client authorize(Client client, Privilege needed, TableId table) {
+        if (!client.grants().isNarrowed()) {
+            return client;
+        }
+        Head head = catalog.tables().head(TableRef.byId(table));
+        TableName name = head.hasName() ? head.getName() : head.getStagedName();
+        if (!client.grants().allows(needed, Grants.path(name))) {
+            throw Failure.NO_SUCH_TABLE.because("no table has this UUID");
+        }
+        return client.on(name);
     }
 
     /** Runs a change to the definition of the table or view that the path names, with an entry in the audit log. */

@@ -118,7 +118,7 @@ public final class HomeNames implements Names {
         DefinitionChange first = definition.apply(table);
         long deadlineMs = lifecycle.naming(table).logTimeMs() + Settler.STEP_DEADLINE.toMillis();
         try {
-            lifecycle.create(table, Optional.empty(), false, first, deadlineMs);
+            lifecycle.stage(table, intended, first, deadlineMs);
         } catch (RequestException refusal) {
             // Every copy of a keyed request gets the same id, and another may have come this far.
             if (key.isEmpty() || refusal.failure() != Failure.CONFLICT) {

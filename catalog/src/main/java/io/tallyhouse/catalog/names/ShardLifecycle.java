@@ -49,13 +49,22 @@ public record ShardLifecycle(ShardClient shards) implements TableLifecycle {
     @Override
     public void create(
             TableId table, Optional<TableName> name, boolean view, DefinitionChange definition, long deadlineMs) {
-        TableCommand.Create.Builder create = TableCommand.Create.newBuilder()
-                .setView(view)
+        TableCommand.Create.Builder create = creation(definition, deadlineMs).setView(view);
+        name.ifPresent(create::setName);
+        shards.execute(command(target(table)).setCreate(create));
+    }
+
+    @Override
+    public void stage(TableId table, TableName intended, DefinitionChange definition, long deadlineMs) {
+        shards.execute(command(target(table))
+                .setCreate(creation(definition, deadlineMs).setStagedName(intended)));
+    }
+
+    private static TableCommand.Create.Builder creation(DefinitionChange definition, long deadlineMs) {
+        return TableCommand.Create.newBuilder()
                 .setDefinition(definition)
                 .setOptions(TableProperties.options(definition))
                 .setDeadlineMs(deadlineMs);
-        name.ifPresent(create::setName);
-        shards.execute(command(target(table)).setCreate(create));
     }
 
     @Override

@@ -37,6 +37,9 @@ public interface TableLifecycle {
     /** Without a name the table is staged. Bad properties are {@code INVALID}. */
     void create(TableId table, Optional<TableName> name, boolean view, DefinitionChange definition, long deadlineMs);
 
+    /** Creates a table with no name, and notes the one that it is meant to get. */
+    void stage(TableId table, TableName intended, DefinitionChange definition, long deadlineMs);
+
     /** Also gives a staged table its first name. */
     void rename(TableId table, long nameVersion, TableName to, long deadlineMs);
 

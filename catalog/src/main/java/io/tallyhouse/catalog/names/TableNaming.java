@@ -34,6 +34,9 @@ public final class TableNaming {
             name(table, create.getName());
         } else {
             table.editHead().setState(TableState.STAGED);
+            if (create.hasStagedName()) {
+                table.editHead().setStagedName(create.getStagedName());
+            }
             long endMs = table.now.logTimeMs() + Math.max(table.policy.getHoldMs(), table.policy.getKeyLifetimeMs());
             TableTimers.set(table, endMs, TableTimers.Action.DROP_IF_UNNAMED, TableEdit.NO_VALUE);
         }
@@ -66,6 +69,7 @@ public final class TableNaming {
             table.editHead()
                     .setState(TableState.DROPPED)
                     .clearName()
+                    .clearStagedName()
                     .setNameVersion(table.head().getNameVersion() + 1);
             table.row.getTombstoneBuilder().setDroppedAtMs(table.now.logTimeMs());
             Chores.planCompaction(table);
@@ -77,6 +81,7 @@ public final class TableNaming {
         table.editHead()
                 .setState(TableState.LIVE)
                 .setName(name)
+                .clearStagedName()
                 .setNameVersion(table.head().getNameVersion() + 1);
         Chores.planCompaction(table);
     }

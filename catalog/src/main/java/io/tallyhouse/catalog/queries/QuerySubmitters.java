@@ -4,6 +4,7 @@ import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.Submitter;
 import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.TenantRole;
 
 /** The stored form of the client that a query acts for. It holds no secret. */
@@ -16,6 +17,7 @@ public final class QuerySubmitters {
                 .setHomeShard(client.tenant().homeShard())
                 .setCredential(client.credential())
                 .setRole(client.role().key())
+                .addAllGrants(client.grants().texts())
                 .setSecretSerial(client.secretSerial())
                 .build();
     }
@@ -26,6 +28,7 @@ public final class QuerySubmitters {
                 new TenantAccount(query.getId().getTenant(), submitter.getTenantName(), submitter.getHomeShard()),
                 submitter.getCredential(),
                 TenantRole.named(submitter.getRole()),
+                Grants.parse(submitter.getGrantsList()),
                 submitter.getSecretSerial());
     }
 }

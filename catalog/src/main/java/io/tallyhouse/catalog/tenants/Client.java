@@ -3,8 +3,11 @@ package io.tallyhouse.catalog.tenants;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.catalog.names.NameRules;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.Grants;
+import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.access.SecretId;
 import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.model.catalog.TableName;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -15,7 +18,7 @@ import java.util.regex.Pattern;
  *
  * @param secretSerial which secret; its end ends all that it allowed
  */
-public record Client(TenantAccount tenant, String credential, TenantRole role, long secretSerial) {
+public record Client(TenantAccount tenant, String credential, TenantRole role, Grants grants, long secretSerial) {
     /** The credential that a tenant starts with, and whose secret the operator can always set. */
     public static final String FIRST = "default";
 
@@ -37,10 +40,17 @@ public record Client(TenantAccount tenant, String credential, TenantRole role, l
         return new SecretId(tenant.homeShard(), tenant.id(), secretSerial);
     }
 
+    /** The same client, with the role that its grants leave it on this table. */
+    public Client on(TableName table) {
+        return grants.allows(Privilege.WRITE, Grants.path(table))
+                ? this
+                : new Client(tenant, credential, TenantRole.READ, grants, secretSerial);
+    }
+
     public void require(TenantRole needed) {
         if (!role.includes(needed)) {
-            throw Failure.FORBIDDEN.because("this needs the role %s, and the credential '%s' has the role %s"
-                    .formatted(needed.key(), credential, role.key()));
+            throw Failure.FORBIDDEN.because("this needs the role %s, and the credential '%s' has the role %s%s"
+                    .formatted(needed.key(), credential, role.key(), grants.isNarrowed() ? " here" : ""));
         }
     }
 

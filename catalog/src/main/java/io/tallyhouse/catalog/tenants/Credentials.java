@@ -12,6 +12,7 @@ import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.names.NameRules;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
 import java.time.Duration;
@@ -28,7 +29,8 @@ public final class Credentials {
     private static final int SEED_BYTES = 32;
 
     /** @param previousEndsAtMs when the secret from before the last rotation ends, unless it has */
-    public record Credential(String name, TenantRole role, long secretMadeAtMs, OptionalLong previousEndsAtMs) {}
+    public record Credential(
+            String name, TenantRole role, Grants grants, long secretMadeAtMs, OptionalLong previousEndsAtMs) {}
 
     /** The one time that a secret is shown. */
     public record Issued(Credential credential, String secret) {
@@ -58,9 +60,11 @@ public final class Credentials {
             TenantAccount tenant,
             String name,
             TenantRole role,
+            Grants grants,
             Function<byte[], String> secrets,
             Optional<RequestKey> key) {
-        CredentialChange.Builder change = named(name).setRole(role.key());
+        grants.requireWithin(role);
+        CredentialChange.Builder change = named(name).setRole(role.key()).addAllGrants(grants.texts());
         return issue(
                 tenant,
                 command(tenant, key, "create", change).setCreateCredential(withSecret(change, secrets)),
@@ -123,6 +127,7 @@ public final class Credentials {
         return new Credential(
                 row.getName(),
                 TenantRole.named(row.getRole()),
+                Grants.parse(row.getGrantsList()),
                 row.getSecret().getMadeAtMs(),
                 row.hasPrevious() ? OptionalLong.of(row.getPrevious().getEndsAtMs()) : OptionalLong.empty());
     }

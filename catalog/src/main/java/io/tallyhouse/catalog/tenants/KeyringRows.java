@@ -20,6 +20,7 @@ import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -66,12 +67,15 @@ public final class KeyringRows {
         CredentialRow made = CredentialRow.newBuilder()
                 .setName(change.getName())
                 .setRole(change.getRole())
+                .addAllGrants(change.getGrantsList())
                 .setSecret(newSecret(command, keyring, change.getSecretSha256(), position))
                 .build();
+        String grants =
+                change.getGrantsList().stream().map(grant -> ", " + grant).collect(Collectors.joining());
         save(
                 command,
                 keyring.addCredentials(made),
-                AuditRows.admin("create-credential", change.getName()).setDetail("role " + change.getRole()),
+                AuditRows.admin("create-credential", change.getName()).setDetail("role " + change.getRole() + grants),
                 position,
                 rows);
         return issued(made, change);

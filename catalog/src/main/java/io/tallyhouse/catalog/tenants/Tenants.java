@@ -21,6 +21,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.Retention;
@@ -250,8 +251,12 @@ public final class Tenants {
                 .flatMap(credential -> KeyringRows.secrets(credential)
                         .filter(secret ->
                                 MessageDigest.isEqual(secret.getSha256().toByteArray(), sha256.toByteArray()))
-                        .map(secret ->
-                                new Client(tenant, name, TenantRole.named(credential.getRole()), secret.getSerial())))
+                        .map(secret -> new Client(
+                                tenant,
+                                name,
+                                TenantRole.named(credential.getRole()),
+                                Grants.parse(credential.getGrantsList()),
+                                secret.getSerial())))
                 .findFirst();
     }
 

@@ -13,6 +13,7 @@ import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.Retention;
@@ -100,6 +101,7 @@ final class HostileNamesTest {
                         hostile,
                         text(),
                         Awkward.pick(List.of(TenantRole.values()), random),
+                        Grants.WHOLE_TENANT,
                         BaseEncoding.base16()::encode,
                         key()),
                 () -> credentials.rotate(

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,9 +33,16 @@ public final class CredentialCommand extends ClientCommand {
     void create(
             @Parameters(paramLabel = "NAME") String name,
             @Option(names = "--role", required = true, paramLabel = "ROLE", description = "read, write or admin.")
-                    String role)
+                    String role,
+            @Option(
+                            names = "--grant",
+                            paramLabel = "GRANT",
+                            description =
+                                    "Narrow it to this, such as read:marts or append:app.events. It can be repeated.")
+                    String @Nullable [] grants)
             throws IOException, InterruptedException {
-        options.run(access -> print(access.create(name, TenantRole.named(role))));
+        options.run(access ->
+                print(access.create(name, TenantRole.named(role), Objects.requireNonNullElse(grants, new String[0]))));
     }
 
     @Command(description = "List the credentials.")

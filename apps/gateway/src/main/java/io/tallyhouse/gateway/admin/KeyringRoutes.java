@@ -16,6 +16,8 @@ import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.gateway.routes.Fields;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.TenantRole;
 import java.time.Duration;
 import java.util.Set;
@@ -43,7 +45,12 @@ public record KeyringRoutes(Home home, ClientSecrets secrets, TenantPermits perm
     }
 
     private Response create(Request request, TenantAccount tenant) {
-        Fields body = new Fields(request.json()).allowing(Set.of("credential", "role"));
+        Fields body = new Fields(request.json()).allowing(Set.of("credential", "role", "grants"));
+        Grants grants = Grants.parse(body.texts("grants"));
+        // A program that works out a list, and finds nothing to grant, must not get everything.
+        if (body.has("grants") && !grants.isNarrowed()) {
+            throw Failure.INVALID.because("the field grants is empty; leave it out to cover the whole tenant");
+        }
         return issued(
                 tenant,
                 home.credentials()
@@ -51,6 +58,7 @@ public record KeyringRoutes(Home home, ClientSecrets secrets, TenantPermits perm
                                 tenant,
                                 body.text("credential"),
                                 TenantRole.named(body.text("role")),
+                                grants,
                                 this::secret,
                                 request.requestKey()));
     }
@@ -97,6 +105,9 @@ public record KeyringRoutes(Home home, ClientSecrets secrets, TenantPermits perm
                 .put("client-id", Client.id(tenant, credential.name()))
                 .put("secret-made-at-ms", credential.secretMadeAtMs());
         credential.previousEndsAtMs().ifPresent(endMs -> json.put("previous-secret-ends-at-ms", endMs));
+        if (credential.grants().isNarrowed()) {
+            json.set("grants", Json.tree(credential.grants().texts()));
+        }
         return json;
     }
 }

@@ -13,20 +13,23 @@ import com.nimbusds.jwt.SignedJWT;
 import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.Permits;
 import io.tallyhouse.model.access.TenantRole;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Date;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Access tokens: signed JWTs that any node can check without I/O. Each says where its tenant's home shard is. */
 public final class Tokens {
-    private static final int MAX_TOKEN_CHARS = 1024;
+    private static final int MAX_TOKEN_CHARS = 7 << 10;
     private static final long CACHE_BYTES = 32 << 20;
-    private static final int ENTRY_BYTES = 2 * MAX_TOKEN_CHARS;
+    private static final int ENTRY_BYTES_PER_CHAR = 8;
 
     private record Verified(SignedIn caller, long expiresAtMs) {}
 
@@ -35,7 +38,8 @@ public final class Tokens {
     private final Permits permits;
     private final InstantSource clock;
     private final Cache<String, Verified> verified = Caffeine.newBuilder()
-            .maximumSize(CACHE_BYTES / ENTRY_BYTES)
+            .maximumWeight(CACHE_BYTES)
+            .weigher((String token, Verified _) -> ENTRY_BYTES_PER_CHAR * token.length())
             .executor(Runnable::run)
             .build();
 
@@ -57,6 +61,7 @@ public final class Tokens {
                 .claim("home", client.tenant().homeShard())
                 .claim("credential", client.credential())
                 .claim("role", client.role().key())
+                .claim("grants", client.grants().isNarrowed() ? client.grants().texts() : null)
                 .claim("serial", client.secretSerial())
                 // A JWT counts whole seconds; rounding up keeps the lifetime that the reply promises.
                 .expirationTime(Date.from(clock.instant().plus(lifetime).plusSeconds(1)))
@@ -92,6 +97,7 @@ public final class Tokens {
                     tenant,
                     claims.getStringClaim("credential"),
                     TenantRole.named(claims.getStringClaim("role")),
+                    Grants.parse(Objects.requireNonNullElse(claims.getStringListClaim("grants"), List.of())),
                     claims.getLongClaim("serial"));
             return new Verified(
                     new SignedIn(client, permits.of(client.secretId())),

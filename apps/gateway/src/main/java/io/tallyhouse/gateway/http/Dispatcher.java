@@ -16,6 +16,7 @@ import io.tallyhouse.http.ServerExchange;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.SharedBudget;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Admits a request by its head, before any of its body is kept. */
@@ -80,6 +81,11 @@ public final class Dispatcher {
                         "this token reaches only /v1/" + client.tenant().name());
             }
             client.require(route.role());
+            if (client.grants().isNarrowed()) {
+                Request bodiless =
+                        new Request(client, match.parameters(), Map.of(), head.headers(), new byte[0], () -> false);
+                caller = new SignedIn(GrantRules.admit(route, bodiless), caller.permit());
+            }
         }
         long limit = route.audience() == Audience.ANYONE ? MAX_ANONYMOUS_BODY_BYTES : maxBodyBytes;
         return new HttpExchange(wire, route, match.parameters(), caller, limit, budget);

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Preconditions;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.Grants;
+import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.catalog.SchemaLimits;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.Locale;
@@ -28,11 +30,14 @@ final class Bodies {
         return body;
     }
 
+    /** The name to create, which the caller's grants must cover. */
     static TableName newName(Request request, ObjectNode body) {
-        return TableName.newBuilder()
+        TableName name = TableName.newBuilder()
                 .addAllNamespace(request.namespace())
                 .setName(Request.validated("request", () -> JsonUtil.getString("name", body)))
                 .build();
+        request.client().grants().require(Privilege.WRITE, Grants.path(name));
+        return name;
     }
 
     static UpdateTableRequest update(Request request) {

@@ -8,6 +8,9 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.iceberg.plan.PlanPage;
 import io.tallyhouse.iceberg.plan.ScanPlanner;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.Privilege;
+import java.util.Optional;
 import org.apache.iceberg.rest.requests.PlanTableScanRequest;
 import org.apache.iceberg.rest.requests.PlanTableScanRequestParser;
 import org.apache.iceberg.util.JsonUtil;
@@ -34,7 +37,11 @@ record PlanHandlers(Backend backend, ScanPlanner planner) {
     Response tasks(Request request) {
         ObjectNode body = request.json();
         String task = Request.validated("request", () -> JsonUtil.getString("plan-task", body));
-        PlanPage page = planner.more(task, request.tenant()::tableWithUuid);
+        PlanPage page = planner.more(task, uuid -> {
+            Optional<TableId> table = request.tenant().tableWithUuid(uuid);
+            table.ifPresent(id -> backend.authorize(request.client(), Privilege.READ, id));
+            return table;
+        });
         return Response.streamed(json -> {
             json.writeStartObject();
             page.writeFields(json);

@@ -25,6 +25,7 @@ import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Head;
@@ -60,7 +61,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 ? names().stage(request.tenant(), name, definition, request.requestKey())
                 : names().create(request.tenant(), Kind.TABLE, name, definition, request.requestKey());
         TableListing listing = iceberg.loader().afterCreate(table).with(guards);
-        return MetadataReply.to(request, listing::writeMetadata, access(request.client(), listing, !staged, now));
+        return MetadataReply.to(request, listing::writeMetadata, access(request, listing, !staged, now));
     }
 
     Response load(Request request) {
@@ -87,7 +88,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 : MetadataReply.to(
                         request,
                         snapshots.equals("refs") ? listing::writeReferencedMetadata : listing::writeMetadata,
-                        access(request.client(), listing, true, now));
+                        access(request, listing, true, now));
         retry.set(response, retry.state().afterLoad());
         return new ReplacementCookie(request)
                 .noteLoad(
@@ -172,6 +173,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     private Applied completeStaged(Request request, CommitRequest commit, Optional<TableId> meant) {
         TableId table = meant.orElseThrow(() -> Failure.UNSUPPORTED.because(
                 "a commit can create only a table that was staged: send stage-create first, and assign its UUID"));
+        backend.authorize(request.client(), Privilege.WRITE, table);
         iceberg.committer().commit(TableRef.byId(table), commit);
         try {
             names().publish(request.tenant(), table, request.tableName(), request.requestKey());
@@ -193,7 +195,8 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     }
 
     /** @param heldAfter a time before the load took its hold, so that the credentials never outlast it */
-    private ObjectNode access(Client client, TableListing listing, boolean named, Instant heldAfter) {
+    private ObjectNode access(Request request, TableListing listing, boolean named, Instant heldAfter) {
+        Client client = request.client();
         StorageAccess.Grant grant = backend.storage().forRole(client, listing.table(), heldAfter.plus(holdDuration()));
         Map<String, String> config = new LinkedHashMap<>(grant.config());
         config.putAll(PlanningMode.configFor(
@@ -201,6 +204,10 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 () -> backend.catalog()
                         .tables()
                         .layout(listing.table(), listing.definition().getVersion())));
+        // ClickHouse takes an endpoint with no final slash for a prefix, and then asks for the table's path twice over.
+        if (request.header("User-Agent").orElse("").startsWith("ClickHouse/")) {
+            config.computeIfPresent("s3.endpoint", (_, url) -> url.endsWith("/") ? url : url + "/");
+        }
         ObjectNode fields = Json.object().putPOJO("config", config);
         fields.set("storage-credentials", grant.storageCredentials());
         return named ? fields.put(METADATA_LOCATION, listing.metadataLocation()) : fields;

@@ -2,6 +2,7 @@ package io.tallyhouse.gateway.routes;
 
 import static io.netty.handler.codec.http.HttpMethod.GET;
 
+import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.http.Json;
@@ -12,6 +13,7 @@ import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,7 +29,9 @@ public record CredentialRoutes(Backend backend) implements RouteSet {
     @Override
     public void addTo(Routes routes) {
         routes.standard(
-                GET, Routes.TABLE + "/credentials", request -> backend.onTable(request, table -> vend(request, table)));
+                GET,
+                Routes.TABLE + "/credentials",
+                request -> backend.onTable(request, table -> vend(request.client(), table)));
         routes.tenant(GET, Routes.PREFIX + "/tables/{table-uuid}/credentials", this::refresh);
     }
 
@@ -36,16 +40,16 @@ public record CredentialRoutes(Backend backend) implements RouteSet {
         RequestException missing = Failure.NO_SUCH_TABLE.because("no table has this UUID");
         TableId table =
                 request.tenant().tableWithUuid(request.path("table-uuid")).orElseThrow(() -> missing);
-        return vend(request, TableRef.byId(table));
+        return vend(backend.authorize(request.client(), Privilege.READ, table), TableRef.byId(table));
     }
 
-    private Response vend(Request request, TableRef table) {
+    private Response vend(Client client, TableRef table) {
         // They keep a dropped table's tombstone, and should not keep it longer than a load does.
         Duration lifetime = Collections.min(
                 List.of(LONGEST_LIFETIME, backend.catalog().pins().holdDuration()));
         Instant expiresAt = backend.clock().instant().plus(lifetime);
         backend.catalog().commits().allowWrites(table, lifetime.plus(lifetime.dividedBy(MARGIN_DIVISOR)));
-        StorageAccess.Grant grant = backend.storage().forRole(request.client(), table.id(), expiresAt);
+        StorageAccess.Grant grant = backend.storage().forRole(client, table.id(), expiresAt);
         return Response.json(Json.object().set("storage-credentials", grant.storageCredentials()))
                 .header("Cache-Control", "no-store");
     }

@@ -15,6 +15,8 @@ import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.gateway.iceberg.ReplacementCookie;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.Grants;
+import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
 import java.util.Optional;
@@ -37,10 +39,10 @@ public record NameRoutes(Names names, Paging paging) implements RouteSet {
     private Response list(Request request, Kind kind) {
         List<String> namespace = request.namespace();
         JsonNode levels = Json.tree(namespace);
-        return paging.byPrefix(
+        return paging.namesIn(
                         request,
+                        namespace,
                         Paging.scope(request, kind + "/" + request.path("namespace")),
-                        name -> name,
                         (after, limit) -> names.list(request.tenant(), kind, namespace, after, limit))
                 .respond("identifiers", name -> Json.object().put("name", name).set("namespace", levels));
     }
@@ -56,13 +58,13 @@ public record NameRoutes(Names names, Paging paging) implements RouteSet {
 
     private Response rename(Request request, Kind kind) {
         Fields body = new Fields(request.json());
-        TableName source = identifier(body.nested("source"));
+        TableName source = writable(request, body.nested("source"));
         names.rename(
                 request.tenant(),
                 kind,
                 source,
                 meant(request, kind, source),
-                identifier(body.nested("destination")),
+                writable(request, body.nested("destination")),
                 request.requestKey());
         return Response.noContent();
     }
@@ -79,10 +81,12 @@ public record NameRoutes(Names names, Paging paging) implements RouteSet {
                 .map(uuid -> request.tenant().tableWithUuid(uuid).orElseThrow(() -> kind.missing(name)));
     }
 
-    private static TableName identifier(Fields identifier) {
-        return TableName.newBuilder()
+    private static TableName writable(Request request, Fields identifier) {
+        TableName name = TableName.newBuilder()
                 .addAllNamespace(identifier.texts("namespace"))
                 .setName(identifier.text("name"))
                 .build();
+        request.client().grants().require(Privilege.WRITE, Grants.path(name));
+        return name;
     }
 }

@@ -13,6 +13,7 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.model.access.Privilege;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +34,10 @@ public record NamespaceRoutes(Namespaces namespaces, Paging paging) implements R
     private Response list(Request request) {
         String joined = request.query("parent").orElse("");
         List<String> parent = joined.isEmpty() ? List.of() : Request.levels(joined);
-        return paging.byPrefix(
+        return paging.namesIn(
                         request,
+                        parent,
                         Paging.scope(request, "namespaces/" + joined),
-                        name -> name,
                         (after, limit) -> namespaces.list(request.tenant(), parent, after, limit))
                 .respond("namespaces", name -> ((ArrayNode) Json.tree(parent)).add(name));
     }
@@ -45,6 +46,7 @@ public record NamespaceRoutes(Namespaces namespaces, Paging paging) implements R
         Fields body = new Fields(request.json());
         List<String> levels = body.texts("namespace");
         Map<String, String> properties = body.textMap("properties");
+        request.client().grants().require(Privilege.WRITE, levels);
         namespaces.create(request.tenant(), levels, properties, request.requestKey());
         return described(levels, properties);
     }

@@ -13,10 +13,13 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.Grants;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +103,31 @@ public final class Paging {
                 scope + "\0" + prefix.text(),
                 (after, limit) ->
                         prefix.within(source.apply(after.isEmpty() ? prefix.justBefore() : after, limit), nameOf));
+    }
+
+    /** Like {@link #byPrefix}, but keeps to what the request's grants show of the namespace. */
+    Reply<String> namesIn(
+            Request request, List<String> namespace, String scope, BiFunction<String, Integer, Page<String>> source) {
+        Grants grants = request.client().grants();
+        return byPrefix(
+                request,
+                scope,
+                name -> name,
+                grants.covers(namespace)
+                        ? source
+                        : (after, limit) -> existing(grants.namedIn(namespace).tailSet(after, false), limit, source));
+    }
+
+    /** It looks each name up. Filtering the whole listing would cost more, and its tokens would hold hidden names. */
+    private static Page<String> existing(
+            Set<String> names, int limit, BiFunction<String, Integer, Page<String>> source) {
+        List<String> found = names.stream()
+                .filter(name -> source.apply(new NamePrefix(name).justBefore(), 1)
+                        .items()
+                        .contains(name))
+                .limit(limit)
+                .toList();
+        return new Page<>(found, found.size() < limit ? Optional.empty() : Optional.of(found.getLast()));
     }
 
     String token(String scope, byte[] position) {

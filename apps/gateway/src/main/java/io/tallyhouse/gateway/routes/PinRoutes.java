@@ -107,9 +107,8 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
         PinId id = PinId.inPath(request);
         Client client = request.client();
         try {
-            if (!client.role().includes(TenantRole.WRITE)
-                    && !pins().find(id.table(), id.number()).getHolder().equals(client.credential())) {
-                throw Failure.FORBIDDEN.because("the read role can renew and end only its own pins");
+            if (!client.role().includes(TenantRole.WRITE) || client.grants().isNarrowed()) {
+                requireHolder(client, pins().find(id.table(), id.number()));
             }
         } catch (RequestException refusal) {
             // An ended pin never comes back, so it may be released again.
@@ -120,9 +119,19 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
         return id;
     }
 
+    private static void requireHolder(Client client, Pin pin) {
+        if (!pin.getHolder().equals(client.credential())) {
+            throw Failure.FORBIDDEN.because("this credential can use only its own pins");
+        }
+    }
+
     private Response files(Request request) {
         PinId id = PinId.inPath(request);
-        long snapshotId = pins().find(id.table(), id.number()).getSnapshot().getId();
+        Pin pin = pins().find(id.table(), id.number());
+        if (request.client().grants().isNarrowed()) {
+            requireHolder(request.client(), pin);
+        }
+        long snapshotId = pin.getSnapshot().getId();
         return files.page(request, "pins/" + id, TableRef.byId(id.table()), () -> OptionalLong.of(snapshotId));
     }
 

@@ -172,10 +172,13 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         return Math.min(request.queryNumber("wait-ms").orElse(0), MAX_WAIT_MS);
     }
 
-    /** A credential that only reads must not stop another's work. */
+    /** A credential that only reads, or is narrowed, must not stop another's work. */
     private Response cancelAsTenant(Request request) {
         if (!isSender(request.client(), find(request))) {
             request.client().require(TenantRole.WRITE);
+            if (request.client().grants().isNarrowed()) {
+                throw Failure.FORBIDDEN.because("a credential with grants can cancel only its own queries");
+            }
         }
         return cancel(request, request.tenant());
     }
@@ -278,8 +281,11 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         return request.isFromAdmin() || isSender(request.client(), record);
     }
 
+    /** A credential that is made again under its name, with other grants, is not the one that sent it. */
     private static boolean isSender(Client client, QueryRecord record) {
-        return record.getQuery().getSubmitter().getCredential().equals(client.credential());
+        Client sender = QuerySubmitters.clientOf(record.getQuery());
+        return sender.credential().equals(client.credential())
+                && sender.grants().equals(client.grants());
     }
 
     private QueryRecord find(Request request) {

@@ -18,6 +18,7 @@ import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.store.MemoryObjectStore;
@@ -104,6 +105,7 @@ abstract class ScriptedWorkers {
                         new io.tallyhouse.catalog.tenants.TenantAccount(1, "acme", 1),
                         Client.FIRST,
                         TenantRole.WRITE,
+                        Grants.WHOLE_TENANT,
                         1)))
                 .setJob(Job.newBuilder().setSql(sql))
                 .setOnlyReads(queries.surelyOnlyReads(sql))

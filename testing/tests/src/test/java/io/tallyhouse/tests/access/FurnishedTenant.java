@@ -17,11 +17,13 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.catalog.Namespace;
@@ -58,6 +60,7 @@ final class FurnishedTenant {
     private final TestCluster cluster;
     private final Tenant tenant;
     private final Map<String, String> values = new ConcurrentHashMap<>();
+    private final Map<String, String> narrowedTokens = new HashMap<>();
     private final Map<TenantRole, String> tokens = new EnumMap<>(TenantRole.class);
 
     /** All of its calls go to one node, which therefore knows at once of a revocation. */
@@ -93,6 +96,7 @@ final class FurnishedTenant {
             case "table-uuid" -> table.uuid().toString();
             case "location" -> table.location();
             case "file" -> table.files().dataFiles().getFirst().location();
+            case "other-table" -> Clicks.create(tenant, "other").name().name();
             case "upload" -> upload();
             case "receipt" -> table.storage().takeReceipt(value("upload")).orElseThrow();
             case "plan-task" -> planTask();
@@ -130,6 +134,12 @@ final class FurnishedTenant {
 
     /** All that the tenant can see of itself, but for what changes with time alone. */
     List<String> state() {
+        Stream<String> records = Stream.of("/audit-log/ddl", "/queries").map(this::shown);
+        return Stream.concat(contents().stream(), records).toList();
+    }
+
+    /** The same without the records that even a refused request of its own adds to. */
+    List<String> contents() {
         List<String> paths = new ArrayList<>(List.of(
                 "/namespaces",
                 "/namespaces/app",
@@ -139,23 +149,30 @@ final class FurnishedTenant {
                 TABLE + "/tags",
                 TABLE + "/files",
                 "/credentials",
-                "/audit-log/admin",
-                "/audit-log/ddl",
-                "/queries"));
+                "/audit-log/admin"));
         if (values.containsKey("pin-id")) {
             paths.add("/pins/" + values.get("pin-id") + "/files");
         }
-        return paths.stream()
-                .map(path -> call("GET", path, "").json().toString())
-                .toList();
+        return paths.stream().map(this::shown).toList();
+    }
+
+    private String shown(String path) {
+        return call("GET", path, "").json().toString();
     }
 
     String token(TenantRole role) {
         return tokens.computeIfAbsent(role, _ -> signIn(role.key(), role).token());
     }
 
-    Tenant signIn(String credential, TenantRole role) {
-        TenantCredentials made = tenant.access().create(credential, role);
+    /** A token with this one grant. */
+    String narrowedToken(String grant) {
+        return narrowedTokens.computeIfAbsent(
+                grant,
+                _ -> signIn(grant.replace(':', '-'), TenantRole.WRITE, grant).token());
+    }
+
+    Tenant signIn(String credential, TenantRole role, String... grants) {
+        TenantCredentials made = tenant.access().create(credential, role, grants);
         Tenant signedIn = cluster.signIn(made, node);
         SECRETS.addAll(List.of(made.clientSecret(), signedIn.token()));
         return signedIn;

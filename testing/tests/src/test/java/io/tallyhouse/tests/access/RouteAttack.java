@@ -6,20 +6,35 @@ import com.google.common.collect.Sets;
 import io.tallyhouse.harness.TestNode;
 import io.tallyhouse.model.access.TenantRole;
 import java.net.URI;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Everything that is tried against one of a tenant's routes. */
 record RouteAttack(ApiOperation operation, Sample sample, Cast cast) {
+    /** What a credential may ask whatever its grants. The replies must still hold nothing of the hidden tables. */
+    private static final Pattern OPEN_TO_ALL =
+            Pattern.compile("GET /v1/config|GET .*/namespaces|.* /v1/.prefix./queries|GET .*/.query-id.");
+
+    private static final Pattern OPEN_TO_APPENDERS = Pattern.compile(
+            "POST .*/(events|files)|HEAD .*/.(namespace|table).|GET .*/(.namespace.|tables|views|head|properties)");
+
+    private static final String STRANGER = "write:elsewhere";
+    private static final String APPENDER = "append:app";
+    private static final String NEIGHBOUR = "write:app.other";
+
     void run() {
         FurnishedTenant owner = cast.owner();
         sample.placeholders().forEach(owner::value);
         Stream.of(TenantRole.values()).forEach(owner::token);
+        Stream.of(STRANGER, APPENDER, NEIGHBOUR).forEach(owner::narrowedToken);
+        String otherTable = owner.value("other-table");
         List<String> before = owner.state();
 
         underTheOwnersPrefix();
@@ -30,6 +45,10 @@ record RouteAttack(ApiOperation operation, Sample sample, Cast cast) {
         withBadTokens();
 
         assertThat(owner.state()).as("the owner's state").isEqualTo(before);
+        List<String> contents = owner.contents();
+        withNarrowGrants(otherTable);
+        assertThat(owner.contents()).as("the owner's contents").isEqualTo(contents);
+
         asEachWithTheSameKey();
     }
 
@@ -104,6 +123,37 @@ record RouteAttack(ApiOperation operation, Sample sample, Cast cast) {
                 .forEach(role -> assertThat(send(owner, role, sample).status())
                         .as("the role %s", role)
                         .isEqualTo(403));
+    }
+
+    private void withNarrowGrants(String otherTable) {
+        FurnishedTenant owner = cast.owner();
+        assertRefused(STRANGER);
+        if (!OPEN_TO_APPENDERS.matcher(sample.route()).matches()) {
+            assertRefused(APPENDER);
+        }
+        if (!Collections.disjoint(sample.placeholders(), Set.of("table-uuid", "file", "plan-task"))) {
+            Answer answer = send(
+                    owner.node,
+                    owner.narrowedToken(NEIGHBOUR),
+                    sample,
+                    name -> name.equals("table") ? otherTable : owner.value(name),
+                    Map.of());
+            assertThat(answer.status())
+                    .as("under a granted table's name: %s", answer.body())
+                    .isBetween(400, 499);
+        }
+    }
+
+    private void assertRefused(String grant) {
+        Answer answer =
+                send(cast.owner().node, cast.owner().narrowedToken(grant), sample, cast.owner()::value, Map.of());
+
+        assertThat(answer.status())
+                .as("with %s: %s", grant, answer.body())
+                .isIn(OPEN_TO_ALL.matcher(sample.route()).matches() ? Set.of(200) : Set.of(403, 404));
+        assertThat(answer.body())
+                .as("with %s", grant)
+                .doesNotContain(cast.owner().privateValues());
     }
 
     /** This also shows that the sample is one that would have had an effect, and that the stated role is enough. */

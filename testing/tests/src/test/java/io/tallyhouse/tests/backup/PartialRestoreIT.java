@@ -103,7 +103,8 @@ class PartialRestoreIT {
         tenant.dropTable(name("dropped"));
         tenant.createNamespace(Namespace.of("app", "inner"));
         sql(tenant, "CREATE VIEW total AS SELECT count(*) AS n FROM \"%s\".app.clicks".formatted(tenant.name()));
-        tenant.access().create("reports", TenantRole.READ);
+        tenant.access().create("reports", TenantRole.READ, "read:app");
+        tenant.createNamespace(Namespace.of("payroll"));
         CLUSTER.admin().changeLimits(tenant.name(), Map.of("tables", 2L));
         Admin.Retention retention = CLUSTER.admin().setRetention(tenant.name(), new Admin.Retention(null, null, 5L));
         backUp();
@@ -120,6 +121,7 @@ class PartialRestoreIT {
         Tenant reader = holders.getLast();
         assertThat(sql(reader, "SELECT n FROM total")).containsExactly("[2]");
         assertThat(reader.tables(Clicks.NAMESPACE)).containsExactly(name("clicks"), name("empty"));
+        assertThat(reader.namespaces(Namespace.empty())).containsExactly(Clicks.NAMESPACE);
         assertThat(reader.namespaces(Clicks.NAMESPACE)).containsExactly(Namespace.of("app", "inner"));
         assertThatThrownBy(() -> reader.dropTable(name("empty"))).hasMessageContaining("role");
         assertThat(CLUSTER.admin().limits("revived").set()).isEqualTo(Map.of("tables", 2L));
