@@ -5,7 +5,6 @@ import static io.tallyhouse.catalog.table.ShardClient.query;
 import static io.tallyhouse.catalog.table.ShardClient.target;
 
 import io.tallyhouse.catalog.table.ShardClient;
-import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.proto.HoldRequest;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.proto.TableQuery;
@@ -120,7 +119,7 @@ public record ShardPins(ShardClient shards, Duration longestLife, Duration holdD
         return new Loaded(
                 held,
                 news.getPartsList(),
-                StoredMessages.snapshots(news),
+                news.getSnapshotsList(),
                 news.hasRendering() ? Optional.of(news.getRendering()) : Optional.empty());
     }
 

@@ -6,6 +6,7 @@ import static io.tallyhouse.catalog.table.ShardClient.target;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.table.proto.Nothing;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
@@ -130,8 +131,17 @@ final class ShardTables implements Tables {
 
     @Override
     public List<Snapshot> snapshots(TableRef table, long afterId, int limit) {
-        return StoredMessages.snapshots(shards.read(query(target(table))
-                .setSnapshots(TableQuery.Page.newBuilder().setFrom(afterId).setLimit(limit))));
+        return StoredMessages.snapshots(snapshotPage(table, afterId, limit));
+    }
+
+    @Override
+    public List<ByteString> encodedSnapshots(TableRef table, long afterId, int limit) {
+        return snapshotPage(table, afterId, limit).getSnapshotsList();
+    }
+
+    private TableReply snapshotPage(TableRef table, long afterId, int limit) {
+        return shards.read(query(target(table))
+                .setSnapshots(TableQuery.Page.newBuilder().setFrom(afterId).setLimit(limit)));
     }
 
     @Override

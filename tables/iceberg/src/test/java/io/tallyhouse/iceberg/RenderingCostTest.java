@@ -123,7 +123,7 @@ class RenderingCostTest {
             }
         }
 
-        assertThat(calls).doesNotContain("snapshots");
+        assertThat(calls).doesNotContain("snapshots", "encodedSnapshots");
     }
 
     @Test

@@ -5,21 +5,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
+import io.tallyhouse.iceberg.metadata.MetadataText;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
-import io.tallyhouse.iceberg.metadata.SplicedText;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.iceberg.metadata.TableVersion;
 import io.tallyhouse.iceberg.metadata.WriterKeys;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,7 @@ import org.apache.iceberg.IncrementalChangelogScan;
 import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.Transactions;
@@ -274,27 +278,28 @@ class ShownHistoryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {50, 100, 300})
-    void historyFromDeflatedBlocksIsTheSameAsFromTheCatalogsSnapshots(int retained) throws IOException {
+    void cachedHistoryIsTheSameAsFromTheCatalogsSnapshots(int retained) throws IOException {
         Random random = new Random(retained);
         TableRef busy = lake.create(Map.of("history.expire.max-snapshots-to-keep", Integer.toString(retained)));
         List<IcebergService> nodes = List.of(lake.node, lake.node, lake.newNode());
         commitRandomly(busy, random);
-        int spliced = 0;
+        int compressed = 0;
         for (int step = 0; step < 150; step++) {
             changeRandomly(busy, random);
             TableListing listing =
                     pick(nodes, random).loader().load(busy).with(pick(List.of(SparkGuards.values()), random));
-            TableListing expected = withoutBlocks(busy, listing);
-            SplicedText all = written(listing::writeMetadata);
+            TableListing expected = readAfresh(busy, listing);
+            MetadataText all = written(listing::writeMetadata);
 
-            assertThat(listing.metadataJson()).isEqualTo(expected.metadataJson());
-            assertThat(new GZIPInputStream(new ByteArrayInputStream(all.gzip())).readAllBytes())
-                    .isEqualTo(all.plain());
-            assertThat(written(listing::writeReferencedMetadata).plain())
-                    .isEqualTo(written(expected::writeReferencedMetadata).plain());
-            spliced += all.gainsFromGzip() ? 1 : 0;
+            assertThat(listing.metadataJson())
+                    .isEqualTo(expected.metadataJson())
+                    .isEqualTo(unpacked(all));
+            assertThat(unpacked(written(listing::writeReferencedMetadata)))
+                    .isEqualTo(unpacked(written(expected::writeReferencedMetadata)));
+            assertShowsTheCatalogsSnapshots(busy, listing);
+            compressed += all.isGzip() ? 1 : 0;
         }
-        assertThat(spliced).isGreaterThan(30);
+        assertThat(compressed).isGreaterThan(30);
     }
 
     @Test
@@ -307,9 +312,10 @@ class ShownHistoryTest {
                 readMetadataFile(busy, new TableVersion(id - 5, 1, 1));
             }
         }
-        SplicedText all = written(lake.node.loader().load(busy)::writeMetadata);
+        TableListing listing = lake.node.loader().load(busy);
 
-        assertThat(all.gzip()).hasSizeLessThan(all.plain().length / 6);
+        assertThat(written(listing::writeMetadata).finish().size())
+                .isLessThan(listing.metadataJson().length() / 6);
     }
 
     private void changeRandomly(TableRef busy, Random random) {
@@ -358,9 +364,9 @@ class ShownHistoryTest {
                 .getLength();
     }
 
-    private TableListing withoutBlocks(TableRef busy, TableListing listing) {
+    private TableListing readAfresh(TableRef busy, TableListing listing) {
         UnaryOperator<ListedSnapshot> afresh =
-                snapshot -> ListedSnapshot.of(busy.id(), lake.catalog.tables().snapshot(busy, snapshot.id()), 0);
+                snapshot -> ListedSnapshot.of(lake.catalog.tables().snapshot(busy, snapshot.id()));
         return new TableListing(
                 busy.id(),
                 listing.definition(),
@@ -374,10 +380,28 @@ class ShownHistoryTest {
                 listing.guards());
     }
 
-    private static SplicedText written(Consumer<SplicedText> writer) {
-        SplicedText text = new SplicedText();
+    private static MetadataText written(Consumer<MetadataText> writer) {
+        MetadataText text = new MetadataText(true);
         writer.accept(text);
         return text;
+    }
+
+    private static String unpacked(MetadataText text) throws IOException {
+        InputStream sent = text.finish().newInput();
+        return new String((text.isGzip() ? new GZIPInputStream(sent) : sent).readAllBytes(), StandardCharsets.UTF_8);
+    }
+
+    /** Iceberg's parser reads the one side, and generated code the other. A restore may hide a writer's key. */
+    private void assertShowsTheCatalogsSnapshots(TableRef busy, TableListing listing) {
+        TableMetadata metadata = TableMetadataParser.fromJson(listing.metadataJson());
+        for (var stored : lake.catalog.tables().snapshots(busy, 0, 0)) {
+            var shown = metadata.snapshot(SnapshotIds.shown(stored));
+            assertThat(shown.sequenceNumber()).isEqualTo(stored.getId());
+            assertThat(shown.timestampMillis()).isEqualTo(stored.getTimestampMs());
+            assertThat(shown.operation()).isEqualTo(Summaries.operation(stored));
+            assertThat(Maps.filterKeys(shown.summary(), key -> !key.equals(QUERY)))
+                    .isEqualTo(Maps.filterKeys(Summaries.of(stored), key -> !key.equals(QUERY)));
+        }
     }
 
     private static <T> T pick(List<T> choices, Random random) {

@@ -3,6 +3,8 @@ package io.tallyhouse.gateway.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -12,6 +14,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.tallyhouse.admission.OverLimit;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 
 /** A handler's answer. */
@@ -25,20 +28,31 @@ public final class Response {
     private String cause = "";
     private int tenant;
 
-    private Response(int status, byte[] body) {
-        message = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+    private Response(int status, ByteBuf body) {
+        message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), body);
     }
 
     public static Response of(int status, String contentType, byte[] body) {
+        return of(status, contentType, Unpooled.wrappedBuffer(body));
+    }
+
+    private static Response of(int status, String contentType, ByteBuf body) {
         Response response = new Response(status, body);
         response.message.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
-        response.message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        response.message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
         return response;
     }
 
     public static Response json(byte[] encoded) {
         return of(200, "application/json", encoded);
+    }
+
+    /** Its parts are not joined. */
+    public static Response json(ByteString encoded) {
+        return of(
+                200,
+                "application/json",
+                Unpooled.wrappedBuffer(encoded.asReadOnlyByteBufferList().toArray(ByteBuffer[]::new)));
     }
 
     public static Response json(JsonNode tree) {
@@ -51,11 +65,11 @@ public final class Response {
     }
 
     public static Response noContent() {
-        return new Response(204, new byte[0]);
+        return new Response(204, Unpooled.EMPTY_BUFFER);
     }
 
     public static Response notModified() {
-        return new Response(304, new byte[0]);
+        return new Response(304, Unpooled.EMPTY_BUFFER);
     }
 
     public static Response error(RequestException refusal) {

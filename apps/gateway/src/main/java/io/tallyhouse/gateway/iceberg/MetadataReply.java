@@ -7,11 +7,11 @@ import com.google.common.base.Splitter;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
-import io.tallyhouse.iceberg.metadata.SplicedText;
+import io.tallyhouse.iceberg.metadata.MetadataText;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
-/** A reply that holds a table's metadata. A long history is kept deflated, and goes out so if the client allows it. */
+/** A reply that holds a table's metadata. A long history is compressed if the client allows it. */
 final class MetadataReply {
     private static final String ACCEPT_ENCODING = "Accept-Encoding";
     private static final byte[] METADATA_FIELD = ",\"metadata\":".getBytes(UTF_8);
@@ -22,17 +22,15 @@ final class MetadataReply {
 
     private MetadataReply() {}
 
-    static Response to(Request request, Consumer<SplicedText> metadata, ObjectNode otherFields) {
+    static Response to(Request request, Consumer<MetadataText> metadata, ObjectNode otherFields) {
         byte[] others = Json.write(json -> json.writeTree(otherFields));
-        SplicedText body = new SplicedText();
+        MetadataText body = new MetadataText(acceptsGzip(request));
         body.write(others, 0, others.length - 1);
         body.write(METADATA_FIELD);
         metadata.accept(body);
         body.write('}');
-        Response response = body.gainsFromGzip() && acceptsGzip(request)
-                ? Response.json(body.gzip()).header("Content-Encoding", "gzip")
-                : Response.json(body.plain());
-        return response.header("Vary", ACCEPT_ENCODING);
+        Response response = Response.json(body.finish()).header("Vary", ACCEPT_ENCODING);
+        return body.isGzip() ? response.header("Content-Encoding", "gzip") : response;
     }
 
     private static boolean acceptsGzip(Request request) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.model.catalog;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.TableId;
 import java.time.Duration;
 import java.util.List;
@@ -14,13 +15,13 @@ public interface Pins {
     /**
      * A held table. Any of the rest may be missing, and is then read from {@link Tables}.
      *
-     * @param snapshots consecutive ones
+     * @param snapshots consecutive ones, encoded
      * @param rendering of a snapshot that was the head
      */
     record Loaded(
             TableDescription table,
             List<DefinitionPart> parts,
-            List<Snapshot> snapshots,
+            List<ByteString> snapshots,
             Optional<Rendering> rendering) {}
 
     /** The pins and holds of this table's tenant, by shard, table and number, from this one on. */

@@ -1,13 +1,16 @@
 package io.tallyhouse.model.catalog;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotSummary;
 
 /** A snapshot's summary as Iceberg spells it. */
@@ -17,7 +20,47 @@ public final class Summaries {
     /** With {@code true}, a create-or-replace lands over the rows that were committed while it was being written. */
     public static final String DISCARDS_LATER_ROWS = "tallyhouse.discards-later-rows";
 
-    private static final Set<String> COUNT_KEYS = countKeys();
+    /** One of the catalog's counts, by the number of its field in a {@link Snapshot}, and then in those {@link Totals}. */
+    public record Count(String key, int field, int totalsField) {
+        /** Iceberg leaves out changes of zero. */
+        public boolean shows(long value) {
+            return value != 0 || field == Snapshot.TOTALS_FIELD_NUMBER;
+        }
+
+        private long in(Snapshot snapshot) {
+            Totals totals = (Totals) snapshot.getField(Snapshot.getDescriptor().findFieldByNumber(field));
+            return (Long) totals.getField(Totals.getDescriptor().findFieldByNumber(totalsField));
+        }
+    }
+
+    public static final ImmutableList<Count> COUNTS = Streams.concat(
+                    counts(
+                            Snapshot.ADDED_FIELD_NUMBER,
+                            SnapshotSummary.ADDED_FILES_PROP,
+                            SnapshotSummary.ADDED_DELETE_FILES_PROP,
+                            SnapshotSummary.ADDED_RECORDS_PROP,
+                            SnapshotSummary.ADDED_FILE_SIZE_PROP,
+                            SnapshotSummary.ADDED_POS_DELETES_PROP,
+                            SnapshotSummary.ADDED_EQ_DELETES_PROP),
+                    counts(
+                            Snapshot.REMOVED_FIELD_NUMBER,
+                            SnapshotSummary.DELETED_FILES_PROP,
+                            SnapshotSummary.REMOVED_DELETE_FILES_PROP,
+                            SnapshotSummary.DELETED_RECORDS_PROP,
+                            SnapshotSummary.REMOVED_FILE_SIZE_PROP,
+                            SnapshotSummary.REMOVED_POS_DELETES_PROP,
+                            SnapshotSummary.REMOVED_EQ_DELETES_PROP),
+                    counts(
+                            Snapshot.TOTALS_FIELD_NUMBER,
+                            SnapshotSummary.TOTAL_DATA_FILES_PROP,
+                            SnapshotSummary.TOTAL_DELETE_FILES_PROP,
+                            SnapshotSummary.TOTAL_RECORDS_PROP,
+                            SnapshotSummary.TOTAL_FILE_SIZE_PROP,
+                            SnapshotSummary.TOTAL_POS_DELETES_PROP,
+                            SnapshotSummary.TOTAL_EQ_DELETES_PROP))
+            .collect(ImmutableList.toImmutableList());
+
+    private static final Set<String> COUNT_KEYS = Set.copyOf(Lists.transform(COUNTS, Count::key));
 
     private Summaries() {}
 
@@ -36,7 +79,12 @@ public final class Summaries {
     public static Map<String, String> of(Snapshot snapshot) {
         Map<String, String> summary = new LinkedHashMap<>(snapshot.getSummaryMap());
         summary.keySet().removeIf(Summaries::isCount);
-        forEachCount(snapshot, (key, count) -> summary.put(key, Long.toString(count)));
+        for (Count count : COUNTS) {
+            long value = count.in(snapshot);
+            if (count.shows(value)) {
+                summary.put(count.key(), Long.toString(value));
+            }
+        }
         return summary;
     }
 
@@ -45,45 +93,8 @@ public final class Summaries {
         return COUNT_KEYS.contains(key);
     }
 
-    /** It leaves out changes of zero, as Iceberg does. */
-    public static void forEachCount(Snapshot snapshot, ObjLongConsumer<String> action) {
-        counts(
-                snapshot,
-                (key, change) -> {
-                    if (change != 0) {
-                        action.accept(key, change);
-                    }
-                },
-                action);
-    }
-
-    private static void counts(Snapshot snapshot, ObjLongConsumer<String> change, ObjLongConsumer<String> total) {
-        Totals added = snapshot.getAdded();
-        change.accept(SnapshotSummary.ADDED_FILES_PROP, added.getDataFiles());
-        change.accept(SnapshotSummary.ADDED_DELETE_FILES_PROP, added.getDeleteFiles());
-        change.accept(SnapshotSummary.ADDED_RECORDS_PROP, added.getRecords());
-        change.accept(SnapshotSummary.ADDED_FILE_SIZE_PROP, added.getSizeBytes());
-        change.accept(SnapshotSummary.ADDED_POS_DELETES_PROP, added.getPositionDeletes());
-        change.accept(SnapshotSummary.ADDED_EQ_DELETES_PROP, added.getEqualityDeletes());
-        Totals removed = snapshot.getRemoved();
-        change.accept(SnapshotSummary.DELETED_FILES_PROP, removed.getDataFiles());
-        change.accept(SnapshotSummary.REMOVED_DELETE_FILES_PROP, removed.getDeleteFiles());
-        change.accept(SnapshotSummary.DELETED_RECORDS_PROP, removed.getRecords());
-        change.accept(SnapshotSummary.REMOVED_FILE_SIZE_PROP, removed.getSizeBytes());
-        change.accept(SnapshotSummary.REMOVED_POS_DELETES_PROP, removed.getPositionDeletes());
-        change.accept(SnapshotSummary.REMOVED_EQ_DELETES_PROP, removed.getEqualityDeletes());
-        Totals totals = snapshot.getTotals();
-        total.accept(SnapshotSummary.TOTAL_DATA_FILES_PROP, totals.getDataFiles());
-        total.accept(SnapshotSummary.TOTAL_DELETE_FILES_PROP, totals.getDeleteFiles());
-        total.accept(SnapshotSummary.TOTAL_RECORDS_PROP, totals.getRecords());
-        total.accept(SnapshotSummary.TOTAL_FILE_SIZE_PROP, totals.getSizeBytes());
-        total.accept(SnapshotSummary.TOTAL_POS_DELETES_PROP, totals.getPositionDeletes());
-        total.accept(SnapshotSummary.TOTAL_EQ_DELETES_PROP, totals.getEqualityDeletes());
-    }
-
-    private static Set<String> countKeys() {
-        Set<String> keys = new HashSet<>();
-        counts(Snapshot.getDefaultInstance(), (key, _) -> keys.add(key), (key, _) -> keys.add(key));
-        return Set.copyOf(keys);
+    /** @param keys in the order of the fields of {@link Totals} */
+    private static Stream<Count> counts(int field, String... keys) {
+        return IntStream.range(0, keys.length).mapToObj(index -> new Count(keys[index], field, index + 1));
     }
 }

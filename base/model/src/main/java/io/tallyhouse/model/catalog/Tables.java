@@ -1,5 +1,6 @@
 package io.tallyhouse.model.catalog;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.TableId;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,9 @@ public interface Tables {
 
     /** Retained snapshots above {@code afterId}, oldest first. A page is empty only when there are no more. */
     List<Snapshot> snapshots(TableRef table, long afterId, int limit);
+
+    /** The same page, for a caller that need not parse it. */
+    List<ByteString> encodedSnapshots(TableRef table, long afterId, int limit);
 
     Snapshot snapshot(TableRef table, long snapshotId);
 

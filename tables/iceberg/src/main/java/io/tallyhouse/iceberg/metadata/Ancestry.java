@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.metadata;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -27,15 +28,16 @@ final class Ancestry {
                 undoneAbove = lineage.restoredId().orElse(undoneAbove);
             }
             boolean isAncestor = snapshot.id() == nextAncestor;
-            if (index > 0 && listed.get(index - 1).id() == lineage.parentId()) {
+            if (index > 0 && listed.get(index - 1).id() == snapshot.parentId()) {
                 newestFirst.add(shown.withParent(listed.get(index - 1).shownId()));
-                nextAncestor = isAncestor ? lineage.parentId() : nextAncestor;
+                nextAncestor = isAncestor ? snapshot.parentId() : nextAncestor;
             } else {
                 newestFirst.addAll(
                         StandIns.below(listing.table(), shown, isAncestor ? listing.writerMarkers() : List.of())
                                 .reversed());
             }
         }
-        return newestFirst.reversed();
+        Collections.reverse(newestFirst);
+        return newestFirst;
     }
 }

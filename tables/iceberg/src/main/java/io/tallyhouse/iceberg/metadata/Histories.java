@@ -1,16 +1,13 @@
 package io.tallyhouse.iceberg.metadata;
 
 import com.google.common.cache.Cache;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
-import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.IdLine;
-import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import java.util.ArrayList;
@@ -19,9 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
-/** Each table's encoded history, so that a load fetches and encodes only the snapshots that are new to this node. */
+/** Each table's encoded history, so that a load fetches only the snapshots that are new to this node. */
 public final class Histories {
     private static final int PAGE = 1000;
 
@@ -32,25 +28,18 @@ public final class Histories {
      */
     record History(long floor, List<ListedSnapshot> line, List<ListedSnapshot> tagged) {}
 
-    /** What a snapshot's encoding depends on besides the snapshot. */
-    private record Key(TableEra era, int edition) {
-        TableId table() {
-            return era.table();
-        }
-    }
-
     private static final History NONE = new History(Long.MAX_VALUE, List.of(), List.of());
 
     private final Tables tables;
     private final int maxListed;
     private final long maxLineBytes;
-    private final Cache<Key, History> cache;
+    private final Cache<TableEra, History> cache;
 
     public Histories(Tables tables, long cacheBytes, int maxListed, long maxLineBytes) {
         this.tables = tables;
         this.maxListed = maxListed;
         this.maxLineBytes = maxLineBytes;
-        this.cache = RecentlyUsed.cache(cacheBytes, (Key _, History history) -> weight(history));
+        this.cache = RecentlyUsed.cache(cacheBytes, (TableEra _, History history) -> weight(history));
     }
 
     /**
@@ -58,11 +47,11 @@ public final class Histories {
      *
      * @param atHand consecutive snapshots that need not be read
      */
-    History of(TableId table, TableVersion version, Definition definition, List<Snapshot> atHand) {
+    History of(TableId table, TableVersion version, Definition definition, List<ListedSnapshot> atHand) {
         if (version.snapshotId() == 0) {
             return NONE;
         }
-        Key key = new Key(TableEra.of(table, definition), Definitions.edition(definition));
+        TableEra key = TableEra.of(table, definition);
         IdLine ids = IdLine.of(definition);
         History known = Objects.requireNonNullElse(cache.getIfPresent(key), NONE);
         long first = Math.max(version.floor(), ids.firstOfLast(maxListed, version.snapshotId()));
@@ -83,7 +72,7 @@ public final class Histories {
 
     /** Asks the catalog unless a load has lately listed the snapshot. */
     public ListedSnapshot snapshot(TableId table, Definition definition, long snapshotId) {
-        Key key = new Key(TableEra.of(table, definition), Definitions.edition(definition));
+        TableEra key = TableEra.of(table, definition);
         return Objects.requireNonNullElse(cache.getIfPresent(key), NONE).line().reversed().stream()
                 .takeWhile(snapshot -> snapshot.id() >= snapshotId)
                 .filter(snapshot -> snapshot.id() == snapshotId)
@@ -92,37 +81,43 @@ public final class Histories {
     }
 
     private List<ListedSnapshot> line(
-            Key key, IdLine ids, History known, long first, long last, List<Snapshot> atHand) {
-        List<ListedSnapshot> line = new ArrayList<>();
-        if (known.floor() <= first) {
-            known.line().stream()
-                    .filter(snapshot -> snapshot.id() >= first && snapshot.id() <= last)
-                    .forEach(line::add);
-        }
+            TableEra key, IdLine ids, History known, long first, long last, List<ListedSnapshot> atHand) {
+        List<ListedSnapshot> line =
+                new ArrayList<>(known.floor() <= first ? within(known.line(), first, last) : List.of());
         long next = ids.next(line.isEmpty() ? first - 1 : line.getLast().id());
         while (next <= last) {
-            List<Snapshot> page = page(key, next, last, atHand);
-            if (page.isEmpty() || page.getFirst().getId() > last) {
+            List<ListedSnapshot> page = page(key, next, last, atHand);
+            if (page.isEmpty() || page.getFirst().id() > last) {
                 return List.of(fetch(key, last));
             }
-            if (page.getFirst().getId() > next) {
+            if (page.getFirst().id() > next) {
                 line.clear();
             }
-            page.stream()
-                    .filter(snapshot -> snapshot.getId() <= last)
-                    .forEach(snapshot -> line.add(ListedSnapshot.of(key.table(), snapshot, key.edition())));
+            line.addAll(within(page, next, last));
             next = ids.next(line.getLast().id());
             dropWhatDoesNotFit(line);
-            SnapshotBlock.seal(line);
         }
         return line;
     }
 
-    private List<Snapshot> page(Key key, long next, long last, List<Snapshot> atHand) {
-        int start = Iterables.indexOf(atHand, snapshot -> snapshot.getId() == next);
-        return start >= 0
-                ? atHand.subList(start, atHand.size())
-                : tables.snapshots(TableRef.byId(key.table()), next - 1, (int) Math.min(PAGE, last - next + 1));
+    private List<ListedSnapshot> page(TableEra key, long next, long last, List<ListedSnapshot> atHand) {
+        List<ListedSnapshot> page = within(atHand, next, last);
+        return !page.isEmpty() && page.getFirst().id() == next
+                ? page
+                : SnapshotPages.list(tables.encodedSnapshots(
+                        TableRef.byId(key.table()), next - 1, (int) Math.min(PAGE, last - next + 1)));
+    }
+
+    private static List<ListedSnapshot> within(List<ListedSnapshot> line, long first, long last) {
+        int from = 0;
+        int to = line.size();
+        while (from < to && line.get(from).id() < first) {
+            from++;
+        }
+        while (from < to && line.get(to - 1).id() > last) {
+            to--;
+        }
+        return line.subList(from, to);
     }
 
     private void dropWhatDoesNotFit(List<ListedSnapshot> line) {
@@ -135,7 +130,7 @@ public final class Histories {
     }
 
     /** A tag that has been dropped since the definition was read may have lost its snapshot, and is left out. */
-    private List<ListedSnapshot> tagged(Key key, List<ListedSnapshot> known, Collection<Long> ids, long belowId) {
+    private List<ListedSnapshot> tagged(TableEra key, List<ListedSnapshot> known, Collection<Long> ids, long belowId) {
         Map<Long, ListedSnapshot> knownById = Maps.uniqueIndex(known, ListedSnapshot::id);
         List<ListedSnapshot> tagged = new ArrayList<>();
         for (long id : new TreeSet<>(ids).headSet(belowId)) {
@@ -150,13 +145,17 @@ public final class Histories {
         return tagged;
     }
 
-    private ListedSnapshot fetch(Key key, long snapshotId) {
-        return ListedSnapshot.of(key.table(), tables.snapshot(TableRef.byId(key.table()), snapshotId), key.edition());
+    private ListedSnapshot fetch(TableEra key, long snapshotId) {
+        return ListedSnapshot.of(tables.snapshot(TableRef.byId(key.table()), snapshotId));
     }
 
     private static int weight(History history) {
-        return Ints.saturatedCast(Stream.concat(history.line().stream(), history.tagged().stream())
-                .mapToLong(ListedSnapshot::weightBytes)
-                .sum());
+        long bytes = 0;
+        for (List<ListedSnapshot> snapshots : List.of(history.line(), history.tagged())) {
+            for (ListedSnapshot snapshot : snapshots) {
+                bytes += snapshot.weightBytes();
+            }
+        }
+        return Ints.saturatedCast(bytes);
     }
 }

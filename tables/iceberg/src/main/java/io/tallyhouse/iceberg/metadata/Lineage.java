@@ -5,25 +5,33 @@ import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.catalog.Totals;
 import java.util.OptionalLong;
-import org.apache.iceberg.DataOperations;
 
 /**
  * What decides a snapshot's place in the {@link Ancestry}. The ids are ours.
  *
- * @param parentId the snapshot that it is shown to follow if that is listed, or zero
  * @param restoredId empty unless it is a restore
  * @param needsListedParent whether no engine may walk to it from a parent that is not listed
  * @param hasWriterMarker whether a streaming writer made it
  */
-public record Lineage(long parentId, OptionalLong restoredId, boolean needsListedParent, boolean hasWriterMarker) {
-    static Lineage of(Snapshot snapshot) {
-        OptionalLong restoredId = Summaries.restoredId(snapshot);
-        boolean hasWriterMarker = snapshot.getSummaryMap().keySet().stream().anyMatch(WriterKeys::isOne);
+public record Lineage(
+        Operation shownOperation, OptionalLong restoredId, boolean needsListedParent, boolean hasWriterMarker) {
+    private static final Lineage APPEND = of(Snapshot.getDefaultInstance(), false);
+    private static final Lineage STREAMED_APPEND = of(Snapshot.getDefaultInstance(), true);
+
+    /** Of an append that removes nothing, and has an empty view. */
+    static Lineage ofPlainAppend(boolean hasWriterMarker) {
+        return hasWriterMarker ? STREAMED_APPEND : APPEND;
+    }
+
+    static Lineage of(Snapshot snapshot, boolean hasWriterMarker) {
         // Its record of removed files goes with its parent, and a changelog or a job would then see only what it added.
         boolean removesRows = snapshot.getOperation() != Operation.REPLACE
                 && snapshot.getRemoved().getDataFiles() > 0;
-        long parentId = snapshot.getView().getReplacesTable() ? 0 : SnapshotIds.parent(snapshot);
-        return new Lineage(parentId, restoredId, removesRows || changesDeletesUnseen(snapshot), hasWriterMarker);
+        return new Lineage(
+                shownOperation(snapshot),
+                Summaries.restoredId(snapshot),
+                removesRows || changesDeletesUnseen(snapshot),
+                hasWriterMarker);
     }
 
     /** Whether a data file that a job may have read has other deletes now, and no new delete file shows it. */
@@ -37,10 +45,10 @@ public record Lineage(long parentId, OptionalLong restoredId, boolean needsListe
     }
 
     /** Some jobs do not look at a delete, since they take it that one cannot bring rows back. */
-    static String shownOperation(Snapshot snapshot) {
+    private static Operation shownOperation(Snapshot snapshot) {
         return changesDeletesUnseen(snapshot) && !snapshot.getView().getDeletesWentWithTheirFiles()
-                ? DataOperations.OVERWRITE
-                : Summaries.operation(snapshot);
+                ? Operation.OVERWRITE
+                : snapshot.getOperation();
     }
 
     /** An engine's commit often drops delete files that it replaces, or that apply to nothing. */

@@ -8,7 +8,6 @@ import io.tallyhouse.iceberg.compat.VoidSpecs;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.ListedStatistics;
 import io.tallyhouse.model.catalog.RefRetention;
-import io.tallyhouse.model.catalog.TablePaths;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -25,13 +24,13 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.JsonUtil;
 
 /** Writes a table's metadata JSON from pieces that are already encoded, which Iceberg's own writer cannot do. */
-record MetadataWriter(TableListing listing, JsonGenerator json, SplicedText out) {
-    static void writeAll(TableListing listing, SplicedText out) {
+record MetadataWriter(TableListing listing, JsonGenerator json, MetadataText out) {
+    static void writeAll(TableListing listing, MetadataText out) {
         write(listing, Ancestry.of(listing), out);
     }
 
     /** The logs stay whole, since a client fetches the other snapshots when it needs them, but not the logs again. */
-    static void writeOnlyReferenced(TableListing listing, SplicedText out) {
+    static void writeOnlyReferenced(TableListing listing, MetadataText out) {
         Set<Long> referenced = Stream.concat(
                         Stream.of(SnapshotRef.MAIN_BRANCH), listing.definition().getTagsMap().keySet().stream())
                 .flatMap(name -> listing.ref(name).stream())
@@ -45,7 +44,7 @@ record MetadataWriter(TableListing listing, JsonGenerator json, SplicedText out)
                 out);
     }
 
-    private static void write(TableListing listing, List<ListedSnapshot> snapshots, SplicedText out) {
+    private static void write(TableListing listing, List<ListedSnapshot> snapshots, MetadataText out) {
         try (JsonGenerator json = JsonUtil.factory().createGenerator(out)) {
             new MetadataWriter(listing, json, out).write(snapshots);
         } catch (IOException problem) {
@@ -81,27 +80,17 @@ record MetadataWriter(TableListing listing, JsonGenerator json, SplicedText out)
         json.writeNumberField(
                 "current-snapshot-id", current.map(ListedSnapshot::shownId).orElse(-1L));
         writeRefs();
-        writeSnapshots(snapshots);
+        HistoryWriter history = new HistoryWriter(listing, out);
+        writeArray("snapshots", () -> history.writeSnapshots(snapshots));
         writeEncoded("statistics", statistics(false));
         writeEncoded("partition-statistics", statistics(true));
-        writeSnapshotLog(listing.line());
-        writeMetadataLog();
+        writeArray("snapshot-log", () -> history.writeSnapshotLog(listing.line()));
+        writeArray("metadata-log", () -> history.writeMetadataLog(MetadataLog.of(listing)));
         json.writeEndObject();
     }
 
     private void writeEncoded(String field, Collection<String> values) throws IOException {
-        json.writeArrayFieldStart(field);
-        for (String value : values) {
-            nextElement().write(value.getBytes(UTF_8));
-        }
-        json.writeEndArray();
-    }
-
-    /** Lets the generator write a comma if one is due. What follows is written past it. */
-    private SplicedText nextElement() throws IOException {
-        json.writeRawValue("");
-        json.flush();
-        return out;
+        writeArray(field, () -> out.write(String.join(",", values).getBytes(UTF_8)));
     }
 
     private void writeRefs() throws IOException {
@@ -131,24 +120,11 @@ record MetadataWriter(TableListing listing, JsonGenerator json, SplicedText out)
         json.writeEndObject();
     }
 
-    private void writeSnapshots(List<ListedSnapshot> snapshots) throws IOException {
-        boolean isGuarded = listing.guards().coverManifests();
-        SnapshotBlock.Opener opener = new SnapshotBlock.Opener();
-        json.writeArrayFieldStart("snapshots");
-        int index = 0;
-        while (index < snapshots.size()) {
-            SnapshotBlock block = SnapshotBlock.wholeAt(snapshots, index);
-            if (block != null) {
-                nextElement().splice(block.json(isGuarded));
-                index += SnapshotBlock.SIZE;
-            } else {
-                nextElement()
-                        .write(opener.loose(snapshots.get(index))
-                                .json(isGuarded)
-                                .getBytes(UTF_8));
-                index++;
-            }
-        }
+    /** The elements are written past the generator. */
+    private void writeArray(String field, Runnable elements) throws IOException {
+        json.writeArrayFieldStart(field);
+        json.flush();
+        elements.run();
         json.writeEndArray();
     }
 
@@ -158,35 +134,5 @@ record MetadataWriter(TableListing listing, JsonGenerator json, SplicedText out)
                 .filter(file -> listing.snapshot(file.getSnapshotId()).isPresent())
                 .map(ListedStatistics::getJson)
                 .toList();
-    }
-
-    private void writeSnapshotLog(List<ListedSnapshot> line) throws IOException {
-        json.writeArrayFieldStart("snapshot-log");
-        int index = 0;
-        while (index < line.size()) {
-            SnapshotBlock block = SnapshotBlock.wholeAt(line, index);
-            if (block != null && ListedSnapshot.isLastOfItsTime(line, index + SnapshotBlock.SIZE - 1)) {
-                nextElement().splice(block.log());
-                index += SnapshotBlock.SIZE;
-            } else {
-                if (ListedSnapshot.isLastOfItsTime(line, index)) {
-                    nextElement().write(line.get(index).logEntry().getBytes(UTF_8));
-                }
-                index++;
-            }
-        }
-        json.writeEndArray();
-    }
-
-    private void writeMetadataLog() throws IOException {
-        String location = TablePaths.uri(listing.table(), "");
-        json.writeArrayFieldStart("metadata-log");
-        for (MetadataLog.Entry entry : MetadataLog.of(listing)) {
-            json.writeStartObject();
-            json.writeNumberField("timestamp-ms", entry.timestampMs());
-            json.writeStringField("metadata-file", location + entry.version().path());
-            json.writeEndObject();
-        }
-        json.writeEndArray();
     }
 }

@@ -8,10 +8,12 @@ import java.util.regex.Pattern;
 /** The paths of manifest lists, which a load shows whether or not they have been rendered. */
 public final class PromisedNames {
     /** The manifest list of every stand-in for an expired snapshot. */
-    public static final String EMPTY_LIST = RenderedObjects.DIRECTORY + "snap-empty.avro";
+    public static final String EMPTY_LIST = emptyList(false);
 
     public static final String SUFFIX = ".avro";
     public static final String GUARDED_SUFFIX = ".guarded.avro";
+
+    static final String LIST_PREFIX = RenderedObjects.DIRECTORY + "snap-";
 
     private static final String EITHER_SUFFIX = "(\\.guarded)?\\.avro";
 
@@ -24,8 +26,7 @@ public final class PromisedNames {
     /** Engines cache by path, so each edition of a list has its own. */
     public record ListName(long snapshotId, int edition, boolean isGuarded) {
         public String path() {
-            return RenderedObjects.DIRECTORY + "snap-" + snapshotId + (edition == 0 ? "" : "-" + edition)
-                    + (isGuarded ? GUARDED_SUFFIX : SUFFIX);
+            return LIST_PREFIX + snapshotId + listSuffix(edition, isGuarded);
         }
 
         /**
@@ -43,6 +44,15 @@ public final class PromisedNames {
 
     public static String list(long snapshotId, int edition) {
         return new ListName(snapshotId, edition, false).path();
+    }
+
+    /** What follows the snapshot's id in a list's path. */
+    static String listSuffix(int edition, boolean isGuarded) {
+        return (edition == 0 ? "" : "-" + edition) + (isGuarded ? GUARDED_SUFFIX : SUFFIX);
+    }
+
+    static String emptyList(boolean isGuarded) {
+        return LIST_PREFIX + "empty" + listSuffix(0, isGuarded);
     }
 
     public static boolean isEmptyList(String path) {

@@ -22,7 +22,7 @@ final class StandIns {
     static List<ListedSnapshot> below(TableId table, ListedSnapshot oldest, List<Snapshot> markers) {
         List<ListedSnapshot> shown = new ArrayList<>();
         // Nothing is missing before a replacement, so a walk may end there.
-        Long parentId = oldest.shownParentId() == null ? null : id(table, 0, oldest.id());
+        long parentId = oldest.shownParent() == 0 ? 0 : id(table, 0, oldest.id());
         for (Snapshot marker : markers) {
             if (marker.getId() < oldest.id()) {
                 Snapshot empty = Snapshot.newBuilder()
@@ -34,8 +34,7 @@ final class StandIns {
                         .putSummary("tallyhouse.stands-in-for", Long.toString(SnapshotIds.shown(marker)))
                         .build();
                 long id = id(table, marker.getId(), oldest.id());
-                shown.add(ListedSnapshot.of(table, empty, PromisedNames.EMPTY_LIST)
-                        .withIds(id, parentId));
+                shown.add(ListedSnapshot.of(empty).shownAs(id, parentId, ListedSnapshot.Guise.STAND_IN));
                 parentId = id;
             }
         }

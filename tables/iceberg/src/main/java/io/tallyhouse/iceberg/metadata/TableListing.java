@@ -1,7 +1,5 @@
 package io.tallyhouse.iceberg.metadata;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tallyhouse.iceberg.compat.PlainRetry;
 import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.model.TableId;
@@ -89,19 +87,19 @@ public record TableListing(
         return snapshot(name.equals(SnapshotRef.MAIN_BRANCH) ? snapshotId() : definition.getTagsOrDefault(name, 0));
     }
 
-    public void writeMetadata(SplicedText out) {
+    public void writeMetadata(MetadataText out) {
         MetadataWriter.writeAll(this, out);
     }
 
     /** With only the snapshots that "main" and tags point at. */
-    public void writeReferencedMetadata(SplicedText out) {
+    public void writeReferencedMetadata(MetadataText out) {
         MetadataWriter.writeOnlyReferenced(this, out);
     }
 
     public String metadataJson() {
-        SplicedText out = new SplicedText();
+        MetadataText out = new MetadataText(false);
         writeMetadata(out);
-        return new String(out.plain(), UTF_8);
+        return out.finish().toStringUtf8();
     }
 
     /** The definition alone, for Iceberg's own checks and builder. */

@@ -27,20 +27,20 @@ public final class TableListings {
     }
 
     public TableListing of(TableId table, TableDescription now) {
-        return of(table, now, now.hasHeadSnapshot() ? List.of(now.getHeadSnapshot()) : List.of());
+        return of(table, now, now.hasHeadSnapshot() ? List.of(ListedSnapshot.of(now.getHeadSnapshot())) : List.of());
     }
 
     public TableListing of(TableId table, Pins.Loaded loaded) {
         TableEra era = TableEra.of(table, loaded.table().getDefinition());
         loaded.parts().forEach(part -> parts.remember(era, part));
-        return of(table, loaded.table(), loaded.snapshots());
+        return of(table, loaded.table(), SnapshotPages.list(loaded.snapshots()));
     }
 
     public TableListing of(TableId table, TableVersion version, Definition definition, List<Snapshot> writerMarkers) {
         return of(table, version, definition, writerMarkers, List.of());
     }
 
-    private TableListing of(TableId table, TableDescription now, List<Snapshot> atHand) {
+    private TableListing of(TableId table, TableDescription now, List<ListedSnapshot> atHand) {
         return of(table, TableVersion.of(now.getHead()), now.getDefinition(), now.getWriterMarkersList(), atHand);
     }
 
@@ -49,7 +49,7 @@ public final class TableListings {
             TableVersion version,
             Definition definition,
             List<Snapshot> writerMarkers,
-            List<Snapshot> atHand) {
+            List<ListedSnapshot> atHand) {
         TableEra era = TableEra.of(table, definition);
         Histories.History history = histories.of(table, version, definition, atHand);
         Map<Integer, String> schemas = parts.get(era, DefinitionPart.Kind.SCHEMA, definition.getSchemaIdsList());
@@ -82,15 +82,17 @@ public final class TableListings {
     /** Goes from the newest snapshot back, and returns how many are left when the bytes run out. */
     private int addSchemas(TableEra era, List<ListedSnapshot> snapshots, Map<Integer, String> schemas, long maxBytes) {
         long bytes = 0;
+        int newerId = -1;
         for (int left = snapshots.size(); left > 0; left--) {
             int schemaId = snapshots.get(left - 1).schemaId();
-            if (!schemas.containsKey(schemaId)) {
+            if (schemaId != newerId && !schemas.containsKey(schemaId)) {
                 if (bytes > maxBytes) {
                     return left;
                 }
                 schemas.putAll(parts.get(era, DefinitionPart.Kind.SCHEMA, List.of(schemaId)));
                 bytes += schemas.getOrDefault(schemaId, "").length();
             }
+            newerId = schemaId;
         }
         return 0;
     }

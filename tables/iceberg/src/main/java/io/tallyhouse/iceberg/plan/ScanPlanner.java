@@ -173,9 +173,7 @@ public final class ScanPlanner {
     /** A client may have it from an earlier load, which holds it beyond its expiry. */
     private ListedSnapshot chosen(TableListing listing, long shownId) {
         return listing.snapshotShownAs(shownId)
-                .or(() -> holds.shownAs(listing.table(), shownId)
-                        .map(held ->
-                                ListedSnapshot.of(listing.table(), held, Definitions.edition(listing.definition()))))
+                .or(() -> holds.shownAs(listing.table(), shownId).map(held -> ListedSnapshot.of(held)))
                 .orElseThrow(() -> Failure.INVALID.because("Cannot find snapshot with ID " + shownId));
     }
 

@@ -129,7 +129,7 @@ final class TailManifests {
         if (files.size() != missing || hasLostSource(series, files)) {
             return Optional.empty();
         }
-        ListedSnapshot listed = ListedSnapshot.of(series.table(), snapshot, series.edition());
+        ListedSnapshot listed = ListedSnapshot.of(snapshot);
         if (fitsTail(files.size(), bytes(files))) {
             return Optional.of(withNote(series, listed, base, files));
         }

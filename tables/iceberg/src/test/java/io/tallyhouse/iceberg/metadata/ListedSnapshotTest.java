@@ -2,9 +2,13 @@ package io.tallyhouse.iceberg.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.Snapshot;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.iceberg.SnapshotParser;
 import org.junit.jupiter.api.Test;
 
@@ -18,8 +22,22 @@ class ListedSnapshotTest {
                 .putAllSummary(Map.of("total-records", "9", "added-records", "9", "operation", "delete"))
                 .build();
 
-        org.apache.iceberg.Snapshot parsed = SnapshotParser.fromJson(
-                ListedSnapshot.of(new TableId(1, 1, 1), snapshot, 0).json(false));
+        TableListing listing = new TableListing(
+                new TableId(1, 1, 1),
+                Definition.getDefaultInstance(),
+                List.of(ListedSnapshot.of(snapshot)),
+                List.of(),
+                List.of(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                Optional.empty(),
+                SparkGuards.NONE);
+        MetadataText text = new MetadataText(false);
+
+        new HistoryWriter(listing, text).writeSnapshots(listing.line());
+        org.apache.iceberg.Snapshot parsed =
+                SnapshotParser.fromJson(text.finish().toStringUtf8());
 
         assertThat(parsed.operation()).isEqualTo("append");
         assertThat(parsed.summary())
