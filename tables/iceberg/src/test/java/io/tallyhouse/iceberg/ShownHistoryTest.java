@@ -14,6 +14,7 @@ import io.tallyhouse.iceberg.metadata.SnapshotIds;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.iceberg.metadata.TableVersion;
 import io.tallyhouse.iceberg.metadata.WriterKeys;
+import io.tallyhouse.iceberg.metadata.WrittenBlocks;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
@@ -277,7 +278,7 @@ class ShownHistoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {50, 100, 300})
+    @ValueSource(ints = {50, 100, 200, 300})
     void cachedHistoryIsTheSameAsFromTheCatalogsSnapshots(int retained) throws IOException {
         Random random = new Random(retained);
         TableRef busy = lake.create(Map.of("history.expire.max-snapshots-to-keep", Integer.toString(retained)));
@@ -372,6 +373,7 @@ class ShownHistoryTest {
                 listing.definition(),
                 listing.line().stream().map(afresh).toList(),
                 listing.tagged().stream().map(afresh).toList(),
+                new WrittenBlocks(),
                 listing.writerMarkers(),
                 listing.schemas(),
                 listing.specs(),

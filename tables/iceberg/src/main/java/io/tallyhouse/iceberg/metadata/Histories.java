@@ -26,9 +26,9 @@ public final class Histories {
      *
      * @param floor the line has all from here on that were retained and fit
      */
-    record History(long floor, List<ListedSnapshot> line, List<ListedSnapshot> tagged) {}
+    record History(long floor, List<ListedSnapshot> line, List<ListedSnapshot> tagged, WrittenBlocks written) {}
 
-    private static final History NONE = new History(Long.MAX_VALUE, List.of(), List.of());
+    private static final History NONE = new History(Long.MAX_VALUE, List.of(), List.of(), new WrittenBlocks());
 
     private final Tables tables;
     private final int maxListed;
@@ -63,8 +63,10 @@ public final class Histories {
                         key,
                         known.tagged(),
                         definition.getTagsMap().values(),
-                        line.getFirst().id()));
+                        line.getFirst().id()),
+                known.line().isEmpty() ? new WrittenBlocks() : known.written());
         if (known.line().isEmpty() || known.line().getLast().id() < version.snapshotId() || first <= known.floor()) {
+            history.written().forgetBelow(line.getFirst().id());
             cache.put(key, history);
         }
         return history;

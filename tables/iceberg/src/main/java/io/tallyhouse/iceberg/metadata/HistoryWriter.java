@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot.Guise;
 import io.tallyhouse.iceberg.metadata.MetadataText.Place;
+import io.tallyhouse.iceberg.metadata.WrittenBlocks.Form;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.catalog.TablePaths;
-import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -28,9 +28,11 @@ final class HistoryWriter {
     private static final byte[] BEFORE_VALUE = utf8("\":\"");
 
     private static final int PROPERTY_PLACES = 32;
-    private static final int SNAPSHOTS_PER_SLICE = 1024;
 
     private final MetadataText out;
+    private final WrittenBlocks written;
+    private final Form form;
+    private final int edition;
     private final String location;
     private final byte[] afterListId;
     private final byte[] emptyList;
@@ -50,39 +52,36 @@ final class HistoryWriter {
         this.out = out;
         location = TablePaths.uri(listing.table(), "");
         boolean isGuarded = listing.guards().coverManifests();
+        written = listing.written();
+        form = isGuarded ? Form.GUARDED : Form.PLAIN;
+        edition = Definitions.edition(listing.definition());
         String beforePath = ",\"manifest-list\":\"" + location;
         listId = new Place(beforePath + PromisedNames.LIST_PREFIX);
-        afterListId = utf8(PromisedNames.listSuffix(Definitions.edition(listing.definition()), isGuarded) + "\"}");
-        emptyList = utf8(beforePath + PromisedNames.emptyList(isGuarded) + "\"}");
+        afterListId = utf8(PromisedNames.listSuffix(edition, isGuarded) + "\"");
+        emptyList = utf8(beforePath + PromisedNames.emptyList(isGuarded) + "\"");
         Arrays.setAll(properties, _ -> new Place(BEFORE_KEY));
     }
 
     void writeSnapshots(List<ListedSnapshot> snapshots) {
-        for (int index = 0; index < snapshots.size(); index++) {
-            if (index > 0) {
-                out.write(',');
-            }
+        written.write(out, form, edition, snapshots, index -> {
             write(snapshots.get(index));
-            out.endRecord();
-            if ((index + 1) % SNAPSHOTS_PER_SLICE == 0) {
-                Scheduler.giveWay();
-            }
-        }
+            endElement(index + 1 == snapshots.size());
+        });
     }
 
     /** A commit's snapshots share a time, and Iceberg's time travel takes the first of equals, so only the last is logged. */
     void writeSnapshotLog(List<ListedSnapshot> line) {
         Place time = new Place("{\"timestamp-ms\":");
         Place id = new Place(",\"snapshot-id\":");
-        for (int index = 0; index < line.size(); index++) {
+        written.write(out, Form.LOG, edition, line, index -> {
             ListedSnapshot snapshot = line.get(index);
             boolean isLast = index + 1 == line.size();
             if (isLast || line.get(index + 1).timestampMs() != snapshot.timestampMs()) {
                 out.write(time, snapshot.timestampMs());
                 out.write(id, snapshot.shownId());
-                endLogEntry(isLast);
+                endElement(isLast);
             }
-        }
+        });
     }
 
     void writeMetadataLog(List<MetadataLog.Entry> entries) {
@@ -94,11 +93,11 @@ final class HistoryWriter {
             out.write(file);
             out.write(utf8(entry.version().path()));
             out.write('"');
-            endLogEntry(--left == 0);
+            endElement(--left == 0);
         }
     }
 
-    private void endLogEntry(boolean isLast) {
+    private void endElement(boolean isLast) {
         out.write('}');
         if (!isLast) {
             out.write(',');

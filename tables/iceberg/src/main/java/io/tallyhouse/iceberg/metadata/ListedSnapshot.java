@@ -74,7 +74,7 @@ public record ListedSnapshot(
     }
 
     int weightBytes() {
-        return OVERHEAD_BYTES + length;
+        return OVERHEAD_BYTES + WrittenBlocks.USUAL_BYTES_PER_SNAPSHOT + length;
     }
 
     ListedSnapshot shownAs(long newId, long newParent, Guise newGuise) {

@@ -1,12 +1,19 @@
 package io.tallyhouse.iceberg.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +44,14 @@ public final class MetadataText extends OutputStream {
     private static final long[] POWERS_OF_TEN =
             IntStream.range(0, 19).mapToLong(power -> LongMath.pow(10, power)).toArray();
 
-    private final @Nullable HintedGzip gzip;
+    private static final int[] FOUR_DIGITS = IntStream.range(10_000, 20_000)
+            .map(number ->
+                    Ints.fromByteArray(Integer.toString(number).substring(1).getBytes(UTF_8)))
+            .toArray();
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+    private final @Nullable HintedDeflater deflater;
+    private final List<DeflatedText> pieces = new ArrayList<>();
     private ByteString plainParts = ByteString.EMPTY;
     private byte[] text = new byte[8 << 10];
     private int size;
@@ -49,7 +63,7 @@ public final class MetadataText extends OutputStream {
     private int compressed;
 
     public MetadataText(boolean mayGzip) {
-        gzip = mayGzip ? new HintedGzip() : null;
+        deflater = mayGzip ? new HintedDeflater() : null;
     }
 
     @Override
@@ -71,8 +85,8 @@ public final class MetadataText extends OutputStream {
     }
 
     void write(Place place) {
-        if (gzip != null && place.lastPosition >= 0) {
-            gzip.hint(size, base + size - place.lastPosition);
+        if (deflater != null && place.lastPosition >= 0) {
+            deflater.hint(size, base + size - place.lastPosition);
         }
         place.lastPosition = base + size;
         write(place.label);
@@ -87,25 +101,30 @@ public final class MetadataText extends OutputStream {
         // 1233 / 4096 is just below the logarithm of 2.
         int fewest = ((Long.SIZE - Long.numberOfLeadingZeros(number | 1)) * 1233) >>> 12;
         int digits = (number | 1) < POWERS_OF_TEN[fewest] ? fewest : fewest + 1;
-        reserve(digits);
-        long rest = number;
-        for (int index = size + digits - 1; index >= size; index--) {
-            long tens = rest / 10;
-            text[index] = (byte) ('0' + rest - 10 * tens);
-            rest = tens;
+        reserve(digits + Integer.BYTES);
+        writeDigits(number, digits);
+    }
+
+    /** Four at a time, from the left, so that each store's spare bytes are overwritten by the next. */
+    private void writeDigits(long number, int digits) {
+        int last = Math.min(digits, 4);
+        long before = number / FOUR_DIGITS.length;
+        if (digits > last) {
+            writeDigits(before, digits - last);
         }
-        size += digits;
+        INTS.set(text, size, FOUR_DIGITS[(int) (number - before * FOUR_DIGITS.length)] << (Byte.SIZE * (4 - last)));
+        size += last;
     }
 
     void endRecord() {
         if (size < (base == 0 ? FIRST_PART_BYTES : PART_BYTES)) {
             return;
         }
-        if (gzip == null) {
+        if (deflater == null) {
             plainParts = plainParts.concat(UnsafeByteOperations.unsafeWrap(text, 0, size));
             text = new byte[PART_BYTES + OVERLAP_BYTES];
         } else {
-            gzip.add(text, compressed, size);
+            deflater.add(text, compressed, size);
             compressed = OVERLAP_BYTES;
             System.arraycopy(text, size - compressed, text, 0, compressed);
         }
@@ -113,17 +132,36 @@ public final class MetadataText extends OutputStream {
         size = compressed;
     }
 
+    boolean mayGzip() {
+        return deflater != null;
+    }
+
+    /** Compresses and returns what was written since the last cut. Nothing later refers to it. */
+    DeflatedText cut() {
+        requireNonNull(deflater).add(text, compressed, size);
+        pieces.add(deflater.cut());
+        base += size;
+        size = 0;
+        compressed = 0;
+        return pieces.getLast();
+    }
+
+    /** Only straight after a cut. */
+    void splice(DeflatedText piece) {
+        pieces.add(piece);
+    }
+
     public boolean isGzip() {
-        return compressed > 0;
+        return compressed > 0 || !pieces.isEmpty();
     }
 
     /** Call it once. */
     public ByteString finish() {
-        if (gzip == null || !isGzip()) {
+        if (!isGzip()) {
             return plainParts.concat(UnsafeByteOperations.unsafeWrap(text, 0, size));
         }
-        gzip.add(text, compressed, size);
-        return gzip.finish();
+        cut();
+        return UnsafeByteOperations.unsafeWrap(DeflatedText.gzip(pieces));
     }
 
     private void reserve(int length) {

@@ -27,6 +27,7 @@ public record TableListing(
         Definition definition,
         List<ListedSnapshot> line,
         List<ListedSnapshot> tagged,
+        WrittenBlocks written,
         List<Snapshot> writerMarkers,
         Map<Integer, String> schemas,
         Map<Integer, String> specs,
@@ -37,7 +38,17 @@ public record TableListing(
 
     public TableListing with(SparkGuards others) {
         return new TableListing(
-                table, definition, line, tagged, writerMarkers, schemas, specs, sortOrders, nameMapping, others);
+                table,
+                definition,
+                line,
+                tagged,
+                written,
+                writerMarkers,
+                schemas,
+                specs,
+                sortOrders,
+                nameMapping,
+                others);
     }
 
     public TableVersion version() {
@@ -109,6 +120,7 @@ public record TableListing(
                 definition,
                 List.of(),
                 List.of(),
+                written,
                 List.of(),
                 schemas,
                 specs,

@@ -71,6 +71,7 @@ public final class TableListings {
                         .build(),
                 history.line(),
                 history.tagged(),
+                history.written(),
                 writerMarkers,
                 schemas,
                 parts.get(era, DefinitionPart.Kind.SPEC, definition.getSpecIdsList()),

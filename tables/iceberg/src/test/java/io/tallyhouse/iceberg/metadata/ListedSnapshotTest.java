@@ -27,6 +27,7 @@ class ListedSnapshotTest {
                 Definition.getDefaultInstance(),
                 List.of(ListedSnapshot.of(snapshot)),
                 List.of(),
+                new WrittenBlocks(),
                 List.of(),
                 Map.of(),
                 Map.of(),

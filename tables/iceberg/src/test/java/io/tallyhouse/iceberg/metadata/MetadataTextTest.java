@@ -36,6 +36,9 @@ class MetadataTextTest {
                 text.write(places.get(place), place);
                 text.write(value, 0, length);
                 text.endRecord();
+                if (random.nextInt(300) == 0) {
+                    text.cut();
+                }
                 expected.write(Integer.toString(place).getBytes(UTF_8));
                 expected.write(value, 0, length);
             }

@@ -1,7 +1,5 @@
 package io.tallyhouse.iceberg.metadata;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -9,15 +7,16 @@ import java.util.Arrays;
 import java.util.zip.CRC32;
 
 /**
- * A gzip encoder that searches for nothing: its caller says where the text is likely to repeat. A hint is always checked, so a
- * wrong one only costs bytes. It writes one block with the fixed codes of RFC 1951, in which all of ASCII has one length, so the
+ * A deflater that searches for nothing: its caller says where the text is likely to repeat. A hint is always checked, so a
+ * wrong one only costs bytes. It uses the fixed codes of RFC 1951, in which all of ASCII has one length, so the
  * size says nothing of credentials that come before the first hint.
  */
-final class HintedGzip {
-    private static final byte[] HEADER = {0x1f, (byte) 0x8b, 8, 0, 0, 0, 0, 0, 0, (byte) 0xff};
+final class HintedDeflater {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private static final int LAST_BLOCK_WITH_FIXED_CODES = 0b011;
+    private static final int BLOCK_WITH_FIXED_CODES = 0b010;
+    private static final int BLOCK_HEADER_BITS = 3;
+    private static final long NO_STORED_BYTES = 0xffff0000L;
     private static final int END_OF_BLOCK = 256;
     private static final int MAX_DISTANCE = 32 << 10;
     private static final int MAX_MATCH = 258;
@@ -33,7 +32,7 @@ final class HintedGzip {
     private static final int[] MATCH_LENGTHS = new int[MAX_MATCH + 1];
 
     static {
-        Arrays.setAll(SYMBOLS, HintedGzip::symbol);
+        Arrays.setAll(SYMBOLS, HintedDeflater::symbol);
         Arrays.setAll(MATCH_LENGTHS, length -> matchLength(Math.max(length, MIN_MATCH)));
     }
 
@@ -44,10 +43,10 @@ final class HintedGzip {
     private int[] hints = new int[1024];
 
     private int hinted;
-    private byte[] out = Arrays.copyOf(HEADER, HEADER.length + SPARE_BYTES);
-    private int size = HEADER.length;
-    private long bits = LAST_BLOCK_WITH_FIXED_CODES;
-    private int bitCount = 3;
+    private byte[] out = {};
+    private int size;
+    private long bits = BLOCK_WITH_FIXED_CODES;
+    private int bitCount = BLOCK_HEADER_BITS;
 
     /** For the next call of {@link #add}. Positions must not fall. */
     void hint(int position, int distance) {
@@ -60,7 +59,7 @@ final class HintedGzip {
         }
     }
 
-    /** Whatever the array has before {@code from} must be the text that was added last. */
+    /** Whatever the array has before {@code from} must be the text that was added last, since the last cut. */
     void add(byte[] text, int from, int to) {
         crc.update(text, from, to - from);
         textBytes += to - from;
@@ -74,13 +73,20 @@ final class HintedGzip {
         hinted = 0;
     }
 
-    ByteString finish() {
+    /** All that was added since the last cut. An empty stored block takes it to a whole byte. */
+    DeflatedText cut() {
         reserve(0);
         putCode(SYMBOLS[END_OF_BLOCK]);
+        put(0, BLOCK_HEADER_BITS);
         put(0, -bitCount & 7);
-        put(crc.getValue(), Integer.SIZE);
-        put(textBytes, Integer.SIZE);
-        return UnsafeByteOperations.unsafeWrap(out, 0, size);
+        put(NO_STORED_BYTES, Integer.SIZE);
+        DeflatedText text =
+                new DeflatedText(Arrays.copyOf(out, textBytes == 0 ? 0 : size), textBytes, (int) crc.getValue());
+        crc.reset();
+        textBytes = 0;
+        size = 0;
+        put(BLOCK_WITH_FIXED_CODES, BLOCK_HEADER_BITS);
+        return text;
     }
 
     /** Encodes the text up to the end of the match around this position, if there is one. Returns how far it is now done. */
