@@ -30,9 +30,12 @@ final class LoadDelta {
         if (known.getSnapshotId() < head.getSnapshotId()) {
             reply.addAllSnapshots(SnapshotHistory.page(table, known.getSnapshotId(), MAX_SNAPSHOTS));
             Rendering rendering = RenderingRows.latest(table, known.getRenderingName(), head.getSnapshotId());
-            if (rendering != null && rendering.getSnapshotId() == head.getSnapshotId()) {
-                reply.setRendering(rendering);
-            }
+            reply.setRendering(
+                    rendering != null
+                            ? rendering
+                            : Rendering.newBuilder()
+                                    .setName(known.getRenderingName())
+                                    .build());
         }
     }
 }

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.UploadReceipts;
 import io.tallyhouse.s3.payload.ChecksumAlgorithm;
@@ -21,7 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** PutObject. */
-record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBytes) {
+record ObjectWrites(ObjectStore store, RenderedObjects iceberg, UploadReceipts receipts, long maxObjectBytes) {
     void put(Call call) throws IOException {
         call.grant().checkWrite(call.key());
         Payload payload = call.payload(maxObjectBytes);
@@ -35,7 +36,11 @@ record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBy
             checkConditions(call);
             TailStream content = new TailStream(new DigestInputStream(payload.content(), digest));
             StoredObject object = store.put(call.key(), content, md5);
-            giveReceipt(call, receipts.issue(object, content.tail()));
+            byte[] tail = content.tail();
+            if (tail.length == object.size()) {
+                iceberg.noteUpload(call.key(), tail);
+            }
+            giveReceipt(call, receipts.issue(object, tail));
         }
         acknowledge(call, payload, md5.get());
     }
@@ -65,6 +70,7 @@ record ObjectWrites(ObjectStore store, UploadReceipts receipts, long maxObjectBy
         return store.beginPut(call.key(), content, md5)
                 .thenAcceptAsync(
                         object -> {
+                            iceberg.noteUpload(call.key(), content);
                             giveReceipt(call, receipts.issue(object, content));
                             acknowledge(call, payload, md5);
                         },

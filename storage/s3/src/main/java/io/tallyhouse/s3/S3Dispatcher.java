@@ -47,7 +47,7 @@ public final class S3Dispatcher {
         this.authenticator = authenticator;
         this.admission = admission;
         this.reads = new ObjectReads(store, rendered);
-        this.writes = new ObjectWrites(store, receipts, maxObjectBytes);
+        this.writes = new ObjectWrites(store, rendered, receipts, maxObjectBytes);
         this.listings = new ObjectListings(store);
         this.uploads = new MultipartUploads(store, writes, new SecureRandom(), maxObjectBytes);
         this.meters = meters;

@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg;
 
 import io.tallyhouse.iceberg.commit.ImportMemory;
+import io.tallyhouse.iceberg.commit.RecentManifests;
 import io.tallyhouse.iceberg.commit.TableCommitter;
 import io.tallyhouse.iceberg.metadata.DefinitionJson;
 import io.tallyhouse.iceberg.metadata.Histories;
@@ -16,6 +17,7 @@ import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.runtime.Settings;
+import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /** Tables as Iceberg, in both directions. One serves a whole node. */
@@ -28,9 +30,10 @@ public final class IcebergService {
     private final RenderedObjects renderedObjects;
 
     public IcebergService(Catalog catalog, ObjectStore store, Settings settings, LongSupplier nanos) {
-        // Lists, plans and definitions get an eighth of the memory each. History gets what holds leave of the rest.
+        // Lists, plans and definitions get an eighth of the memory each. History gets what holds and uploads leave of
+        // the rest.
         long cacheBytes = settings.get(IcebergSettings.CACHE_BYTES) / 8;
-        long historyBytes = 5 * cacheBytes - cacheBytes / 8;
+        long historyBytes = 4 * cacheBytes + cacheBytes / 4;
         DefinitionJson parts = new DefinitionJson(catalog.tables(), cacheBytes / 2);
         Layouts layouts = new Layouts(parts, cacheBytes / 4);
         Histories histories = new Histories(
@@ -39,12 +42,14 @@ public final class IcebergService {
         Renderings renderings = new Renderings(catalog, store);
         ManifestLists lists = new ManifestLists(catalog, renderings, layouts, histories, nanos, cacheBytes);
         ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));
-        RecentHolds holds = new RecentHolds(catalog.pins().holdDuration(), nanos, cacheBytes / 8);
+        Duration hold = catalog.pins().holdDuration();
+        RecentManifests uploads = new RecentManifests(RecentHolds.moment(hold), nanos, cacheBytes / 2);
+        RecentHolds holds = new RecentHolds(hold, nanos, cacheBytes / 8);
         loader = new TableLoader(catalog, listings, lists, holds);
-        committer = new TableCommitter(catalog, store, listings, layouts, lists, holds, memory);
+        committer = new TableCommitter(catalog, store, listings, layouts, lists, holds, uploads, memory);
         views = new Views(catalog);
         planner = new ScanPlanner(catalog, listings, layouts, cacheBytes);
-        renderedObjects = new PromisedFiles(catalog, renderings, listings, lists, holds);
+        renderedObjects = new PromisedFiles(catalog, renderings, listings, lists, holds, uploads);
     }
 
     public TableLoader loader() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhouse.iceberg.avro.AvroOutput;
 import io.tallyhouse.iceberg.avro.AvroOutput.Packing;
+import io.tallyhouse.iceberg.commit.RecentManifests;
 import io.tallyhouse.iceberg.compat.ListReader;
 import io.tallyhouse.iceberg.compat.NullPartitionLists;
 import io.tallyhouse.iceberg.compat.SparkGuards;
@@ -42,14 +43,26 @@ final class PromisedFiles implements RenderedObjects {
     private final TableListings listings;
     private final ManifestLists lists;
     private final RecentHolds holds;
+    private final RecentManifests uploads;
 
     PromisedFiles(
-            Catalog catalog, Renderings renderings, TableListings listings, ManifestLists lists, RecentHolds holds) {
+            Catalog catalog,
+            Renderings renderings,
+            TableListings listings,
+            ManifestLists lists,
+            RecentHolds holds,
+            RecentManifests uploads) {
         this.catalog = catalog;
         this.renderings = renderings;
         this.listings = listings;
         this.lists = lists;
         this.holds = holds;
+        this.uploads = uploads;
+    }
+
+    @Override
+    public void noteUpload(String key, byte[] content) {
+        uploads.offer(key, content);
     }
 
     @Override
@@ -98,9 +111,8 @@ final class PromisedFiles implements RenderedObjects {
     }
 
     private TableDescription hold(TableId table, PromisedNames.ListName name) {
-        return holds.of(table)
-                .filter(held -> held.getHead().getSnapshotId() == name.snapshotId()
-                        && Definitions.edition(held.getDefinition()) == name.edition())
+        return holds.at(table, name.snapshotId())
+                .filter(held -> Definitions.edition(held.getDefinition()) == name.edition())
                 .orElseGet(() -> new SnapshotHolds(catalog).holdIfListed(table, name.snapshotId()));
     }
 

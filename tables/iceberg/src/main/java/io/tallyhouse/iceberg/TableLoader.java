@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
 import io.tallyhouse.iceberg.metadata.RecentHolds;
+import io.tallyhouse.iceberg.metadata.TableEra;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.iceberg.metadata.TableListings;
 import io.tallyhouse.iceberg.metadata.TableVersion;
@@ -20,7 +21,6 @@ import io.tallyhouse.model.catalog.TableDescription;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.TableState;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -32,7 +32,9 @@ public final class TableLoader {
             .setRenderingName(ManifestLists.FIRST_NOTE_NAME)
             .build();
 
-    private final Cache<TableId, KnownTable> listed =
+    private record Listed(TableEra era, long definitionVersion, int schemaId, String noteName) {}
+
+    private final Cache<TableId, Listed> listed =
             Caffeine.newBuilder().maximumSize(LISTED_TABLES).build();
     private final Catalog catalog;
     private final TableListings listings;
@@ -48,22 +50,31 @@ public final class TableLoader {
 
     /** Holds the current snapshot. Its manifest list is rendered only if it is read. */
     public TableListing load(TableRef table) {
-        Pins.Loaded loaded =
-                catalog.pins().load(table, Objects.requireNonNullElse(listed.getIfPresent(table.id()), UNKNOWN));
+        Pins.Loaded loaded = catalog.pins().load(table, known(table.id()));
         holds.remember(table.id(), loaded.table());
         TableListing listing = listings.of(table.id(), loaded);
         loaded.rendering().ifPresent(note -> lists.expect(listing, note));
         return noted(listing);
     }
 
+    private KnownTable known(TableId table) {
+        Listed last = listed.getIfPresent(table);
+        return last == null
+                ? UNKNOWN
+                : listings.known(last.era(), last.definitionVersion(), last.schemaId())
+                        .setRenderingName(last.noteName())
+                        .build();
+    }
+
     private TableListing noted(TableListing listing) {
+        Definition definition = listing.definition();
         listed.put(
                 listing.table(),
-                KnownTable.newBuilder()
-                        .setDefinitionVersion(listing.definition().getVersion())
-                        .setSnapshotId(listing.snapshotId())
-                        .setRenderingName(lists.likelyNoteName(listing))
-                        .build());
+                new Listed(
+                        TableEra.of(listing.table(), definition),
+                        definition.getVersion(),
+                        definition.getCurrentSchemaId(),
+                        lists.likelyNoteName(listing)));
         return listing;
     }
 

@@ -15,6 +15,7 @@ import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.Transaction;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -71,16 +73,7 @@ class RenderingCostTest {
     void anEnginesAppendAsksForNothingTwice() {
         lake.engine(table).newAppend().appendFile(lake.dataFile(table, 0)).commit();
         List<String> calls = new CopyOnWriteArrayList<>();
-        Catalog real = lake.catalog;
-        Catalog counted = new Catalog(
-                real.shards(),
-                noting(Tables.class, real.tables(), calls),
-                noting(Commits.class, real.commits(), calls),
-                noting(Pins.class, real.pins(), calls),
-                real.upkeep(),
-                real.inventory());
-        IcebergService node = lake.newNode(counted, noting(ObjectStore.class, lake.store, calls), Settings.DEFAULTS);
-        calls.clear();
+        IcebergService node = countingNode(calls);
 
         Table engine = new BaseTable(new EngineOperations(node, lake.store, table), "engine");
         engine.currentSnapshot().allManifests(engine.io());
@@ -93,6 +86,39 @@ class RenderingCostTest {
                 .containsExactly("load", "find", "readAll", "find", "readAll", "commit", "load", "changes");
         assertThat(EngineOperations.json(node.loader().load(table)))
                 .isEqualTo(EngineOperations.json(lake.newNode().loader().load(table)));
+    }
+
+    @Test
+    void norForTheManifestsThatItUploadedThroughTheSameNode() {
+        List<String> calls = new CopyOnWriteArrayList<>();
+        IcebergService node = countingNode(calls);
+        DataFile file = lake.dataFile(table, 0);
+        Transaction append = new BaseTable(new EngineOperations(node, lake.store, table), "engine").newTransaction();
+        append.newAppend().appendFile(file).commit();
+        for (StoredObject object : lake.store.list(table.id().keyPrefix(), "", 100)) {
+            SizedVersion version = new SizedVersion(object.key(), object.writeId(), object.size());
+            node.renderedObjects()
+                    .noteUpload(object.key(), lake.store.readWhole(version).toByteArray());
+        }
+
+        append.commitTransaction();
+
+        assertThat(calls).contains("commit").doesNotContain("find", "readAll");
+        assertThat(MemoryLake.paths(lake.engine(table).newScan())).containsExactly(file.location());
+    }
+
+    @Test
+    void aReaderOfABusyTableRendersOnlyTheListThatItLoaded() {
+        IntStream.range(0, 100).forEach(id -> lake.append(table, id));
+        List<String> calls = new CopyOnWriteArrayList<>();
+        IcebergService node = countingNode(calls);
+        Table reader = new BaseTable(new EngineOperations(node, lake.store, table), "reader");
+        lake.append(table, 100);
+        node.loader().load(table);
+        calls.clear();
+
+        assertThat(MemoryLake.paths(reader.newScan())).hasSize(100);
+        assertThat(calls).containsExactly("changes", "recordRendering");
     }
 
     @Test
@@ -272,6 +298,20 @@ class RenderingCostTest {
             calls.add(method.getName());
             return method.invoke(real, arguments);
         });
+    }
+
+    private IcebergService countingNode(List<String> calls) {
+        Catalog real = lake.catalog;
+        Catalog counted = new Catalog(
+                real.shards(),
+                noting(Tables.class, real.tables(), calls),
+                noting(Commits.class, real.commits(), calls),
+                noting(Pins.class, real.pins(), calls),
+                real.upkeep(),
+                real.inventory());
+        IcebergService node = lake.newNode(counted, noting(ObjectStore.class, lake.store, calls), Settings.DEFAULTS);
+        calls.clear();
+        return node;
     }
 
     private List<DataFile> bulkLoad() {

@@ -16,7 +16,7 @@ public interface Pins {
      * A held table. Any of the rest may be missing, and is then read from {@link Tables}.
      *
      * @param snapshots consecutive ones, encoded
-     * @param rendering of a snapshot that was the head
+     * @param rendering the newest note of the name that was asked for. If there was none, it has only that name
      */
     record Loaded(
             TableDescription table,

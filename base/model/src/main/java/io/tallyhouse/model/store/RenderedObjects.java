@@ -15,4 +15,7 @@ public interface RenderedObjects {
      * @param userAgent the reader's, or empty. Engines with different faults are given different manifest lists
      */
     Optional<FoundObject> resolve(TableId table, String path, String userAgent);
+
+    /** Hears of a small object that a tenant has stored, which may be a manifest for its next commit. It never blocks. */
+    default void noteUpload(String key, byte[] content) {}
 }

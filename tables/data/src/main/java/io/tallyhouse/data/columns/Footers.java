@@ -5,6 +5,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -206,6 +207,12 @@ public final class Footers {
     }
 
     public static byte[] read(ObjectStore store, StoredObject object, long offset, int length) {
+        if (length == object.size()) {
+            // A stream would first ask a quorum whether the write still exists.
+            return store.readAll(List.of(new SizedVersion(object.key(), object.writeId(), length)))
+                    .getFirst()
+                    .toByteArray();
+        }
         try (DataInputStream in = new DataInputStream(store.read(object, offset, length))) {
             byte[] range = new byte[length];
             in.readFully(range);

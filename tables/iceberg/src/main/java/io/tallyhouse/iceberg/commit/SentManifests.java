@@ -40,14 +40,21 @@ final class SentManifests {
     private final TableListing head;
     private final ManifestLists rendered;
     private final TableFileIO io;
+    private final RecentManifests uploads;
     private final ImportMemory.Share memory;
     private final ManifestInput input;
     private final Map<String, List<ManifestFile>> lists = new HashMap<>();
 
-    SentManifests(TableListing head, ManifestLists rendered, ObjectStore store, ImportMemory.Share memory) {
+    SentManifests(
+            TableListing head,
+            ManifestLists rendered,
+            ObjectStore store,
+            RecentManifests uploads,
+            ImportMemory.Share memory) {
         this.head = head;
         this.rendered = rendered;
         this.io = new TableFileIO(store, head.table());
+        this.uploads = uploads;
         this.memory = memory;
         this.input = new ManifestInput(memory);
     }
@@ -110,13 +117,13 @@ final class SentManifests {
 
     private InputFile open(String location) {
         StoreInputFile file = io.newInputFile(location);
-        Optional<ByteString> unstored = rendered.derivedManifest(
-                        head.table(),
-                        head.definition(),
-                        location.substring(TablePaths.uri(head.table(), "").length()))
-                .map(FoundObject::bytes);
-        if (unstored.isPresent()) {
-            return new InMemoryInputFile(location, unstored.get().toByteArray());
+        String path = location.substring(TablePaths.uri(head.table(), "").length());
+        Optional<byte[]> atHand = uploads.take(TablePaths.key(head.table(), path))
+                .or(() -> rendered.derivedManifest(head.table(), head.definition(), path)
+                        .map(FoundObject::bytes)
+                        .map(ByteString::toByteArray));
+        if (atHand.isPresent()) {
+            return new InMemoryInputFile(location, atHand.get());
         }
         if (!file.exists()) {
             throw Failure.INVALID.because("manifest file '%s' does not exist".formatted(location));

@@ -43,6 +43,7 @@ public final class TableCommitter {
     private final Layouts layouts;
     private final ManifestLists lists;
     private final RecentHolds holds;
+    private final RecentManifests uploads;
     private final ImportMemory memory;
 
     public TableCommitter(
@@ -52,6 +53,7 @@ public final class TableCommitter {
             Layouts layouts,
             ManifestLists lists,
             RecentHolds holds,
+            RecentManifests uploads,
             ImportMemory memory) {
         this.catalog = catalog;
         this.store = store;
@@ -59,6 +61,7 @@ public final class TableCommitter {
         this.layouts = layouts;
         this.lists = lists;
         this.holds = holds;
+        this.uploads = uploads;
         this.memory = memory;
     }
 
@@ -120,7 +123,7 @@ public final class TableCommitter {
         if (request.createsTable() && now.getHead().getState() != TableState.STAGED) {
             throw Failure.CONFLICT.because("Requirement failed: table already exists");
         }
-        return new Translation(head, request, store, layouts, lists).run(catalog.tables(), share);
+        return new Translation(head, request, store, layouts, lists).run(catalog.tables(), uploads, share);
     }
 
     private Optional<TableDescription> propose(TableRef table, Translation.Result result) {

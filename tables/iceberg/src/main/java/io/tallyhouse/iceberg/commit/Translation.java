@@ -66,8 +66,8 @@ final class Translation {
         this.base = Suppliers.memoize(listing::parseDefinition);
     }
 
-    Result run(Tables tables, ImportMemory.Share memory) {
-        SentManifests sent = new SentManifests(listing, lists, store, memory);
+    Result run(Tables tables, RecentManifests uploads, ImportMemory.Share memory) {
+        SentManifests sent = new SentManifests(listing, lists, store, uploads, memory);
         Supplier<TableListing> seen = Suppliers.memoize(() -> seenBySender(sent));
         Optional<RebasedAppend> rebased = RebasedAppend.of(listing, request, tables, id -> manifests(seen.get(), id));
         Supplier<List<ManifestFile>> current = () -> manifests(seen.get(), listing.snapshotId());

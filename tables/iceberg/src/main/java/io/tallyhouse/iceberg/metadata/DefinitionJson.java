@@ -28,6 +28,10 @@ public final class DefinitionJson {
         cache.put(new Key(era, part.getKind(), part.getId()), part.getJson());
     }
 
+    boolean hasSchema(TableEra era, int id) {
+        return cache.getIfPresent(new Key(era, DefinitionPart.Kind.SCHEMA, id)) != null;
+    }
+
     /** Those of the ids that exist, in order. */
     public NavigableMap<Integer, String> get(TableEra era, DefinitionPart.Kind kind, Collection<Integer> ids) {
         NavigableMap<Integer, String> found = new TreeMap<>();

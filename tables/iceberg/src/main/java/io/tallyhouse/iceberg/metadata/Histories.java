@@ -72,6 +72,12 @@ public final class Histories {
         return history;
     }
 
+    /** Zero if this node has none of the history. */
+    long newestId(TableEra era) {
+        History known = cache.getIfPresent(era);
+        return known == null ? 0 : known.line().getLast().id();
+    }
+
     /** Asks the catalog unless a load has lately listed the snapshot. */
     public ListedSnapshot snapshot(TableId table, Definition definition, long snapshotId) {
         TableEra key = TableEra.of(table, definition);

@@ -4,6 +4,7 @@ import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.KnownTable;
 import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableDescription;
@@ -24,6 +25,13 @@ public final class TableListings {
         this.mappings = mappings;
         this.parts = parts;
         this.histories = histories;
+    }
+
+    /** What this node still has of a table that it last listed with this definition and schema. */
+    public KnownTable.Builder known(TableEra era, long definitionVersion, int schemaId) {
+        return KnownTable.newBuilder()
+                .setDefinitionVersion(parts.hasSchema(era, schemaId) ? definitionVersion : 0)
+                .setSnapshotId(histories.newestId(era));
     }
 
     public TableListing of(TableId table, TableDescription now) {

@@ -79,6 +79,10 @@ public final class ManifestLists {
     private final Cache<Series.Key, Rendering> notes =
             CacheBuilder.newBuilder().maximumSize(NOTES).build();
 
+    /** For a loaded head that had no note, the newest before it. Others may have been noted since. */
+    private final Cache<Series.Key, Rendering> earlierNotes =
+            CacheBuilder.newBuilder().maximumSize(NOTES).build();
+
     private final Map<TableId, Lock> turns = new MapMaker().weakValues().makeMap();
     private final MisfiledSnapshots misfiled = new MisfiledSnapshots();
     private final LargeWork largeRenderings = new LargeWork(LARGE_RENDERINGS);
@@ -116,14 +120,14 @@ public final class ManifestLists {
                 head.with(lastReadGuarded.getIfPresent(head.table()) == null ? SparkGuards.NONE : SparkGuards.ALL));
     }
 
-    /** Takes a note that the catalog has, so that reading its list need not ask for it. */
+    /** Takes the newest note that the catalog had, so that reading the head's list need not ask for it. */
     public void expect(TableListing head, Rendering note) {
-        expect(likelySeries(head), note);
+        expect(likelySeries(head), head.snapshotId(), note);
     }
 
-    private void expect(Series series, Rendering note) {
+    private void expect(Series series, long snapshotId, Rendering note) {
         if (note.getName().equals(series.noteName())) {
-            notes.put(series.key(note.getSnapshotId()), note);
+            (note.getSnapshotId() == snapshotId ? notes : earlierNotes).put(series.key(snapshotId), note);
         }
     }
 
@@ -226,7 +230,7 @@ public final class ManifestLists {
         CommitResult result = catalog.commits().commit(table, withNote.build());
         // If an earlier copy of the request landed, the snapshot has that copy's note.
         if (result.getKnownKeysCount() == 0) {
-            note.ifPresent(landed -> expect(series, landed.getRendering()));
+            note.ifPresent(landed -> expect(series, landed.getRendering().getSnapshotId(), landed.getRendering()));
         }
         return result;
     }
@@ -270,13 +274,45 @@ public final class ManifestLists {
             turn.lock();
         }
         try {
-            return cached(series, snapshotId).orElseGet(() -> {
-                Optional<Rendering> latest = latest(series, snapshotId);
-                return openIfOf(series, snapshotId, latest).orElseGet(() -> renderFrom(series, snapshotId, latest));
-            });
+            return cached(series, snapshotId)
+                    .or(() -> continueEarlierNote(series, snapshotId))
+                    .orElseGet(() -> {
+                        Optional<Rendering> latest = latest(series, snapshotId);
+                        return openIfOf(series, snapshotId, latest)
+                                .orElseGet(() -> renderFrom(series, snapshotId, latest));
+                    });
         } finally {
             turn.unlock();
         }
+    }
+
+    /** Empty unless the list needs nothing stored. More work than that deserves the newest note. */
+    private Optional<ManifestList> continueEarlierNote(Series series, long snapshotId) {
+        Rendering note = earlierNotes.asMap().remove(series.key(snapshotId));
+        if (note == null) {
+            return Optional.empty();
+        }
+        try {
+            return tails.draft(
+                            series,
+                            histories
+                                    .snapshot(series.table(), series.definition(), snapshotId)
+                                    .parse(),
+                            base(series, note))
+                    .map(draft ->
+                            winning(series, draft, catalog.commits().recordRendering(series.table(), draft.note())));
+        } catch (RequestException _) {
+            // The base may have gone. The usual way finds that out, and reports any other cause.
+            return Optional.empty();
+        }
+    }
+
+    private TailBase base(Series series, Rendering note) {
+        return TailBase.noted(series.table(), stored(series, note), note);
+    }
+
+    private ManifestList winning(Series series, DraftList draft, Rendering winner) {
+        return winner.equals(draft.note().getRendering()) ? remember(series, draft.list()) : open(series, winner);
     }
 
     private Optional<Rendering> latest(Series series, long snapshotId) {
@@ -322,10 +358,7 @@ public final class ManifestLists {
         Snapshot snapshot = catalog.tables().snapshot(TableRef.byId(series.table()), snapshotId);
         try {
             return render(
-                    series,
-                    snapshot,
-                    latest.map(note -> TailBase.noted(series.table(), stored(series, note), note))
-                            .orElse(TailBase.NONE));
+                    series, snapshot, latest.map(note -> base(series, note)).orElse(TailBase.NONE));
         } catch (RequestException failure) {
             boolean baseWentAway = IcebergRefusals.isGone(failure) || failure.failure() == Failure.CONFLICT;
             if (latest.isEmpty() || !baseWentAway) {
@@ -341,7 +374,7 @@ public final class ManifestLists {
             DraftList draft = tails.draft(series, snapshot, base)
                     .orElseGet(() -> store(series, snapshot, base.stored(), changes));
             Rendering winner = changes.step(() -> catalog.commits().recordRendering(series.table(), draft.note()));
-            return winner.equals(draft.note().getRendering()) ? remember(series, draft.list()) : open(series, winner);
+            return winning(series, draft, winner);
         }
     }
 
