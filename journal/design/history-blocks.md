@@ -14,7 +14,9 @@ be evicted between an engine's load and its commit, and was then fetched from th
 A load after one commit must encode one snapshot and copy the reply. With a compressed reply of about 100 KB, and 10 GB/s for a copy, that is about
 20 µs. A node that has never seen the table need only fetch those 100 KB too, if the shard stored them ready, which it does not.
 
-## What we built
+## What we built first
+
+[The present design](#writing-straight-from-the-rows) keeps the idea of these blocks, and makes them differently.
 
 - Every 32 consecutive snapshots become a `SnapshotBlock`. It holds their JSON and their part of `snapshot-log`, deflated once, and no other copy of the text.
 - Each piece has a deflater of its own and ends with a sync flush, so pieces can be joined in any order. `SplicedText` puts the fresh parts of a reply between
@@ -121,3 +123,40 @@ A scheduler cannot price a load by its route, since the same request costs 0.3 m
 catalog's snapshots without any block, and has the JDK unpack the gzip form. All three seeds failed when we made a block check only its first and last snapshots.
 We also ran one seeded history through the old and the new code. Its 2,700 documents, of 122 MB in all, had the same digest once times were counted from the
 start. `test_pyiceberg.py` checks which values of `Accept-Encoding` get gzip.
+
+## Writing straight from the rows
+
+The blocks made a warm load cheap, but with 30,000 busy tables nearly every load is a node's first. We had planned to make the blocks outlast the heap. Thinking it through, we built neither way of doing so.
+
+| option | why not, or why |
+|---|---|
+| Keep the blocks on each node's disk | Each node still pays in full for its first sight of a table, and for every snapshot since its last visit. Erasure would have one more place to reach. |
+| Have the shard store deflated blocks | Every commit would pay for JSON and zlib on three replicas, also in tables that no engine reads. Machines' zlibs differ, and so would the replicas. |
+| **Make the first sight cheap** | It serves any number of tables, and stores nothing. |
+
+A first load parsed each snapshot, built a string for it, and had zlib search those strings for repeats. None of that is needed.
+
+- A node keeps the snapshots as the shard sent them. `SnapshotCursor` reads the numbers in place, and only a snapshot that is no plain append is parsed. Each adds one object to the heap.
+- `HistoryWriter` knows where its text repeats, since each field looks like the same field of the snapshot before. It passes those positions to `HintedDeflater`, which checks each one and searches for nothing.
+  Our [earlier deflater](engine-requests.md#what-we-tried-or-considered-and-did-not-keep) had to find them in finished text.
+- The text passes through a buffer of 32 KB, so a compressed reply never has its 600 KB in memory.
+
+We guessed that this would take 0.4 ms, and so deleted the blocks. It took 1.4, which made a warm load seven times as dear as before. So `WrittenBlocks` keeps the stretches of 64 snapshots that a
+compressed reply has written anyway. The commits are "Write a history straight from the catalog's bytes" and the one after it.
+
+A throwaway program loaded tables of 1,000 snapshots from a catalog in memory, half of them with engines' random ids. The figures are its thread's CPU in µs, with the catalog's read. Each is one run on a busy machine.
+
+| | zlib's blocks | straight from the rows | with blocks kept |
+|---|---|---|---|
+| first load, gzip | 4,911 | 2,203 | 2,510 |
+| first load, plain | 6,254 | 1,418 | 1,725 |
+| later load, gzip | 183 | **1,396** | **333** |
+| later load, plain | 1,075 | 738 | 859 |
+| allocated by a first load with gzip, KB | 7,431 | 1,392 | 1,380 |
+| reply with gzip, KB | 85 | 82 | **89** |
+
+The bold figures are worse than before. The last column also writes digits four at a time, which gained nothing that we could see through the noise. A first load is still about a hundred times the floor of 20 µs.
+Its profile is flat: digits, short copies, reading varints and checking matches.
+
+`MetadataTextTest` has the JDK unpack random text with random hints. `ShownHistoryTest` now also compares what Iceberg's parser reads with the snapshots as generated code parses them.
+The one change to a document is that `operation` comes first in a summary.
