@@ -13,6 +13,7 @@ import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.Settings;
 import java.io.ByteArrayOutputStream;
@@ -98,15 +99,22 @@ class FooterReadsTest {
     private ObjectStore watched(ObjectStore real) {
         return Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
             if (method.getName().equals("read")) {
-                long length = (Long) arguments[2];
-                longestRead.accumulateAndGet(length, Math::max);
-                if (stalls.test(((StoredObject) arguments[0]).key(), length)) {
-                    stalled.incrementAndGet();
-                    Uninterruptibles.awaitUninterruptibly(released);
+                watch(((StoredObject) arguments[0]).key(), (Long) arguments[2]);
+            } else if (method.getName().equals("readAll")) {
+                for (Object whole : (List<?>) arguments[0]) {
+                    watch(((SizedVersion) whole).key(), ((SizedVersion) whole).size());
                 }
             }
             return method.invoke(real, arguments);
         });
+    }
+
+    private void watch(String key, long length) {
+        longestRead.accumulateAndGet(length, Math::max);
+        if (stalls.test(key, length)) {
+            stalled.incrementAndGet();
+            Uninterruptibles.awaitUninterruptibly(released);
+        }
     }
 
     private static boolean isOf(TableRef table, String key) {
