@@ -1,5 +1,6 @@
 package io.tallyhouse.backup;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.repository.ObjectPack;
 import io.tallyhouse.backup.wire.SavedObject;
@@ -26,15 +27,18 @@ record ObjectReturn(ClusterSteps cluster, CopyProgress progress) {
 
     /** For an object that no pack has. */
     void sendNew(String key, ByteString content) {
-        SavedObject object = SavedObject.newBuilder()
-                .setKey(key)
-                .setSize(content.size())
-                .setCrc32C(ObjectParts.checksum(content))
-                .build();
         send(
-                List.of(object),
+                List.of(describe(key, content)),
                 part -> content.substring((int) ObjectParts.offset(part))
                         .substring(0, ObjectParts.length(content.size(), part)));
+    }
+
+    /** The same for several that fit in one part. */
+    void sendSmall(List<String> keys, List<ByteString> contents) {
+        send(
+                Streams.zip(keys.stream(), contents.stream(), ObjectReturn::describe)
+                        .toList(),
+                _ -> ByteString.copyFrom(contents));
     }
 
     /** Leaves out what an earlier run has stored. */
@@ -71,5 +75,13 @@ record ObjectReturn(ClusterSteps cluster, CopyProgress progress) {
     private void carry(StepRequest.Builder step, ByteString content) {
         progress.awaitTurn(content.size());
         cluster.take(step.setContent(content), content.size());
+    }
+
+    private static SavedObject describe(String key, ByteString content) {
+        return SavedObject.newBuilder()
+                .setKey(key)
+                .setSize(content.size())
+                .setCrc32C(ObjectParts.checksum(content))
+                .build();
     }
 }

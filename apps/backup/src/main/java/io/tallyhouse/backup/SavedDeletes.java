@@ -1,11 +1,6 @@
 package io.tallyhouse.backup;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.backup.repository.ObjectPack;
-import io.tallyhouse.backup.repository.ShardPacks;
 import io.tallyhouse.client.ListedFile;
 import io.tallyhouse.client.rows.OtherFormat;
 import io.tallyhouse.data.columns.TableColumns;
@@ -22,9 +17,7 @@ import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
-import io.tallyhouse.model.store.RangedInputStream;
 import java.io.IOException;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -44,23 +37,19 @@ import org.roaringbitmap.RoaringBitmap;
  * delete files cannot be copied: position deletes name their data files by location, and equality deletes by snapshot.
  */
 final class SavedDeletes implements AutoCloseable {
-    private static final int PARTS_IN_MEMORY = 16;
 
     private final TableId table;
     private final TableLayout layout;
-    private final ShardPacks packs;
+    private final SavedFiles files;
     private final RowReader reader;
     private final ScanDeletes<FileEntry> deletes = new ScanDeletes<>(entry -> entry, this::read);
-    private final LoadingCache<Map.Entry<ObjectPack, Integer>, ByteString> parts = CacheBuilder.newBuilder()
-            .maximumSize(PARTS_IN_MEMORY)
-            .build(CacheLoader.from(part -> part.getKey().part(part.getValue())));
 
     record Written(FileEntry entry, ByteString content) {}
 
-    SavedDeletes(TableId table, TableLayout layout, ShardPacks packs) {
+    SavedDeletes(TableId table, TableLayout layout, SavedFiles files) {
         this.table = table;
         this.layout = layout;
-        this.packs = packs;
+        this.files = files;
         this.reader = new RowReader(layout.schema(), TableColumns.of(layout));
     }
 
@@ -103,7 +92,7 @@ final class SavedDeletes implements AutoCloseable {
 
     private void read(FileEntry entry, Consumer<RowSource> reading) {
         PartitionSpec spec = layout.spec(entry.getSpecId());
-        try (SeekableInputStream content = open(entry)) {
+        try (SeekableInputStream content = files.open(entry)) {
             if (entry.getFormat().isEmpty()) {
                 try (ParquetFile parquet = reader.open(entry, spec, content)) {
                     reading.accept(parquet);
@@ -117,25 +106,5 @@ final class SavedDeletes implements AutoCloseable {
                     "cannot read %s to find the deleted rows: %s".formatted(entry.getPath(), problem.getMessage()),
                     problem);
         }
-    }
-
-    private SeekableInputStream open(FileEntry entry) {
-        ShardPacks.Place place = packs.require(TableCopy.version(table, entry));
-        long start = place.pack().offsetOf(place.object());
-        return new RangedInputStream(
-                entry.getPath(),
-                place.object().getSize(),
-                (offset, length) -> bytes(place.pack(), start + offset, length));
-    }
-
-    private byte[] bytes(ObjectPack pack, long offset, long length) {
-        ByteString bytes = ByteString.EMPTY;
-        while (bytes.size() < length) {
-            long at = offset + bytes.size();
-            ByteString rest = parts.getUnchecked(Map.entry(pack, (int) (at / ObjectParts.PART_BYTES)))
-                    .substring((int) (at % ObjectParts.PART_BYTES));
-            bytes = bytes.concat(rest.substring(0, (int) Math.min(rest.size(), length - bytes.size())));
-        }
-        return bytes.toByteArray();
     }
 }

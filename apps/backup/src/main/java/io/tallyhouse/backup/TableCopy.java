@@ -1,5 +1,6 @@
 package io.tallyhouse.backup;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.repository.ShardPacks;
 import io.tallyhouse.backup.wire.NewTableStep;
@@ -7,6 +8,7 @@ import io.tallyhouse.backup.wire.SavedObject;
 import io.tallyhouse.backup.wire.StepReply;
 import io.tallyhouse.backup.wire.StepRequest;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.AttachedFiles;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
@@ -43,6 +45,7 @@ import org.apache.iceberg.util.UUIDUtil;
  */
 record TableCopy(ClusterSteps cluster, SavedTenant saved, NewTableStep owner, CopyProgress progress) {
     private static final int FILES_PER_COMMIT = 500;
+    private static final int ATTACHED_PER_STEP = ObjectParts.PART_BYTES / AttachedFiles.MAX_FILE_BYTES;
 
     void createNamespace(List<String> levels, Map<String, String> properties) {
         take(owner.toBuilder()
@@ -64,11 +67,12 @@ record TableCopy(ClusterSteps cluster, SavedTenant saved, NewTableStep owner, Co
         unguarded.getNextBuilder().getNamesBuilder().clearReusesNames().clearHasUnfitSchema();
         TableId copy = made(take(step.setStage(unguarded)));
         step.setTableUuid(copy.toString());
-        sendDataFiles(source.id(), copy, packs);
+        SavedFiles contents = new SavedFiles(saved.catalog().attached().apply(source.id()), packs);
+        sendDataFiles(source.id(), copy, packs, contents);
         commitFiles(
                 source.id(),
                 copy,
-                new SavedDeletes(source.id(), layout, packs),
+                new SavedDeletes(source.id(), layout, contents),
                 commit -> take(step.setCommit(commit)));
         take(step.setCommit(Commit.newBuilder()
                 .setDefinitionVersion(1)
@@ -110,7 +114,7 @@ record TableCopy(ClusterSteps cluster, SavedTenant saved, NewTableStep owner, Co
                 .build();
     }
 
-    private void sendDataFiles(TableId source, TableId copy, ShardPacks packs) {
+    private void sendDataFiles(TableId source, TableId copy, ShardPacks packs, SavedFiles contents) {
         ObjectReturn objects = new ObjectReturn(cluster, progress);
         UnaryOperator<SavedObject> moved = object -> object.toBuilder()
                 .setKey(TablePaths.key(copy, TablePaths.pathOfKey(object.getKey())))
@@ -119,12 +123,18 @@ record TableCopy(ClusterSteps cluster, SavedTenant saved, NewTableStep owner, Co
         SideBySide.forEach(
                 packs
                         .locate(files(source)
-                                .filter(file -> file.getKind() == FileKind.DATA)
+                                .filter(file -> file.getKind() == FileKind.DATA && !contents.isAttached(file))
                                 .map(file -> version(source, file)))
                         .entrySet()
                         .stream(),
                 ObjectReturn.PACKS_AT_ONCE,
                 needed -> objects.send(needed.getKey(), needed.getValue(), moved));
+        files(source)
+                .filter(contents::isAttached)
+                .gather(Gatherers.windowFixed(ATTACHED_PER_STEP))
+                .forEach(some -> objects.sendSmall(
+                        Lists.transform(some, file -> TablePaths.key(copy, file.getPath())),
+                        contents.readAttached(some)));
     }
 
     /** A listing gives every delete file before any data file. */

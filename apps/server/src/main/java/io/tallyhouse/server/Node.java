@@ -218,9 +218,10 @@ public final class Node implements AutoCloseable {
             throws IOException {
         Admission admission = new Admission(settings, scheduler, System::nanoTime, metrics);
         AdmissionTimers pulse = own(new AdmissionTimers(admission));
-        ObjectStore objects = store.objects();
+
         MappedShards shardCount = new MappedShards(cluster);
-        TableShards shards = new TableShards(groups, shardCount, objects, settings, admission::othersAreActive);
+        TableShards shards = new TableShards(groups, shardCount, store.objects(), settings, admission::othersAreActive);
+        ObjectStore objects = shards.files();
         Catalog catalog = shards.catalog();
         Home home = own(Home.start(
                 groups,
@@ -270,7 +271,7 @@ public final class Node implements AutoCloseable {
                         new QueryRoutes(backend, queries, new Paging(signing)),
                         new MembershipRoutes(cluster.admin(), this::newMember),
                         new RebuildRoutes(cluster.admin()),
-                        backupRoutes(cluster, groups, objects, home),
+                        backupRoutes(cluster, groups, store.objects(), home),
                         new AuditRoutes(new Audit(catalog, objects, clock)::page, cluster::stoppedAnywhere)),
                 settings,
                 metrics));

@@ -53,18 +53,17 @@ final class ColumnChecks {
     }
 
     private final Tables tables;
-    private final ObjectStore store;
+
     private final LargeWork usualSchemas = new LargeWork(USUAL_SCHEMAS_ON_NODE);
     private final LargeWork largeSchemas = new LargeWork(LARGE_SCHEMAS_ON_NODE);
     private final LargeWork searches = new LargeWork(SEARCHES_ON_NODE);
     private final RepeatedKeys repeatedKeys = new RepeatedKeys();
 
-    ColumnChecks(Tables tables, ObjectStore store) {
+    ColumnChecks(Tables tables) {
         this.tables = tables;
-        this.store = store;
     }
 
-    /** Whether the commit needs {@link #checkAll}. Never blocks. */
+    /** Whether every file of the commit must be checked, against the {@link #presentLayout}. Never blocks. */
     boolean concernAll(TableId table, Commit commit, boolean wasSentBack) {
         return commit.getSnapshotsCount() > 0
                 && (wasSentBack
@@ -74,23 +73,22 @@ final class ColumnChecks {
                                 .isPresent());
     }
 
-    /** For every file of a commit. Returns the version of the definition that they fit. */
-    long checkAll(TableId table, Commit commit, List<Addition.Builder> files, List<StoredObject> objects) {
-        TableLayout now = tables.layout(table, tables.head(TableRef.byId(table)).getDefinitionVersion());
-        check(table, commit, files, objects, () -> now);
-        return now.definition().getVersion();
+    TableLayout presentLayout(TableId table) {
+        return tables.layout(table, tables.head(TableRef.byId(table)).getDefinitionVersion());
     }
 
-    void checkSome(TableId table, Commit commit, List<Addition.Builder> files, List<StoredObject> objects) {
+    void checkSome(
+            TableId table, Commit commit, List<Addition.Builder> files, List<StoredObject> objects, ObjectStore store) {
         long version = Math.max(commit.getDefinitionVersion(), commit.getLayoutVersion());
-        check(table, commit, files, objects, () -> tables.layout(table, version));
+        check(table, commit, files, objects, store, () -> tables.layout(table, version));
     }
 
-    private void check(
+    void check(
             TableId table,
             Commit commit,
             List<Addition.Builder> files,
             List<StoredObject> objects,
+            ObjectStore store,
             Supplier<TableLayout> layout) {
         List<FileEntry> entries = files.stream().map(Addition.Builder::getFile).toList();
         if (entries.stream().noneMatch(file -> Footers.hasTableColumns(file) || isAvroOrOrc(file))) {
@@ -102,8 +100,8 @@ final class ColumnChecks {
                 .boxed()
                 .gather(Gatherers.mapConcurrent(
                         FILES_AT_ONCE,
-                        index ->
-                                reading(objects.get(index), object -> check(table, rules, entries.get(index), object))))
+                        index -> reading(
+                                objects.get(index), object -> check(table, rules, entries.get(index), store, object))))
                 .toList();
         IntStream.range(0, files.size())
                 .filter(index -> findings.get(index) == Finding.MISNUMBERED)
@@ -121,7 +119,7 @@ final class ColumnChecks {
     }
 
     /** The file's schema is in memory only while it has a place. */
-    private Finding check(TableId table, Rules rules, FileEntry file, StoredObject object) {
+    private Finding check(TableId table, Rules rules, FileEntry file, ObjectStore store, StoredObject object) {
         String location = TablePaths.uri(table, file.getPath());
         try (LargeWork.Place usual = usualSchemas.placeFor(table.tenant());
                 LargeWork.Place large = largeSchemas.placeFor(table.tenant())) {

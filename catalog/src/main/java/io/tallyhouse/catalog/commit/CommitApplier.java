@@ -23,6 +23,7 @@ import io.tallyhouse.catalog.table.proto.SnapshotRow;
 import io.tallyhouse.catalog.table.proto.TableRow;
 import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.AttachedName;
 import io.tallyhouse.model.catalog.ColumnStatistics;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.CommitResult;
@@ -131,7 +132,11 @@ public final class CommitApplier {
     void check(FileChanges part) {
         FileConflicts conflicts = new FileConflicts(table, header);
         for (FileChanges.Addition addition : part.getAdditionsList()) {
-            conflicts.checkAddition(addition);
+            if (addition.hasAttached()) {
+                table.buffer.requireRoom(addition.getAttached());
+            } else {
+                conflicts.checkAddition(addition);
+            }
             FileTotals.add(added.get(addition.getStep()), addition.getFile());
             if (addition.hasRemovedInStep()) {
                 FileTotals.add(removed.get(addition.getRemovedInStep()), addition.getFile());
@@ -188,7 +193,12 @@ public final class CommitApplier {
     }
 
     private IncomingFile adding(FileChanges.Addition addition) {
-        FileEntry file = entryFor(addition);
+        FileEntry.Builder named = entryFor(addition);
+        if (addition.hasAttached()) {
+            AttachedName name = table.buffer.add(addition.getAttached());
+            named.setPath(name.path(table.id)).setWriteId(name.writeId());
+        }
+        FileEntry file = named.build();
         StoredEntry entry = StoredEntry.of(file, addition.getColumns());
         if (addition.hasRemovedInStep()) {
             entry = entry.removedBy(firstSnapshot + addition.getRemovedInStep());
@@ -197,7 +207,8 @@ public final class CommitApplier {
             noteRowsLeaving(entry.key(), addition.getStep());
         }
         if (!addition.getRevived()) {
-            return IncomingFile.uploaded(entry, file, addition.getWrittenWallMs(), table.now.index());
+            long writtenMs = addition.hasAttached() ? table.now.wallTimeMs() : addition.getWrittenWallMs();
+            return IncomingFile.uploaded(entry, file, writtenMs, table.now.index());
         }
         table.row.setLastUndelete(file.getAddedSnapshot());
         return IncomingFile.another(
@@ -255,15 +266,14 @@ public final class CommitApplier {
                 .build();
     }
 
-    private FileEntry entryFor(FileChanges.Addition addition) {
+    private FileEntry.Builder entryFor(FileChanges.Addition addition) {
         long snapshotId = firstSnapshot + addition.getStep();
         long sequenceNumber = addition.getFile().getDataSequenceNumber();
         return addition.getFile().toBuilder()
                 .setAddedSnapshot(snapshotId)
                 .setAddedAlias(commit.getSnapshots(addition.getStep()).getAlias())
                 .setRemovedSnapshot(0)
-                .setDataSequenceNumber(sequenceNumber == 0 ? snapshotId : sequenceNumber)
-                .build();
+                .setDataSequenceNumber(sequenceNumber == 0 ? snapshotId : sequenceNumber);
     }
 
     private SnapshotRow publishSnapshot(int step) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.commit;
 
+import io.tallyhouse.catalog.buffer.Attachments;
 import io.tallyhouse.catalog.table.TableProperties;
 import io.tallyhouse.catalog.table.proto.CommitHeader;
 import io.tallyhouse.catalog.table.proto.FileChanges;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -42,7 +44,7 @@ final class CommitPlan {
     CommitPlan(Commit commit) {
         this.commit = commit;
         checkShape();
-        Commit.Builder bare = commit.toBuilder().clearKnownUploads();
+        Commit.Builder bare = commit.toBuilder().clearKnownUploads().clearAttachments();
         for (int step = 0; step < commit.getSnapshotsCount(); step++) {
             plan(step, commit.getSnapshots(step));
             SnapshotDraft.Builder draft =
@@ -68,6 +70,16 @@ final class CommitPlan {
                         .setWriteId(upload.getWriteId());
             }
         }
+    }
+
+    /** Puts the content of attached files into their additions, and returns those. */
+    List<Addition.Builder> attach(Attachments attachments) {
+        List<Addition.Builder> attached = new ArrayList<>();
+        attachments
+                .byPath()
+                .forEach((path, file) -> attached.add(
+                        Objects.requireNonNull(unchecked.remove(path)).setAttached(file)));
+        return attached;
     }
 
     /** The files to look for in the store, which the caller completes with what it finds. */

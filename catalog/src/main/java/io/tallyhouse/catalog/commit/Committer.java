@@ -4,6 +4,7 @@ import static io.tallyhouse.catalog.table.ShardClient.command;
 import static io.tallyhouse.catalog.table.ShardClient.query;
 import static io.tallyhouse.catalog.table.ShardClient.target;
 
+import io.tallyhouse.catalog.buffer.Attachments;
 import io.tallyhouse.catalog.table.RefusalCodec;
 import io.tallyhouse.catalog.table.ShardClient;
 import io.tallyhouse.catalog.table.proto.FileChanges;
@@ -23,6 +24,7 @@ import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.Rendering;
 import io.tallyhouse.model.catalog.RenderingDraft;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.catalog.WriterPause;
@@ -59,7 +61,7 @@ public final class Committer implements Commits {
         this.shards = shards;
         this.store = store;
         this.rechecks = new Rechecks(shards, store);
-        this.columns = new ColumnChecks(tables, store.store());
+        this.columns = new ColumnChecks(tables);
         this.tables = tables;
         this.pins = pins;
         this.random = random;
@@ -135,16 +137,23 @@ public final class Committer implements Commits {
 
     @Override
     public CompletableFuture<CommitResult> commit(TableRef table, Commit commit, Steps steps) {
-        return withRechecks(steps, checkedAtIndex -> {
-                    CompletableFuture<TableCommand.Land> prepared =
-                            Steps.now(() -> prepare(table.id(), commit, checkedAtIndex, steps));
-                    return prepared.thenCompose(
-                                    land -> shards.submit(command(target(table)).setLand(land), steps))
-                            .exceptionallyCompose(problem -> prepared.isCompletedExceptionally()
-                                    ? steps.run(true, () -> firstAnswerOr(problem, table, commit))
-                                    : CompletableFuture.failedFuture(problem));
-                })
+        return land(table, commit, steps)
+                .thenCompose(reply -> reply.getBufferFull()
+                        ? steps.begin(() -> land(table, Attachments.storeAll(table.id(), commit, store.store()), steps))
+                        : CompletableFuture.completedFuture(reply))
                 .thenApply(TableReply::getResult);
+    }
+
+    private CompletableFuture<TableReply> land(TableRef table, Commit commit, Steps steps) {
+        return withRechecks(steps, checkedAtIndex -> {
+            CompletableFuture<TableCommand.Land> prepared =
+                    Steps.now(() -> prepare(table.id(), commit, checkedAtIndex, steps));
+            return prepared.thenCompose(
+                            land -> shards.submit(command(target(table)).setLand(land), steps))
+                    .exceptionallyCompose(problem -> prepared.isCompletedExceptionally()
+                            ? steps.run(true, () -> firstAnswerOr(problem, table, commit))
+                            : CompletableFuture.failedFuture(problem));
+        });
     }
 
     /** The files of a commit that landed may have been collected since, even with the table. */
@@ -188,6 +197,8 @@ public final class Committer implements Commits {
             TableId table, Commit commit, long checkedAtIndex, Steps steps) {
         boolean repeated = checkedAtIndex != 0;
         CommitPlan plan = new CommitPlan(repeated ? rechecks.checkRenderings(table, commit) : commit);
+        Attachments attachments = new Attachments(commit, random);
+        List<FileChanges.Addition.Builder> attached = plan.attach(attachments);
         boolean checksAll = columns.concernAll(table, commit, repeated);
         if (repeated) {
             rechecks.requireUnknown(table, plan.uncheckedFiles());
@@ -200,10 +211,19 @@ public final class Committer implements Commits {
                     TableCommand.Land.Builder land =
                             TableCommand.Land.newBuilder().setHeader(plan.header(checkedAtIndex));
                     if (checksAll) {
+                        TableLayout now = columns.presentLayout(table);
+                        columns.check(table, commit, unchecked, objects, store.store(), () -> now);
+                        columns.check(
+                                table,
+                                commit,
+                                attached,
+                                new StoreChecks(attachments).completeFiles(table, attached),
+                                attachments,
+                                () -> now);
                         land.getHeaderBuilder()
-                                .setNamesCheckedVersion(columns.checkAll(table, commit, unchecked, objects));
+                                .setNamesCheckedVersion(now.definition().getVersion());
                     } else if (!unchecked.isEmpty()) {
-                        columns.checkSome(table, commit, unchecked, objects);
+                        columns.checkSome(table, commit, unchecked, objects, store.store());
                     }
                     return land;
                 })

@@ -19,6 +19,10 @@ public final class TryAgain extends RuntimeException {
         return new TryAgain(TableReply.newBuilder().setRecheckAtIndex(logIndex));
     }
 
+    public static TryAgain afterStoring() {
+        return new TryAgain(TableReply.newBuilder().setBufferFull(true));
+    }
+
     static TryAgain afterPause() {
         return new TryAgain(TableReply.newBuilder().setPaused(true));
     }

@@ -14,6 +14,7 @@ import io.tallyhouse.catalog.table.proto.ObjectWrite;
 import io.tallyhouse.catalog.table.proto.PathRow;
 import io.tallyhouse.catalog.table.proto.TableRow;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.AttachedName;
 import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.RenderedObjects;
@@ -143,6 +144,7 @@ public final class KnownObjects {
     public static void forgetPath(TableEdit table, String path, long writtenWallMs, long knownAtIndex) {
         TableRow.Builder row = table.row;
         table.paths.delete(table, path);
+        AttachedName.parse(table.id, path).ifPresent(table.buffer::forget);
         row.setDoomedObjects(row.getDoomedObjects() - 1)
                 .setForgotKnownAtIndex(Math.max(row.getForgotKnownAtIndex(), knownAtIndex));
         if (isOurs(path)) {

@@ -69,7 +69,7 @@ public final class OpenChunk {
                     || addition.getFile().getPartition().size() > MAX_PARTITION_BYTES) {
                 return false;
             }
-            bytes += addition.getSerializedSize();
+            bytes += addition.getSerializedSize() - addition.getAttached().getSize();
         }
         return bytes <= MAX_BYTES_A_COMMIT;
     }

@@ -40,6 +40,7 @@ public final class Chores {
         switch (queue) {
             case COLLECT -> table.row.setCollectDueMs(leaseEndMs);
             case SWEEP -> table.row.setSweepDueMs(leaseEndMs);
+            case PACK -> table.buffer.claim(leaseEndMs);
             case COMPACT, COMPACT_CROWDED ->
                 table.row
                         .setCompactDueMs(leaseEndMs + countTurn(table, leaseMs))

@@ -49,6 +49,7 @@ public final class DueQueues {
         return switch (queue) {
             case COLLECT -> table.getCollectDueMs();
             case SWEEP -> table.getSweepDueMs();
+            case PACK -> table.getBufferOrBuilder().getDueMs();
             case COMPACT -> table.getCrowded() ? 0 : table.getCompactDueMs();
             case COMPACT_CROWDED -> table.getCrowded() ? table.getCompactDueMs() : 0;
             case TIDY, UNRECOGNIZED -> table.getTidyDueMs();

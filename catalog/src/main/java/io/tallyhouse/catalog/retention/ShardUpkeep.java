@@ -8,6 +8,7 @@ import static io.tallyhouse.catalog.table.ShardClient.wholeShard;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import io.tallyhouse.catalog.buffer.BufferPacker;
 import io.tallyhouse.catalog.table.RefusalCodec;
 import io.tallyhouse.catalog.table.ShardClient;
 import io.tallyhouse.catalog.table.proto.Nothing;
@@ -25,6 +26,7 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.ObjectVersion;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,13 +58,15 @@ public final class ShardUpkeep implements Upkeep {
     private static final int STEP_TABLES = 16;
 
     private final ShardClient shards;
+    private final BufferPacker packer;
     private final int stepRows;
     private final Duration longestPin;
     private final Map<Integer, Round> rounds = new ConcurrentHashMap<>();
     private final Map<Turn, Integer> lastTenants = new ConcurrentHashMap<>();
     private volatile DueListener listener = (_, _, _) -> {};
 
-    public ShardUpkeep(ShardClient shards, int stepRows, Duration longestPin) {
+    public ShardUpkeep(ShardClient shards, BufferPacker packer, int stepRows, Duration longestPin) {
+        this.packer = packer;
         this.stepRows = stepRows;
         this.shards = shards;
         this.longestPin = longestPin;
@@ -185,6 +189,11 @@ public final class ShardUpkeep implements Upkeep {
     @Override
     public void finishCompaction(List<CompactionEnd> ends) {
         executeAll(Lists.transform(ends, ShardUpkeep::finishing));
+    }
+
+    @Override
+    public boolean pack(TableId table, InstantSource clock) {
+        return packer.pack(table, clock);
     }
 
     /** In one entry of the log. A table that is gone does not make the others fail. */

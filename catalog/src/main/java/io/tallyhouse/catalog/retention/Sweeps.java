@@ -37,7 +37,7 @@ public final class Sweeps {
         }
     }
 
-    static void allowWritesUntil(TableEdit table, long timeMs) {
+    public static void allowWritesUntil(TableEdit table, long timeMs) {
         long wallMs = table.now.wallTimeMs() + timeMs - table.now.logTimeMs();
         table.row
                 .setWritesUntilMs(Math.max(table.row.getWritesUntilMs(), timeMs))

@@ -46,7 +46,9 @@ public final class Censuses {
                 .setExpiredSnapshots(census.getExpiredSnapshots() + sign * (expired - purged))
                 .setHeldSnapshots(census.getHeldSnapshots() + sign * table.getHeldSnapshots())
                 .setRemovedFiles(census.getRemovedFiles() + sign * table.getRemovedFiles())
-                .setDoomedObjects(census.getDoomedObjects() + sign * table.getDoomedObjects());
+                .setDoomedObjects(census.getDoomedObjects() + sign * table.getDoomedObjects())
+                .setBufferedBytes(
+                        census.getBufferedBytes() + sign * table.getBuffer().getBytes());
     }
 
     /** Rows of the whole shard belong to tenant 0. */

@@ -63,7 +63,13 @@ public enum RowKind {
     /** See {@code PathIndex}. */
     PATH_DIRECTORY(29),
     /** Block number. */
-    PATH_BLOCK(30);
+    PATH_BLOCK(30),
+    /** An attached file's number. The whole key comes after {@code Rows.BULKY}. */
+    BUFFERED(31),
+    /** The highest number among the files that it first held. */
+    PACK(32),
+    /** The time of its repacking, then a pack's number. */
+    THINNED_PACK(33);
 
     private final byte marker;
 

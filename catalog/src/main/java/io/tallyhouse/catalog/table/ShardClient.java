@@ -48,6 +48,9 @@ public final class ShardClient {
                 .setKeyLifetimeMs(settings.get(TableSettings.REQUEST_KEY).toMillis())
                 .setOrphanGraceMs(settings.get(TableSettings.ORPHAN_GRACE).toMillis())
                 .setHoldMs(settings.get(TableSettings.HOLD).toMillis())
+                .setBufferBytes(settings.get(TableSettings.BUFFER_BYTES))
+                .setPackAfterMs(settings.get(TableSettings.PACK_AFTER).toMillis())
+                .setRepackAfterMs(settings.get(TableSettings.REPACK_AFTER).toMillis())
                 .setRules(CommandRules.CURRENT)
                 .build();
     }

@@ -156,6 +156,11 @@ final class TableCommands {
             case FINISH_SWEEP -> Sweeps.finish(table, command.getFinishSweep());
             case BEGIN_COMPACTION -> reply = Chores.beginCompaction(table, command.getBeginCompaction());
             case FINISH_COMPACTION -> Chores.finishCompaction(table, command.getFinishCompaction());
+            case PACK -> {
+                if (table.buffer.finishTurn(command.getPack())) {
+                    reply.addUnfinished(command.getTarget());
+                }
+            }
             // Skipping a command from a newer release would fork this replica from the others.
             default -> throw new IllegalStateException("unknown table command " + command.getCommandCase());
         }

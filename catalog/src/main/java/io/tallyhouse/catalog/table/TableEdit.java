@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table;
 
 import com.google.protobuf.MessageLite;
+import io.tallyhouse.catalog.buffer.WriteBuffer;
 import io.tallyhouse.catalog.commit.TryAgain;
 import io.tallyhouse.catalog.retention.DueQueues;
 import io.tallyhouse.catalog.table.proto.Policy;
@@ -16,6 +17,8 @@ import io.tallyhouse.replication.WritableRows;
  */
 public final class TableEdit extends TableView {
     public static final byte[] NO_VALUE = {};
+
+    public final WriteBuffer buffer = new WriteBuffer(this);
 
     private final WritableRows rows;
     private final TableRow before;
@@ -76,6 +79,7 @@ public final class TableEdit extends TableView {
 
     /** Writes the table's row, and brings the shard's due queues and census in line with it. */
     public void save() {
+        buffer.save();
         paths.save(this);
         TableRow after = erased ? TableRow.getDefaultInstance() : row.build();
         if (erased) {

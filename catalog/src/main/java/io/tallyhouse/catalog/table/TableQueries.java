@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.table;
 
 import com.google.protobuf.MessageLite;
 import io.tallyhouse.catalog.backups.BackupRows;
+import io.tallyhouse.catalog.buffer.AttachedRows;
 import io.tallyhouse.catalog.commit.Edits;
 import io.tallyhouse.catalog.commit.RequestKeys;
 import io.tallyhouse.catalog.commit.StreamingWriters;
@@ -143,6 +144,9 @@ final class TableQueries {
                 reply.setColumnNames(Objects.requireNonNullElse(
                         table.find(table.key(RowKind.COLUMN_NAMES), ColumnNames.parser()),
                         ColumnNames.getDefaultInstance()));
+            case ATTACHED -> reply.addAllPacks(AttachedRows.find(table, query.getAttached()));
+            case ATTACHED_FROM -> reply.addAllPacks(AttachedRows.list(table, query.getAttachedFrom()));
+            case TO_PACK -> AttachedRows.toPack(table);
             case SWEPT_BEFORE -> reply.setTimeMs(table.row.getSweptWallMs());
             default -> throw new IllegalArgumentException("unknown table query " + query.getQueryCase());
         };

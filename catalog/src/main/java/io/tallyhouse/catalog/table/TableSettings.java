@@ -25,8 +25,28 @@ public final class TableSettings {
     public static final Setting<Duration> SURVEY_PERIOD = Setting.millis(
             "maintenance.poll-ms", 1000, "How often a shard's leader looks for work that is due, and hands it out");
 
-    public static final List<Setting<?>> ALL =
-            List.of(PIN_MAX, HOLD, REQUEST_KEY, ORPHAN_GRACE, TIDY_RATE, STEP_ROWS, SURVEY_PERIOD);
+    public static final Setting<Long> BUFFER_BYTES = Setting.bytes(
+            "buffer.shard-bytes",
+            1L << 30,
+            "The most small files that one shard buffers; further ones go straight to the store");
+    public static final Setting<Duration> PACK_AFTER = Setting.seconds(
+            "buffer.pack-seconds", 300, "How long a buffered file waits for others to share its object in the store");
+    public static final Setting<Duration> REPACK_AFTER = Setting.seconds(
+            "buffer.repack-seconds",
+            3_600,
+            "How long a collected file's bytes stay in an object that other files still need");
+
+    public static final List<Setting<?>> ALL = List.of(
+            PIN_MAX,
+            HOLD,
+            REQUEST_KEY,
+            ORPHAN_GRACE,
+            TIDY_RATE,
+            STEP_ROWS,
+            SURVEY_PERIOD,
+            BUFFER_BYTES,
+            PACK_AFTER,
+            REPACK_AFTER);
 
     private TableSettings() {}
 }

@@ -1,6 +1,9 @@
 package io.tallyhouse.catalog.table;
 
 import io.tallyhouse.catalog.backups.ShardBackups;
+import io.tallyhouse.catalog.buffer.AttachedReader;
+import io.tallyhouse.catalog.buffer.BufferPacker;
+import io.tallyhouse.catalog.buffer.BufferedStore;
 import io.tallyhouse.catalog.commit.Committer;
 import io.tallyhouse.catalog.commit.StoreChecks;
 import io.tallyhouse.catalog.names.ShardLifecycle;
@@ -9,6 +12,7 @@ import io.tallyhouse.catalog.retention.ShardPins;
 import io.tallyhouse.catalog.retention.ShardUpkeep;
 import io.tallyhouse.catalog.table.proto.Nothing;
 import io.tallyhouse.catalog.table.proto.Survey;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.Inventory;
@@ -20,12 +24,14 @@ import io.tallyhouse.runtime.Settings;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** Any node's way to the tables of every shard. */
 public final class TableShards {
     private final ShardClient shards;
     private final ShardUpkeep upkeep;
     private final Catalog catalog;
+    private final ObjectStore files;
 
     public TableShards(Groups groups, ShardCount shardCount, ObjectStore store, Settings settings) {
         this(groups, shardCount, store, settings, () -> false);
@@ -35,26 +41,44 @@ public final class TableShards {
     public TableShards(
             Groups groups, ShardCount shardCount, ObjectStore store, Settings settings, BooleanSupplier othersCommit) {
         this.shards = new ShardClient(groups, shardCount, settings);
-        this.upkeep =
-                new ShardUpkeep(shards, settings.get(TableSettings.STEP_ROWS), settings.get(TableSettings.PIN_MAX));
+        this.upkeep = new ShardUpkeep(
+                shards,
+                new BufferPacker(shards, store, new SecureRandom()),
+                settings.get(TableSettings.STEP_ROWS),
+                settings.get(TableSettings.PIN_MAX));
+        this.files = new BufferedStore(shards, store);
         Tables tables = new ShardTables(shards);
         Pins pins = new ShardPins(shards, settings.get(TableSettings.PIN_MAX), settings.get(TableSettings.HOLD));
-        Commits commits = new Committer(shards, new StoreChecks(store), tables, pins, new SecureRandom(), othersCommit);
+        Commits commits = new Committer(shards, new StoreChecks(files), tables, pins, new SecureRandom(), othersCommit);
         this.catalog = new Catalog(shards::shards, tables, commits, pins, upkeep, new ShardInventory(shards));
     }
 
     /** The parts of a catalog that need no store. */
-    public record Readers(List<Integer> shards, Tables tables, Inventory inventory, TableLifecycle lifecycle) {}
+    public record Readers(
+            List<Integer> shards,
+            Tables tables,
+            Inventory inventory,
+            TableLifecycle lifecycle,
+            Function<TableId, AttachedReader> attached) {}
 
     /** For shards that no longer change, such as those of a backup. */
     public static Readers readOnly(Groups groups, ShardCount shardCount) {
         ShardClient client = new ShardClient(groups, shardCount, Settings.DEFAULTS);
         return new Readers(
-                client.shards(), new ShardTables(client), new ShardInventory(client), new ShardLifecycle(client));
+                client.shards(),
+                new ShardTables(client),
+                new ShardInventory(client),
+                new ShardLifecycle(client),
+                table -> new AttachedReader(client, table));
     }
 
     public Catalog catalog() {
         return catalog;
+    }
+
+    /** The store as everything but a backup must see it: with the files that came attached to commits. */
+    public ObjectStore files() {
+        return files;
     }
 
     public ShardBackups backups() {

@@ -37,7 +37,7 @@ public class TableView {
     public final Policy policy;
     public final TenantRow tenant;
     public final TableRow.Builder row;
-    final Census census;
+    public final Census census;
     public final IdFloor lastRebuild;
 
     public final OpenChunk openChunk;

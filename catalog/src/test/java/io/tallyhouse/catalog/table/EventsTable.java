@@ -107,10 +107,15 @@ final class EventsTable {
 
     /** Uploads a file of ten rows, one of them null, whose amounts lie between the bounds. */
     FileEntry data(String path, int day, long lower, long upper) {
+        memory.store().put(TablePaths.key(id, path), new byte[3]);
+        return entry(path, day, lower, upper);
+    }
+
+    /** The same, with no upload. */
+    FileEntry entry(String path, int day, long lower, long upper) {
         PartitionData partition = new PartitionData(SPEC.partitionType());
         partition.set(0, day);
         Types.LongType type = Types.LongType.get();
-        memory.store().put(TablePaths.key(id, path), new byte[3]);
         DataFile file = DataFiles.builder(SPEC)
                 .withPath(TablePaths.uri(id, path))
                 .withFormat(FileFormat.PARQUET)

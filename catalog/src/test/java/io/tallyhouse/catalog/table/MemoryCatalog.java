@@ -48,6 +48,7 @@ public final class MemoryCatalog {
     private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
     private final AtomicLong serials = new AtomicLong();
     private final TableShards shards;
+
     private volatile int rules = CommandRules.CURRENT;
 
     public MemoryCatalog(Settings settings) {
@@ -103,6 +104,11 @@ public final class MemoryCatalog {
 
     public MemoryObjectStore store() {
         return store;
+    }
+
+    /** The store as a node's readers see it, with the files that came attached to commits. */
+    public ObjectStore files() {
+        return shards.files();
     }
 
     public MemoryGroups groups() {
@@ -171,7 +177,7 @@ public final class MemoryCatalog {
     public long rowsOf(TableId table) {
         byte[] own = Bytes.concat(Ints.toByteArray(table.tenant()), Longs.toByteArray(table.serial()));
         return groups.rows(table.shard()).keys().stream()
-                .filter(key -> Bytes.indexOf(key, own) == 0 || isQueued(key, table))
+                .filter(key -> Bytes.indexOf(key, own) == (key[0] == Rows.BULKY ? 1 : 0) || isQueued(key, table))
                 .count();
     }
 

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A consistent view of one group's rows, ordered by unsigned key bytes. Keys starting with 0xFF are reserved. */
 public interface Rows {
+    /** The first byte of the keys of large rows that are soon deleted, which are best kept away from all others. */
+    byte BULKY = (byte) 0xFE;
+
     /** The caller must not change the array. */
     byte @Nullable [] get(byte[] key);
 

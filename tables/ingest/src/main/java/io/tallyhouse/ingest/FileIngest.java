@@ -30,7 +30,7 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores and commits posted Parquet files. For a busy table that is one write to the store and one command, and no read:
+ * Stores and commits posted Parquet files. For a small file in a busy table that is one command, and no read:
  * the layout comes from a cache, and the shard refuses a commit that was made with an old one. What is stored and then
  * not committed, as for a resend, is left to the sweep for orphans.
  */
@@ -39,8 +39,8 @@ public final class FileIngest implements FileSink, AutoCloseable {
 
     private static final int UPLOADS_AT_ONCE = 16;
 
-    /** Files in the store, and the layout that they were made for. */
-    private record Stored(TableLayout layout, List<FileEntry> files, List<KnownUpload> uploads) {
+    /** An append whose files are attached or in the store, and the layout that they were made for. */
+    private record Stored(TableLayout layout, Commit append) {
         boolean suits(TableLayout other) {
             return layout.schema().sameSchema(other.schema())
                     && layout.defaultSpec().equals(other.defaultSpec());
@@ -131,16 +131,23 @@ public final class FileIngest implements FileSink, AutoCloseable {
         }
 
         private CompletableFuture<Stored> store(TableLayout layout, List<NewObject> files) {
-            return Steps.now(() -> upload(files)).handle((uploads, problem) -> {
+            Commit.Builder append = Commit.newBuilder()
+                    .addSnapshots(SnapshotDraft.newBuilder().addAllAdd(Lists.transform(files, NewObject::entry)));
+            List<NewObject> large =
+                    files.stream().filter(file -> !file.attachTo(append)).toList();
+            return Steps.now(() -> upload(large)).handle((uploads, problem) -> {
                 if (problem != null) {
                     throw beforeCommit(problem);
                 }
-                return new Stored(layout, Lists.transform(files, NewObject::entry), uploads);
+                return new Stored(layout, append.addAllKnownUploads(uploads).build());
             });
         }
 
         /** It blocks if there are several. */
         private CompletableFuture<List<KnownUpload>> upload(List<NewObject> files) {
+            if (files.isEmpty()) {
+                return CompletableFuture.completedFuture(List.of());
+            }
             if (files.size() == 1) {
                 return files.getFirst().store(store, table.id()).thenApply(List::of);
             }
@@ -152,10 +159,10 @@ public final class FileIngest implements FileSink, AutoCloseable {
 
         private CompletableFuture<CommitResult> commit(TableLayout layout, Stored files) {
             stored = files;
-            rows = files.files().stream().mapToLong(FileEntry::getRecordCount).sum();
-            Commit commit = Commit.newBuilder()
-                    .addSnapshots(SnapshotDraft.newBuilder().addAllAdd(files.files()))
-                    .addAllKnownUploads(files.uploads())
+            rows = files.append().getSnapshots(0).getAddList().stream()
+                    .mapToLong(FileEntry::getRecordCount)
+                    .sum();
+            Commit commit = files.append().toBuilder()
                     .setDefinitionVersion(layout.definition().getVersion())
                     .addAllKeys(keys)
                     .build();

@@ -2,6 +2,8 @@ package io.tallyhouse.ingest;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.AttachedFiles;
+import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -36,6 +38,11 @@ final class NewObject {
 
     FileEntry entry() {
         return entry;
+    }
+
+    /** False if it is too large for that, and must be stored. */
+    boolean attachTo(Commit.Builder commit) {
+        return AttachedFiles.offer(commit, entry.getPath(), content);
     }
 
     CompletableFuture<KnownUpload> store(ObjectStore store, TableId table) {

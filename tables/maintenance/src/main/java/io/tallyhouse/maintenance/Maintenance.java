@@ -26,12 +26,13 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Runs collection, sweeps and compaction in the background. It works only on what it is offered. */
+/** Runs collection, sweeps, packing and compaction in the background. It works only on what it is offered. */
 public final class Maintenance implements AutoCloseable {
     /** Enough to keep up its pace. More would only keep tables from workers that are idle. */
     private static final int COLLECTIONS_AT_ONCE = 4;
 
     private static final int TABLES_SWEPT_AT_ONCE = 16;
+    private static final int TABLES_PACKED_AT_ONCE = 16;
 
     /** A sweep lists a whole table, which can take minutes. */
     private static final int LEASES_PER_SWEEP = 5;
@@ -81,6 +82,13 @@ public final class Maintenance implements AutoCloseable {
                                 COLLECTIONS_AT_ONCE,
                                 lease,
                                 deleting),
+                        new Plan(
+                                Chore.PACK,
+                                tables -> catalog.upkeep().pack(tables.getFirst(), clock),
+                                1,
+                                TABLES_PACKED_AT_ONCE,
+                                lease,
+                                scheduler.threads(new WorkLine(Payer.NODE, "packing"))),
                         new Plan(Chore.SWEEP, sweep, 1, TABLES_SWEPT_AT_ONCE, sweepLease, deleting),
                         new Plan(
                                 Chore.COMPACT,

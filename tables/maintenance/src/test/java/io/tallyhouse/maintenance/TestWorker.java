@@ -42,7 +42,10 @@ public final class TestWorker {
     public final Compactor compactor;
     public final Audit audit;
 
+    private final InstantSource clock;
+
     public TestWorker(Catalog real, ObjectStore realStore, InstantSource clock, Settings settings) {
+        this.clock = clock;
         catalog = new Catalog(
                 real.shards(),
                 calls.watch(Tables.class, real.tables()),
@@ -66,6 +69,7 @@ public final class TestWorker {
             switch (chore) {
                 case COLLECT ->
                     Lists.partition(tables, Collector.TABLES_PER_TURN).forEach(collector::collect);
+                case PACK -> tables.forEach(table -> catalog.upkeep().pack(table, clock));
                 case SWEEP -> tables.forEach(sweeper::sweep);
                 case COMPACT, COMPACT_CROWDED -> Lists.partition(tables, 3).forEach(compactor::compact);
             }

@@ -13,6 +13,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.Namespace;
@@ -22,6 +25,7 @@ import org.apache.iceberg.data.Record;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Types;
+import org.awaitility.Awaitility;
 
 /** A small table whose rows are told apart by their ids. */
 public final class Clicks {
@@ -60,5 +64,18 @@ public final class Clicks {
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
+    }
+
+    /** Posts files of one row until some are in a pack, and then two that stay in the shard's buffer. Returns the ids. */
+    public static List<Long> postPackedAndBuffered(TestCluster cluster, Table table)
+            throws IOException, InterruptedException {
+        String counter = "tallyhouse_maintenance_turns_seconds_count{chore=\"pack\",outcome=\"done\"}";
+        int full = 128;
+        long packed = cluster.counter(counter);
+        LongConsumer post = id -> table.appendFile(parquet(id), UUID.randomUUID());
+        LongStream.range(0, full).forEach(post);
+        Awaitility.await().atMost(TestCluster.PATIENCE).until(() -> cluster.counter(counter) > packed);
+        LongStream.range(full, full + 2).forEach(post);
+        return LongStream.range(0, full + 2).boxed().toList();
     }
 }

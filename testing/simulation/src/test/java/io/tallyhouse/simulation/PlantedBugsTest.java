@@ -72,6 +72,17 @@ class PlantedBugsTest {
                 boolean landed = commit(last, List.of());
                 """,
                 "snapshot \\d+ lacks row"),
+        FREES_THE_BUFFER_BEFORE_THE_PACK_IS_STORED(
+                "catalog/buffer/BufferPacker",
+                "StoredObject stored = store.put(key, content.newInput());",
+                """
+                StoredObject stored = new StoredObject(key, 1, content.size(), clock.millis(), 0);
+                try {
+                    stored = store.put(key, content.newInput());
+                } catch (io.tallyhouse.model.RequestException unanswered) {
+                }
+                """,
+                "snapshot lost an attached file"),
         TAKES_AN_UNANSWERED_UPLOAD_FOR_DONE(
                 "model/store/UploadStream",
                 "stored = store.put(key, new ByteArrayInputStream(chunk.toByteArray()));",

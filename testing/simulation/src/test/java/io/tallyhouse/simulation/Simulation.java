@@ -26,10 +26,18 @@ public final class Simulation {
                 world,
                 world.chance().oneIn(5) ? 5 : 3,
                 Map.of(
-                        "replication.log-retained-bytes", world.chance().pick(List.of("8192", "32768", "262144")),
-                        "request-key.seconds", world.chance().pick(List.of("5", "3600")),
-                        "store.erase-seconds", world.chance().pick(List.of("8", "86400")),
-                        "orphan.grace-seconds", "2"));
+                        "replication.log-retained-bytes",
+                        world.chance().pick(List.of("8192", "32768", "262144")),
+                        "request-key.seconds",
+                        world.chance().pick(List.of("5", "3600")),
+                        "store.erase-seconds",
+                        world.chance().pick(List.of("8", "86400")),
+                        "buffer.pack-seconds",
+                        world.chance().pick(List.of("1", "4")),
+                        "buffer.repack-seconds",
+                        world.chance().pick(List.of("1", "4")),
+                        "orphan.grace-seconds",
+                        "2"));
     }
 
     /** Fastest on a virtual thread, which hands over to the run's fibers without leaving its carrier. */

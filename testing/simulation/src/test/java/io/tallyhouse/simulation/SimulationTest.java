@@ -17,6 +17,7 @@ class SimulationTest {
                         "commits",
                         "staged commits",
                         "merged files read",
+                        "turns of packing",
                         "outages of the store",
                         "unknown outcomes in the store",
                         "resends",

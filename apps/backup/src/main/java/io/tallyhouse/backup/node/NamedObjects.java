@@ -4,6 +4,7 @@ import io.tallyhouse.backup.ObjectParts;
 import io.tallyhouse.backup.wire.StepReply;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.AttachedName;
 import io.tallyhouse.model.catalog.Inventory;
 import io.tallyhouse.model.catalog.Inventory.KnownObject;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -35,6 +36,9 @@ record NamedObjects(TableShards checkpoint, ObjectStore store) {
             for (List<KnownObject> found = listing.apply(after); !found.isEmpty(); found = listing.apply(after)) {
                 found.stream()
                         .filter(object -> !object.doomed())
+                        // An attached file is saved with the rows, or with its pack.
+                        .filter(object ->
+                                AttachedName.ofKey(object.version().key()).isEmpty())
                         .forEach(object -> page.addObjects(ObjectParts.named(object.version())));
                 after = found.getLast().version().key();
                 seen += found.size();

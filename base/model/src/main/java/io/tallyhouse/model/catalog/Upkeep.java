@@ -3,6 +3,7 @@ package io.tallyhouse.model.catalog;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.store.ObjectVersion;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -21,7 +22,9 @@ public interface Upkeep {
         /** {@link #beginCompaction}, merge small files, then {@link #finishCompaction}. */
         COMPACT,
         /** The same, for tables that have gained many files. They do not queue behind the others. */
-        COMPACT_CROWDED
+        COMPACT_CROWDED,
+        /** Call {@link #pack}. */
+        PACK
     }
 
     /**
@@ -104,4 +107,10 @@ public interface Upkeep {
     List<CompactionStart> beginCompaction(List<TableId> tables, Duration pinLease);
 
     void finishCompaction(List<CompactionEnd> ends);
+
+    /**
+     * A whole turn of packing: moves some of a table's attached files into one new object, from its shard's buffer or from
+     * an object that also holds collected ones. Returns whether the table is due again at once.
+     */
+    boolean pack(TableId table, InstantSource clock);
 }

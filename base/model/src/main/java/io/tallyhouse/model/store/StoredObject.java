@@ -17,4 +17,8 @@ public record StoredObject(String key, long writeId, long size, long writtenAtMs
     public ObjectVersion version() {
         return new ObjectVersion(key, writeId);
     }
+
+    public SizedVersion sized() {
+        return new SizedVersion(key, writeId, size);
+    }
 }

@@ -1,6 +1,7 @@
 package io.tallyhouse.s3.auth;
 
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.AttachedName;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.s3.ObjectKeys;
@@ -30,6 +31,10 @@ public record Grant(TableId table, boolean writable, Instant expiresAt) {
         checkDelete(key);
         if (!key.startsWith(table.keyPrefix())) {
             throw outside();
+        }
+        if (AttachedName.parse(table, pathInLocation(key)).isPresent()) {
+            throw S3Error.ACCESS_DENIED.because(
+                    "only the catalog gives such names, to files that are posted to the table");
         }
         // Clients restore a directory's marker after deleting from it, and markers are never stored.
         if (pathInLocation(key).startsWith(RenderedObjects.DIRECTORY) && !ObjectKeys.isDirectoryMarker(key)) {

@@ -7,12 +7,14 @@ import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Pin;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.simulation.world.World;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Reads heads, and runs queries: each pins a snapshot and keeps reading it while its lease lasts. */
-record SimulatedReader(World world, Catalog catalog, MemoryObjectStore store) {
+record SimulatedReader(World world, Catalog catalog, MemoryObjectStore store, ObjectStore files) {
     /** Log time is kept in whole milliseconds. */
     private static final long ROUNDING_NANOS = 2_000_000;
 
@@ -49,12 +51,17 @@ record SimulatedReader(World world, Catalog catalog, MemoryObjectStore store) {
     }
 
     private void read(TableRecord table, long snapshotId, long endNanos) {
-        for (String path : table.readFiles(catalog.tables(), snapshotId)) {
+        Set<String> paths = table.readFiles(catalog.tables(), snapshotId);
+        for (String path : paths) {
             world.require(
                     world.nowNanos() >= endNanos
+                            || table.isAttached(path)
                             || store.stat(TablePaths.key(table.ref.id(), path)).isPresent(),
                     () -> "a pinned snapshot lost the file " + path);
         }
+        world.require(
+                table.attachedAreWhole(files, paths) || world.nowNanos() >= endNanos,
+                () -> "a pinned snapshot lost an attached file among " + paths);
         world.count("pinned reads");
     }
 

@@ -7,13 +7,15 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.maintenance.collection.Collector;
 import io.tallyhouse.maintenance.collection.OrphanSweeper;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.simulation.world.World;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
+import java.time.Instant;
 
-/** Runs the real expiry, collection and sweeps. Its claims are short, so two workers often have one table. */
+/** Runs the real expiry, collection, sweeps and packing. Its claims are short, so two workers often have one table. */
 final class SimulatedWorker {
     private static final Duration CLAIM = Duration.ofSeconds(1);
     private static final int OBJECTS_PER_TABLE = 85;
@@ -23,7 +25,8 @@ final class SimulatedWorker {
     private final Collector collector;
     private final OrphanSweeper sweeper;
 
-    SimulatedWorker(World world, TableShards shards, ObjectStore store) {
+    SimulatedWorker(World world, TableShards shards) {
+        ObjectStore store = shards.files();
         MeterRegistry metrics = new CompositeMeterRegistry();
         this.world = world;
         this.shards = shards;
@@ -51,5 +54,9 @@ final class SimulatedWorker {
         shards.tidy(shard);
         Lists.partition(upkeep.claim(shard, Upkeep.Chore.COLLECT, 4, CLAIM), 3).forEach(collector::collect);
         upkeep.claim(shard, Upkeep.Chore.SWEEP, 4, CLAIM).forEach(sweeper::sweep);
+        for (TableId table : upkeep.claim(shard, Upkeep.Chore.PACK, 4, CLAIM)) {
+            upkeep.pack(table, () -> Instant.ofEpochMilli(world.wallTimeMs()));
+            world.count("turns of packing");
+        }
     }
 }

@@ -13,6 +13,8 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.model.store.RenderedObjects;
+import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.simulation.cluster.SimulatedCluster;
@@ -78,13 +80,14 @@ public final class SimulatedWorkload {
             clients.add(repeat(() -> !stopping, 30, longestPauseMs, () -> withTable(writer::step)));
         }
         for (int count = 0; count < 2; count++) {
-            SimulatedReader reader = new SimulatedReader(world, connect().catalog(), objects);
+            TableShards read = connect();
+            SimulatedReader reader = new SimulatedReader(world, read.catalog(), objects, read.files());
             clients.add(repeat(() -> !stopping, 20, 600, () -> withTable(reader::step)));
-            SimulatedWorker worker = new SimulatedWorker(world, connect(), store);
+            SimulatedWorker worker = new SimulatedWorker(world, connect());
             repeat(() -> true, 100, 1_500, worker::step);
             // A pin that compaction fails to release must lapse within the run.
-            SimulatedCompactor compactor = new SimulatedCompactor(
-                    world, connect(Map.of("pin.max-seconds", "6")).catalog(), store);
+            TableShards compacted = connect(Map.of("pin.max-seconds", "6"));
+            SimulatedCompactor compactor = new SimulatedCompactor(world, compacted.catalog(), compacted.files());
             clients.add(repeat(() -> !stopping, 300, 3_000, () -> withTable(compactor::step)));
         }
     }
@@ -104,28 +107,50 @@ public final class SimulatedWorkload {
             untilTrue(() -> table.dropSent ? drop(shards.lifecycle(), table) : writer.append(table));
         }
         for (TableRecord table : tables) {
-            untilTrue(() -> holdsOnlyWhatItNeeds(shards.catalog().tables(), table));
+            untilTrue(() -> holdsOnlyWhatItNeeds(shards, table));
             table.checkListings();
         }
     }
 
-    private boolean holdsOnlyWhatItNeeds(Tables catalog, TableRecord table) {
+    private boolean holdsOnlyWhatItNeeds(TableShards shards, TableRecord table) {
+        Tables catalog = shards.catalog().tables();
         Set<String> needed = new TreeSet<>();
+        long floor = 0;
         if (!table.dropped) {
             Head head = table.readHead(catalog);
+            floor = head.getFloor();
             LongStream.rangeClosed(head.getFloor(), head.getSnapshotId())
                     .forEach(snapshotId -> needed.addAll(table.readFiles(catalog, snapshotId)));
         }
-        List<String> stored = objects.list(table.ref.id().keyPrefix(), "", Integer.MAX_VALUE).stream()
-                .map(object -> TablePaths.pathOfKey(object.key()))
-                .toList();
+        List<String> stored = new ArrayList<>();
+        long packedBytes = 0;
+        for (StoredObject object : objects.list(table.ref.id().keyPrefix(), "", Integer.MAX_VALUE)) {
+            String path = TablePaths.pathOfKey(object.key());
+            if (path.startsWith(RenderedObjects.DIRECTORY)) {
+                packedBytes += object.size();
+            } else {
+                stored.add(path);
+            }
+        }
+        List<String> attached = needed.stream().filter(table::isAttached).toList();
+        attached.forEach(needed::remove);
         world.require(
                 stored.containsAll(needed),
                 () -> "a retained snapshot lost a file: %s of %s are left".formatted(stored, needed));
         List<String> garbage =
                 stored.stream().filter(path -> !needed.contains(path)).toList();
         world.note("table " + table.ref.id().serial() + " still has the garbage " + garbage);
-        return garbage.isEmpty();
+        // Reading takes time, in which the oldest snapshot may expire.
+        world.require(
+                table.attachedAreWhole(shards.files(), attached)
+                        || table.readHead(catalog).getFloor() > floor,
+                () -> "a retained snapshot lost an attached file among " + attached);
+        // In the end the buffer is empty, and the packs hold each of these files once and nothing else.
+        return garbage.isEmpty()
+                && packedBytes
+                        == table.rowsIn(attached).stream()
+                                .mapToLong(row -> NumberedRows.fileOf(row).length)
+                                .sum();
     }
 
     private void createOrDrop(TableLifecycle lifecycle) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.simulation.clients;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.table.TableSettings;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -88,7 +89,8 @@ final class SimulatedWriter {
 
     private boolean commit(TableRecord table, Commit.Builder commit, List<String> removed) {
         boolean large = owesLargeCommit && chance.oneIn(6);
-        List<FileEntry> added = upload(table, commit, large);
+        List<FileEntry> added =
+                !large && removed.isEmpty() && chance.oneIn(2) ? attach(table, commit) : upload(table, commit, large);
         owesLargeCommit &= !large;
         commit.addSnapshotsBuilder()
                 .setOperation(removed.isEmpty() ? Operation.APPEND : Operation.OVERWRITE)
@@ -145,6 +147,23 @@ final class SimulatedWriter {
                     () -> "a resend got another answer: '" + refusal.getMessage() + "' for " + write);
             write.refused = true;
         }
+    }
+
+    private List<FileEntry> attach(TableRecord table, Commit.Builder commit) {
+        List<FileEntry> files = new ArrayList<>();
+        for (int left = 1 + chance.below(3); left > 0; left--) {
+            String path = table.newPath();
+            long row = table.rowsIn(path).getFirst();
+            ByteString content = ByteString.copyFrom(NumberedRows.fileOf(row));
+            commit.addAttachmentsBuilder().setPath(path).setContent(content);
+            files.add(FileEntry.newBuilder()
+                    .setPath(path)
+                    .setRecordCount(1)
+                    .setSizeBytes(content.size())
+                    .addSplitOffsets(row)
+                    .build());
+        }
+        return files;
     }
 
     /** Uploads a commit's files side by side. */

@@ -1,11 +1,20 @@
 package io.tallyhouse.simulation.clients;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.maintenance.Pages;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.AttachedName;
+import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.SizedVersion;
+import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.simulation.world.World;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -34,7 +44,7 @@ final class TableRecord {
     private final Map<Long, Write> bySnapshot = new HashMap<>();
     private final Map<Long, Write> removers = new HashMap<>();
     private final SortedMap<Long, Listing> listings = new TreeMap<>();
-    private final Map<String, List<Long>> mergedRows = new HashMap<>();
+    private final Map<String, List<Long>> knownRows = new HashMap<>();
     private long lastRow;
     private long highestSnapshot;
     private long highestFloor;
@@ -45,7 +55,7 @@ final class TableRecord {
         this.ref = ref;
     }
 
-    /** A writer's file stands for one row, whose number is in its name. */
+    /** A writer's file stands for one row, whose number is in its name, and in its split offset in case it is renamed. */
     String newPath() {
         return UPLOADED + ++lastRow;
     }
@@ -58,7 +68,7 @@ final class TableRecord {
         if (path.startsWith(UPLOADED)) {
             return List.of(Long.parseLong(path.substring(UPLOADED.length())));
         }
-        return mergedRows.computeIfAbsent(path, _ -> {
+        return knownRows.computeIfAbsent(path, _ -> {
             world.count("merged files read");
             return NumberedRows.rowsOf(store.contentOf(TablePaths.key(ref.id(), path)));
         });
@@ -78,10 +88,41 @@ final class TableRecord {
         return head;
     }
 
+    boolean isAttached(String path) {
+        return AttachedName.parse(ref.id(), path).isPresent();
+    }
+
+    /** Whether the attached ones among these files can be read, each with the bytes that its writer sent. */
+    boolean attachedAreWhole(ObjectStore files, Collection<String> paths) {
+        List<String> attached = paths.stream().filter(this::isAttached).toList();
+        List<SizedVersion> found =
+                files.findAll(Lists.transform(attached, path -> TablePaths.key(ref.id(), path))).stream()
+                        .flatMap(Optional::stream)
+                        .map(StoredObject::sized)
+                        .toList();
+        try {
+            return files.readAll(found)
+                    .equals(Lists.transform(
+                            attached,
+                            path -> ByteString.copyFrom(
+                                    NumberedRows.fileOf(rowsIn(path).getFirst()))));
+        } catch (RequestException failed) {
+            if (failed.failure() != Failure.NOT_FOUND) {
+                throw failed;
+            }
+            return false;
+        }
+    }
+
     Set<String> readFiles(Tables tables, long snapshotId) {
         Set<String> paths = new TreeSet<>();
-        Pages.files(tables, ref.id(), FileScan.newBuilder().setSnapshotId(snapshotId))
-                .forEach(file -> paths.add(file.getPath()));
+        for (FileEntry file :
+                Pages.files(tables, ref.id(), FileScan.newBuilder().setSnapshotId(snapshotId))) {
+            paths.add(file.getPath());
+            if (isAttached(file.getPath())) {
+                knownRows.put(file.getPath(), file.getSplitOffsetsList());
+            }
+        }
         Set<String> first = listings.computeIfAbsent(snapshotId, _ -> listing(snapshotId, paths))
                 .paths();
         world.require(first.equals(paths), () -> "snapshot %d held %s, and now %s".formatted(snapshotId, first, paths));

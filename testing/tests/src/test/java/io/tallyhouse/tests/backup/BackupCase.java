@@ -43,6 +43,11 @@ final class BackupCase {
                 Map.of("history.expire.max-snapshots-to-keep", "1"));
     }
 
+    static Table uncompacted(Tenant tenant, String name) {
+        return tenant.createTable(
+                name(name), Clicks.SCHEMA, PartitionSpec.unpartitioned(), Map.of("compaction.enabled", "false"));
+    }
+
     static TableIdentifier name(String table) {
         return TableIdentifier.of(Clicks.NAMESPACE, table);
     }

@@ -93,6 +93,7 @@ class BackupIT {
         sql(tenant, "CREATE VIEW total AS SELECT count(*) AS n FROM dropped");
         SOURCE.admin().changeLimits(tenant.name(), Map.of("tables", 77L));
         Clicks.create(tenant, "late");
+        List<Long> posted = Clicks.postPackedAndBuffered(SOURCE, BackupCase.uncompacted(tenant, "posted"));
         String oldToken = tenant.token();
 
         AtomicLong acknowledged = new AtomicLong();
@@ -139,6 +140,7 @@ class BackupIT {
                 .containsExactly(churnedAgain.head().snapshotId());
         assertThat(sql(revived, "SELECT n FROM total")).containsExactly("[33800]");
         assertThat(Clicks.readIds(revived.table(name("dropped")))).hasSize(33_800);
+        assertThat(Clicks.readIds(revived.table(name("posted")))).containsExactlyInAnyOrderElementsOf(posted);
         assertThat(target.admin().limits(tenant.name()).set()).isEqualTo(Map.of("tables", 77L));
         assertThatThrownBy(() -> target.client().signIn(oldToken)).hasMessageContaining("token");
         assertThatThrownBy(() -> revived.queries().byId(openWrite.id()).await())

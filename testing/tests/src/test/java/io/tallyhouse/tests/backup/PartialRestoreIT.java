@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.MetricsConfig;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
@@ -59,8 +58,7 @@ class PartialRestoreIT {
 
     @Test
     void aDroppedTableComesBackAsANewOneWithoutItsDeletedRows() {
-        Table table = tenant.createTable(
-                name("clicks"), Clicks.SCHEMA, PartitionSpec.unpartitioned(), Map.of("compaction.enabled", "false"));
+        Table table = BackupCase.uncompacted(tenant, "clicks");
         table.append(Clicks.rows(-1, -2, -3));
         String first = table.files().paths().getFirst();
         table.append(noise(9_000));
@@ -93,6 +91,20 @@ class PartialRestoreIT {
         assertThat(copy.load().spec().fields()).isEqualTo(table.spec().fields());
         assertSound(CLUSTER);
         restoreTable("app.absent", "app.other").failsWith(1, "has no table app.absent");
+    }
+
+    @Test
+    void postedFilesComeBackFromPacksAndFromTheBuffer() throws Exception {
+        Table table = BackupCase.uncompacted(tenant, "posted");
+        List<Long> ids = Clicks.postPackedAndBuffered(CLUSTER, table);
+        deleteIds(table, ids.getFirst(), ids.getLast());
+        backUp();
+
+        restoreTable("app.posted", "app.copy").json();
+
+        assertThat(Clicks.readIds(tenant.table(name("copy"))))
+                .containsExactlyInAnyOrderElementsOf(ids.subList(1, ids.size() - 1));
+        assertSound(CLUSTER);
     }
 
     @Test

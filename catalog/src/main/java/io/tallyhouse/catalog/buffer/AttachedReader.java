@@ -1,0 +1,160 @@
+package io.tallyhouse.catalog.buffer;
+
+import static io.tallyhouse.catalog.table.ShardClient.query;
+import static io.tallyhouse.catalog.table.ShardClient.target;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.table.ShardClient;
+import io.tallyhouse.catalog.table.proto.AttachedFile;
+import io.tallyhouse.catalog.table.proto.PackRow;
+import io.tallyhouse.catalog.table.proto.TableQuery;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.AttachedName;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.StoredObject;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/** Reads the attached files of one table, wherever its shard says that they are now. */
+public record AttachedReader(ShardClient shards, TableId table) {
+    /** Their content makes a reply of 8 MiB at most. */
+    private static final int FILES_A_QUERY = 128;
+
+    /** A run of a pack's bytes. */
+    public record Span(StoredObject pack, int offset, int length) {}
+
+    /** The store, or a backup of it. */
+    public interface PackSource {
+        /** In order; {@code NOT_FOUND} if a pack is gone. */
+        List<ByteString> read(List<Span> spans);
+    }
+
+    /** In order; {@code NOT_FOUND} if any has been collected. */
+    public List<ByteString> contents(List<AttachedName> names, PackSource source) {
+        return Lists.partition(names, FILES_A_QUERY).stream()
+                .flatMap(some -> read(some, source).stream())
+                .toList();
+    }
+
+    /** Those of the files that exist, and perhaps others of the same numbers. */
+    List<PackRow> locate(List<AttachedName> names, boolean withContent) {
+        List<PackRow> found = new ArrayList<>();
+        List<Long> numbers =
+                names.stream().map(AttachedName::number).sorted().distinct().toList();
+        for (List<Long> some : Lists.partition(numbers, FILES_A_QUERY)) {
+            found.addAll(ask(query(target(table))
+                    .setAttached(
+                            TableQuery.Attached.newBuilder().addAllNumbers(some).setWithContent(withContent))));
+        }
+        return found;
+    }
+
+    Stream<StoredObject> list(long fromNumber, int atLeast) {
+        return ask(query(target(table))
+                        .setAttachedFrom(
+                                TableQuery.Page.newBuilder().setFrom(fromNumber).setLimit(atLeast)))
+                .stream()
+                .flatMap(this::filesOf);
+    }
+
+    Map<AttachedName, ByteString> fetch(List<PackRow> places, PackSource source) {
+        List<Span> spans =
+                places.stream().filter(AttachedReader::isPack).map(this::span).toList();
+        Iterator<ByteString> fetched = (spans.isEmpty() ? List.<ByteString>of() : source.read(spans)).iterator();
+        Map<AttachedName, ByteString> contents = new HashMap<>();
+        for (PackRow place : places) {
+            ByteString span = isPack(place) ? fetched.next() : ByteString.EMPTY;
+            for (AttachedFile file : place.getFilesList()) {
+                int start = file.getOffset() - place.getFiles(0).getOffset();
+                ByteString content = isPack(place) ? span.substring(start, start + file.getSize()) : file.getContent();
+                if (checksum(content) != file.getCrc32C()) {
+                    throw Failure.UNAVAILABLE.because(key(WriteBuffer.name(file)) + " does not match its checksum");
+                }
+                contents.put(WriteBuffer.name(file), content);
+            }
+        }
+        return contents;
+    }
+
+    Stream<StoredObject> filesOf(PackRow place) {
+        return place.getFilesList().stream()
+                .map(file -> new StoredObject(
+                        key(WriteBuffer.name(file)),
+                        file.getWriteId(),
+                        file.getSize(),
+                        file.getWrittenWallMs(),
+                        file.getCrc32C()));
+    }
+
+    StoredObject objectOf(PackRow pack) {
+        return new StoredObject(
+                TablePaths.key(table, pack.getPath()),
+                pack.getWriteId(),
+                pack.getSize(),
+                pack.getWrittenWallMs(),
+                pack.getCrc32C());
+    }
+
+    static boolean isPack(PackRow place) {
+        return !place.getPath().isEmpty();
+    }
+
+    static int checksum(ByteString content) {
+        CRC32C crc = new CRC32C();
+        content.asReadOnlyByteBufferList().forEach(crc::update);
+        return (int) crc.getValue();
+    }
+
+    private List<ByteString> read(List<AttachedName> names, PackSource source) {
+        for (List<PackRow> places = locate(names, true); ; ) {
+            Set<AttachedName> known = places.stream()
+                    .flatMap(place -> place.getFilesList().stream())
+                    .map(WriteBuffer::name)
+                    .collect(Collectors.toSet());
+            names.stream().filter(name -> !known.contains(name)).findFirst().ifPresent(name -> {
+                throw Failure.NOT_FOUND.because("the store does not have " + key(name));
+            });
+            try {
+                return names.stream().map(fetch(places, source)::get).toList();
+            } catch (RequestException failed) {
+                // A pack is deleted once its files have moved to another.
+                List<PackRow> now = failed.failure() == Failure.NOT_FOUND ? locate(names, true) : places;
+                if (now.equals(places)) {
+                    throw failed;
+                }
+                places = now;
+            }
+        }
+    }
+
+    private Span span(PackRow pack) {
+        int start = pack.getFiles(0).getOffset();
+        AttachedFile last = pack.getFilesList().getLast();
+        return new Span(objectOf(pack), start, last.getOffset() + last.getSize() - start);
+    }
+
+    private String key(AttachedName name) {
+        return TablePaths.key(table, name.path(table));
+    }
+
+    private List<PackRow> ask(TableQuery.Builder query) {
+        try {
+            return shards.read(query).getPacksList();
+        } catch (RequestException failed) {
+            if (failed.failure() == Failure.NO_SUCH_TABLE) {
+                return List.of();
+            }
+            throw failed;
+        }
+    }
+}

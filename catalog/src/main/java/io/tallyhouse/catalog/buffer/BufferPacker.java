@@ -1,0 +1,89 @@
+package io.tallyhouse.catalog.buffer;
+
+import static io.tallyhouse.catalog.table.ShardClient.command;
+import static io.tallyhouse.catalog.table.ShardClient.query;
+import static io.tallyhouse.catalog.table.ShardClient.target;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.table.ShardClient;
+import io.tallyhouse.catalog.table.proto.AttachedFile;
+import io.tallyhouse.catalog.table.proto.Nothing;
+import io.tallyhouse.catalog.table.proto.PackRow;
+import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.AttachedName;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.RenderedObjects;
+import io.tallyhouse.model.store.StoredObject;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A worker's turn of packing. The shard frees nothing until it is told of a pack that the store has confirmed. */
+public record BufferPacker(ShardClient shards, ObjectStore store, RandomGenerator random) {
+    private static final Logger LOG = LoggerFactory.getLogger(BufferPacker.class);
+
+    /** Tenants can neither list, write nor commit these. */
+    private static final String PACKS = RenderedObjects.DIRECTORY + "pack-";
+
+    public boolean pack(TableId table, InstantSource clock) {
+        long startMs = clock.millis();
+        TableReply work = shards.read(query(target(table)).setToPack(Nothing.getDefaultInstance()));
+        PackRow source = work.getPacks(0);
+        TableCommand.Pack.Builder turn = TableCommand.Pack.newBuilder().setSource(source.getPath());
+        Map<AttachedName, ByteString> contents = contentsUnlessLost(table, source);
+        if (!contents.isEmpty()) {
+            PackRow.Builder pack =
+                    turn.getPackBuilder().setPath(PACKS + new UUID(random.nextLong(), random.nextLong()));
+            ByteString content = join(source, contents, pack);
+            if (clock.millis() - startMs >= work.getTimeMs()) {
+                // No sweep might come for an upload that is later than that.
+                throw Failure.UNAVAILABLE.because("the turn of packing has outlasted its lease");
+            }
+            String key = TablePaths.key(table, pack.getPath());
+            StoredObject stored = store.put(key, content.newInput());
+            pack.setWriteId(stored.writeId())
+                    .setSize(stored.size())
+                    .setCrc32C(stored.crc32c())
+                    .setWrittenWallMs(stored.writtenAtMs());
+        }
+        return shards.execute(command(target(table)).setPack(turn)).getUnfinishedCount() > 0;
+    }
+
+    private Map<AttachedName, ByteString> contentsUnlessLost(TableId table, PackRow source) {
+        try {
+            return new AttachedReader(shards, table).fetch(List.of(source), new StoredPacks(store));
+        } catch (RequestException failed) {
+            if (!AttachedReader.isPack(source)
+                    || store.findIntact(List.of(TablePaths.key(table, source.getPath())))
+                            .getFirst()
+                            .isPresent()) {
+                throw failed;
+            }
+            LOG.warn(
+                    "Cannot read {} of table {}, so its repacking is put off: {}",
+                    source.getPath(),
+                    table,
+                    failed.getMessage());
+            return Map.of();
+        }
+    }
+
+    private static ByteString join(PackRow source, Map<AttachedName, ByteString> contents, PackRow.Builder pack) {
+        ByteString joined = ByteString.EMPTY;
+        for (AttachedFile file : source.getFilesList()) {
+            pack.addFiles(file.toBuilder().clearContent().setOffset(joined.size()));
+            joined = joined.concat(Objects.requireNonNull(contents.get(WriteBuffer.name(file))));
+        }
+        return joined;
+    }
+}
