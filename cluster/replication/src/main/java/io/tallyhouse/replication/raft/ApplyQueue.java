@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.raft;
 
+import io.tallyhouse.runtime.Knobs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Entry;
@@ -65,7 +66,7 @@ final class ApplyQueue {
             urgent = awaited;
             if (!awaited && !timed) {
                 timed = true;
-                context.loop().schedule(this::endGathering, GATHERING);
+                context.loop().schedule(this::endGathering, GATHERING.plusMillis(Knobs.GATHER.get()));
             }
         }
         startIfDue(RUN_BYTES);
