@@ -98,3 +98,19 @@ rows where a full scan fails.
 That catches the way such files arise: a table that had lost a column is created anew, so the old files' highest id is above the new table's.
 **It is not solved where the ids are only in another order**, or the table has grown past them. Nothing in the commit then differs from an
 honest one, since statistics carry no names. It is the same trust that every bound gets, and `check` finds such files.
+
+## Not reading every footer for ever
+
+A table that was rebuilt, restored from a backup or replaced, or that has used a name twice, may get files that were written for other columns. So each of its commits read the table's head,
+looked its files up in the store and read their footers, even with receipts. After a restore that is every table of the cluster, for good.
+
+| option | why not, or why |
+|---|---|
+| Check only files that were uploaded before the rebuild | A writer can keep the lost schema for as long as it runs, and upload later. |
+| Trust a receipt whose field ids are the table's | A rebuild can forget that `int` became `long`, which changes no id. |
+| Have the receipt carry Iceberg's types, and compare them with the table's | Several stored types fit one column, so it would repeat the rules of the check. |
+| **Have the receipt carry a digest of the stored schema, and remember which digests have passed** | The check stays in one place, and a writer's files nearly always share their schema. |
+
+What is remembered also has the definition's version, the file's kind and spec, and which required columns it counts no nulls in. A file whose values had to be read is not remembered.
+The commit needs no fresh head, since its shard refuses it if the schema has changed or the shard was rebuilt again. A node now reads one footer for each such table and version.
+We did not time it: the commit then takes the same steps as any other table's. Posted files and events bring no digest, so theirs are still read back.

@@ -24,7 +24,7 @@ class UploadReceiptsTest extends GatewayTestBase {
     private static final String NOT_ISSUED = "add-files[0]: the upload-receipt is not one that this cluster issued";
 
     private final UploadReceipts receipts =
-            new UploadReceipts(TestGateway.SECRET, _ -> OptionalLong.of(Numbering.NONE));
+            new UploadReceipts(TestGateway.SECRET, (_, receipt) -> receipt.setNumbering(Numbering.NONE));
     private final Upkeep upkeep = gateway.backend().catalog().upkeep();
 
     @Test
@@ -48,8 +48,10 @@ class UploadReceiptsTest extends GatewayTestBase {
         long own = Numbering.of(
                 gateway.backend().catalog().tables().layout(table.id(), 0).schema());
         StoredObject object = upload("a");
-        Function<OptionalLong, String> numbered =
-                numbering -> file("a", new UploadReceipts(TestGateway.SECRET, _ -> numbering).issue(object));
+        Function<OptionalLong, String> numbered = numbering -> file(
+                "a",
+                new UploadReceipts(TestGateway.SECRET, (_, receipt) -> numbering.ifPresent(receipt::setNumbering))
+                        .issue(object));
         List<String> files = Stream.of(OptionalLong.empty(), OptionalLong.of(own + 1), OptionalLong.of(own))
                 .map(numbered)
                 .toList();

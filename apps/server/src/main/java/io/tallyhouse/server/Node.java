@@ -247,7 +247,7 @@ public final class Node implements AutoCloseable {
                 iceberg.renderedObjects(),
                 credentials,
                 security.permits(),
-                new UploadReceipts(signing, Numbering::ofTail),
+                new UploadReceipts(signing, Numbering::describe),
                 admission,
                 settings,
                 clock.checked(),

@@ -16,6 +16,7 @@ import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.NameHistory;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -24,10 +25,13 @@ import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.LargeWork;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -58,6 +62,7 @@ final class ColumnChecks {
     private final LargeWork largeSchemas = new LargeWork(LARGE_SCHEMAS_ON_NODE);
     private final LargeWork searches = new LargeWork(SEARCHES_ON_NODE);
     private final RepeatedKeys repeatedKeys = new RepeatedKeys();
+    private final PassedFooters passed = new PassedFooters();
 
     ColumnChecks(Tables tables) {
         this.tables = tables;
@@ -71,6 +76,33 @@ final class ColumnChecks {
                         || tables.cachedLayout(table)
                                 .filter(layout -> isDoubtful(layout.definition()))
                                 .isPresent());
+    }
+
+    /**
+     * Whether each file is known to be like one that has passed under the commit's layout. The shard refuses the commit if
+     * that layout's schema is no longer the table's. Never blocks.
+     */
+    boolean arePassedAlready(TableId table, Commit commit) {
+        TableLayout layout = tables.cachedLayout(table).orElse(null);
+        if (layout == null || !isWrittenFor(layout, commit)) {
+            return false;
+        }
+        Map<String, Long> digests = new HashMap<>();
+        commit.getKnownUploadsList().stream()
+                .filter(KnownUpload::hasSchemaDigest)
+                .forEach(upload -> digests.put(upload.getPath(), upload.getSchemaDigest()));
+        return commit.getSnapshotsList().stream()
+                .flatMap(snapshot -> snapshot.getAddList().stream())
+                .allMatch(file -> Footers.hasTableColumns(file)
+                        && digests.get(file.getPath()) instanceof Long digest
+                        && passed.contains(PassedFooters.Key.of(table, layout, digest, file)));
+    }
+
+    private static boolean isWrittenFor(TableLayout layout, Commit commit) {
+        return commit.hasSchemaId()
+                && commit.getSchemaId() == layout.definition().getCurrentSchemaId()
+                && commit.getLayoutVersion() == layout.definition().getVersion()
+                && !commit.hasDefinitionChange();
     }
 
     TableLayout presentLayout(TableId table) {
@@ -95,13 +127,20 @@ final class ColumnChecks {
             return;
         }
         // This may wait for the table's shard, so it must not hold a place.
-        Rules rules = rules(table, commit, layout.get());
+        TableLayout now = layout.get();
+        Rules rules = rules(table, commit, now);
+        ObjLongConsumer<FileEntry> onPassed = (file, digest) -> {
+            if (isWrittenFor(now, commit)) {
+                passed.add(PassedFooters.Key.of(table, now, digest, file));
+            }
+        };
         List<Finding> findings = IntStream.range(0, entries.size())
                 .boxed()
                 .gather(Gatherers.mapConcurrent(
                         FILES_AT_ONCE,
                         index -> reading(
-                                objects.get(index), object -> check(table, rules, entries.get(index), store, object))))
+                                objects.get(index),
+                                object -> check(table, rules, entries.get(index), store, object, onPassed))))
                 .toList();
         IntStream.range(0, files.size())
                 .filter(index -> findings.get(index) == Finding.MISNUMBERED)
@@ -118,20 +157,36 @@ final class ColumnChecks {
         }
     }
 
-    /** The file's schema is in memory only while it has a place. */
-    private Finding check(TableId table, Rules rules, FileEntry file, ObjectStore store, StoredObject object) {
+    /**
+     * The file's schema is in memory only while it has a place.
+     *
+     * @param onPassed gets the digest of that schema, if the file passes without a look at its values
+     */
+    private Finding check(
+            TableId table, Rules rules, FileEntry file, ObjectStore store, StoredObject object, ObjLongConsumer<FileEntry> onPassed) {
         String location = TablePaths.uri(table, file.getPath());
         try (LargeWork.Place usual = usualSchemas.placeFor(table.tenant());
                 LargeWork.Place large = largeSchemas.placeFor(table.tenant())) {
-            NewFileTypes.Source source = new NewFileTypes.Source(store, object, large::take);
+            AtomicBoolean readsValues = new AtomicBoolean();
+            NewFileTypes.Source source = new NewFileTypes.Source(store, object, () -> {
+                readsValues.set(true);
+                large.take();
+            });
             if (Footers.hasTableColumns(file)) {
                 usual.take();
                 return Footers.schema(store, object, () -> {
                             usual.release();
                             large.take();
                         })
-                        .map(footer ->
-                                rules.check(footer, source, file, location) ? maps(footer, file) : Finding.MISNUMBERED)
+                        .map(footer -> {
+                            if (!rules.check(footer, source, file, location)) {
+                                return Finding.MISNUMBERED;
+                            }
+                            if (!readsValues.get()) {
+                                onPassed.accept(file, footer.digest());
+                            }
+                            return maps(footer, file);
+                        })
                         .orElse(Finding.NOTHING);
             }
             if (isAvroOrOrc(file) && mayHaveHadOtherTypes(rules.definition())) {

@@ -199,7 +199,9 @@ public final class Committer implements Commits {
         CommitPlan plan = new CommitPlan(repeated ? rechecks.checkRenderings(table, commit) : commit);
         Attachments attachments = new Attachments(commit, random);
         List<FileChanges.Addition.Builder> attached = plan.attach(attachments);
-        boolean checksAll = columns.concernAll(table, commit, repeated);
+        boolean concernAll = columns.concernAll(table, commit, repeated);
+        boolean passedAlready = concernAll && !repeated && columns.arePassedAlready(table, commit);
+        boolean checksAll = concernAll && !passedAlready;
         if (repeated) {
             rechecks.requireUnknown(table, plan.uncheckedFiles());
         } else if (!checksAll) {
@@ -210,6 +212,9 @@ public final class Committer implements Commits {
                     List<StoredObject> objects = store.completeFiles(table, unchecked);
                     TableCommand.Land.Builder land =
                             TableCommand.Land.newBuilder().setHeader(plan.header(checkedAtIndex));
+                    if (passedAlready) {
+                        land.getHeaderBuilder().setNamesCheckedVersion(commit.getLayoutVersion());
+                    }
                     if (checksAll) {
                         TableLayout now = columns.presentLayout(table);
                         columns.check(table, commit, unchecked, objects, store.store(), () -> now);

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhouse.data.columns.Footers;
+import io.tallyhouse.data.columns.Numbering;
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.KnownUpload;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.Receipt;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -106,6 +110,29 @@ class FormerTypesTest {
 
         assertThatThrownBy(overtaken::commit).hasMessageContaining("does not fit the table");
         assertThat(MemoryLake.paths(lake.engine(table).newScan())).hasSize(1);
+    }
+
+    /** The objects are deleted before their commits, so a commit that reads one fails. */
+    @Test
+    void aKnownUploadIsReadUnlessOneLikeItHasPassed() throws IOException {
+        create(NUMBER);
+        append(file(NUMBER)).commit();
+        replaceWith(TEXT);
+        Commit ofFormerType = known(file(NUMBER));
+        Commit alike = known(file(TEXT));
+        Commit late = known(file(TEXT));
+        for (Commit commit : List.of(ofFormerType, alike, late)) {
+            String key = TablePaths.key(table.id(), commit.getKnownUploads(0).getPath());
+            lake.store.deleteAll(List.of(lake.store.stat(key).orElseThrow().version()));
+        }
+        assertThatThrownBy(() -> commitNow(alike)).hasMessageContaining("is missing");
+
+        commitKnown(file(TEXT));
+
+        commitNow(alike);
+        assertThatThrownBy(() -> commitNow(ofFormerType)).hasMessageContaining("is missing");
+        replaceWith(NUMBER);
+        assertThatThrownBy(() -> commitNow(late)).hasMessageContaining("is missing");
     }
 
     @Test
@@ -347,23 +374,35 @@ class FormerTypesTest {
     }
 
     private void commitKnown(DataFile file) {
-        String path = TablePaths.committable(table.id(), file.location());
-        StoredObject object = lake.store.stat(TablePaths.key(table.id(), path)).orElseThrow();
+        commitNow(known(file));
+    }
+
+    private void commitNow(Commit commit) {
+        Head head = lake.catalog.tables().head(table);
         lake.catalog
                 .commits()
                 .commit(
                         table,
-                        Commit.newBuilder()
-                                .setSchemaId(lake.catalog.tables().head(table).getSchemaId())
-                                .addSnapshots(SnapshotDraft.newBuilder()
-                                        .addAdd(FileEntry.newBuilder()
-                                                .setPath(path)
-                                                .setSizeBytes(object.size())))
-                                .addKnownUploads(KnownUpload.newBuilder()
-                                        .setPath(path)
-                                        .setWriteId(object.writeId())
-                                        .setWrittenAtMs(object.writtenAtMs()))
+                        commit.toBuilder()
+                                .setSchemaId(head.getSchemaId())
+                                .setLayoutVersion(head.getDefinitionVersion())
                                 .build());
+    }
+
+    private Commit known(DataFile file) {
+        String path = TablePaths.committable(table.id(), file.location());
+        StoredObject object = lake.store.stat(TablePaths.key(table.id(), path)).orElseThrow();
+        Receipt.Builder receipt = Receipt.newBuilder();
+        Numbering.describe(Footers.read(lake.store, object, 0, (int) object.size()), receipt);
+        return Commit.newBuilder()
+                .addSnapshots(SnapshotDraft.newBuilder()
+                        .addAdd(FileEntry.newBuilder().setPath(path).setSizeBytes(object.size())))
+                .addKnownUploads(KnownUpload.newBuilder()
+                        .setPath(path)
+                        .setWriteId(object.writeId())
+                        .setWrittenAtMs(object.writtenAtMs())
+                        .setSchemaDigest(receipt.getSchemaDigest()))
+                .build();
     }
 
     private void replaceWith(Schema schema) throws IOException {

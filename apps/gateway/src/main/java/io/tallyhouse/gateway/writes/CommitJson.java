@@ -140,11 +140,14 @@ final class CommitJson {
         if (Footers.hasTableColumns(entry) && !numberedRightly) {
             return Optional.empty();
         }
-        return Optional.of(KnownUpload.newBuilder()
+        KnownUpload.Builder upload = KnownUpload.newBuilder()
                 .setPath(entry.getPath())
                 .setWriteId(receipt.getWriteId())
-                .setWrittenAtMs(receipt.getWrittenAtMs())
-                .build());
+                .setWrittenAtMs(receipt.getWrittenAtMs());
+        if (receipt.hasSchemaDigest()) {
+            upload.setSchemaDigest(receipt.getSchemaDigest());
+        }
+        return Optional.of(upload.build());
     }
 
     private static Operation operation(String name) {

@@ -12,8 +12,7 @@ import io.tallyhouse.model.RequestException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 
 /**
  * Signed statements that an object once existed, which any node can check without asking the store. A receipt does not
@@ -32,15 +31,15 @@ public final class UploadReceipts {
 
     private final HashFunction keyedHash;
 
-    private final Function<byte[], OptionalLong> numberingOfTail;
+    private final BiConsumer<byte[], Receipt.Builder> describeTail;
 
     /** Its receipts say nothing of a footer. */
     public UploadReceipts(ClusterSecret secret) {
-        this(secret, _ -> OptionalLong.empty());
+        this(secret, (_, _) -> {});
     }
 
-    public UploadReceipts(ClusterSecret secret, Function<byte[], OptionalLong> numberingOfTail) {
-        this.numberingOfTail = numberingOfTail;
+    public UploadReceipts(ClusterSecret secret, BiConsumer<byte[], Receipt.Builder> describeTail) {
+        this.describeTail = describeTail;
         this.keyedHash = Hashing.hmacSha256(secret.keyFor("upload-receipts"));
     }
 
@@ -55,7 +54,7 @@ public final class UploadReceipts {
                 .setWriteId(object.writeId())
                 .setSizeBytes(object.size())
                 .setWrittenAtMs(object.writtenAtMs());
-        numberingOfTail.apply(tail).ifPresent(receipt::setNumbering);
+        describeTail.accept(tail, receipt);
         return sign(object.key(), receipt.build().toByteArray());
     }
 

@@ -1,5 +1,6 @@
 package io.tallyhouse.data.columns;
 
+import com.google.common.hash.Hashing;
 import io.tallyhouse.data.maps.MapWriters;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -51,8 +52,9 @@ public final class Footers {
      * A file's schema as a tree, and as its footer lists it.
      *
      * @param mayRepeatKeys see {@link MapWriters}
+     * @param digest of the footer's bytes up to the end of the schema
      */
-    public record Stored(StoredColumn root, List<SchemaElement> elements, boolean mayRepeatKeys) {}
+    public record Stored(StoredColumn root, List<SchemaElement> elements, boolean mayRepeatKeys, long digest) {}
 
     /** @param footerBytes zero if the object does not end as a Parquet file does */
     private record Glance(Optional<Stored> schema, int footerBytes) {}
@@ -128,12 +130,17 @@ public final class Footers {
 
     private static Optional<Stored> decode(byte[] footer, int maxColumns) {
         try {
-            TProtocol thrift = BoundedThrift.of(ByteBuffer.wrap(footer));
+            ByteBuffer bytes = ByteBuffer.wrap(footer);
+            TProtocol thrift = BoundedThrift.of(bytes);
             List<SchemaElement> elements = elements(thrift, maxColumns);
+            long digest = Hashing.farmHashFingerprint64()
+                    .hashBytes(footer, 0, bytes.position())
+                    .asLong();
             return Optional.of(new Stored(
                     StoredColumn.of(elements.stream().map(Footers::node).toList()),
                     elements,
-                    MapWriters.hasMap(elements) && mayRepeatKeys(elements, thrift)));
+                    MapWriters.hasMap(elements) && mayRepeatKeys(elements, thrift),
+                    digest));
         } catch (TException | RuntimeException | StackOverflowError damaged) {
             // Generated code skips unknown fields to any depth.
             return Optional.empty();

@@ -3,7 +3,7 @@ package io.tallyhouse.data.columns;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import java.util.OptionalLong;
+import io.tallyhouse.model.store.Receipt;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
@@ -18,15 +18,15 @@ public final class Numbering {
 
     private Numbering() {}
 
-    /** Empty if these last bytes of a file are too few to tell, or if its commit must look at the file anyway. */
-    public static OptionalLong ofTail(byte[] tail) {
+    /** It notes nothing if these last bytes of a file are too few to tell, or if its commit must look at the file anyway. */
+    public static void describe(byte[] tail, Receipt.Builder receipt) {
         if (tail.length >= Long.BYTES && Footers.footerLength(tail) <= 0) {
-            return OptionalLong.of(NONE);
+            receipt.setNumbering(NONE);
         }
-        return Footers.schemaIn(tail).stream()
+        Footers.schemaIn(tail)
                 .filter(stored -> !stored.mayRepeatKeys())
-                .mapToLong(stored -> ofChildren(stored.root(), NameIndex.ROOT))
-                .findAny();
+                .ifPresent(stored -> receipt.setNumbering(ofChildren(stored.root(), NameIndex.ROOT))
+                        .setSchemaDigest(stored.digest()));
     }
 
     public static long of(Schema schema) {

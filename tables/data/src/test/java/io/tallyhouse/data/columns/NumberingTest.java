@@ -3,8 +3,10 @@ package io.tallyhouse.data.columns;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.model.store.Receipt;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
@@ -24,9 +26,9 @@ class NumberingTest {
     void aFileHasItsTablesNumberingOnlyIfEveryIdIsInItsPlace() throws IOException {
         long ofTable = Numbering.of(schema(1, 2, 5, 6));
 
-        assertThat(Numbering.ofTail(file(schema(1, 2, 5, 6)))).hasValue(ofTable);
-        assertThat(Numbering.ofTail(file(schema(2, 1, 5, 6))).orElseThrow()).isNotIn(ofTable, Numbering.NONE);
-        assertThat(Numbering.ofTail(file(schema(1, 2, 6, 5))).orElseThrow()).isNotIn(ofTable, Numbering.NONE);
+        assertThat(numberingIn(file(schema(1, 2, 5, 6)))).hasValue(ofTable);
+        assertThat(numberingIn(file(schema(2, 1, 5, 6))).orElseThrow()).isNotIn(ofTable, Numbering.NONE);
+        assertThat(numberingIn(file(schema(1, 2, 6, 5))).orElseThrow()).isNotIn(ofTable, Numbering.NONE);
     }
 
     @Test
@@ -34,9 +36,15 @@ class NumberingTest {
         byte[] file = file(schema(1, 2, 5, 6));
 
         for (int length = 0; length < 100; length++) {
-            assertThat(Numbering.ofTail(Arrays.copyOfRange(file, file.length - length, file.length)))
+            assertThat(numberingIn(Arrays.copyOfRange(file, file.length - length, file.length)))
                     .isEmpty();
         }
+    }
+
+    private static OptionalLong numberingIn(byte[] tail) {
+        Receipt.Builder receipt = Receipt.newBuilder();
+        Numbering.describe(tail, receipt);
+        return receipt.hasNumbering() ? OptionalLong.of(receipt.getNumbering()) : OptionalLong.empty();
     }
 
     private static Schema schema(int tags, int counts, int fromX, int toX) {

@@ -6,6 +6,7 @@ import io.tallyhouse.data.columns.Numbering;
 import io.tallyhouse.data.parquet.PostedFooter;
 import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.data.parquet.Struct;
+import io.tallyhouse.model.store.Receipt;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,10 @@ class MapWritersTest {
         var _ = writer.finish();
 
         assertThat(PostedFooter.of(file.toByteArray()).mayRepeatKeys()).isEqualTo(isDecoded);
-        assertThat(Numbering.ofTail(file.toByteArray()))
+        Receipt.Builder receipt = Receipt.newBuilder();
+        Numbering.describe(file.toByteArray(), receipt);
+        assertThat(receipt.hasSchemaDigest()).isNotEqualTo(isDecoded);
+        assertThat(receipt.hasNumbering() ? OptionalLong.of(receipt.getNumbering()) : OptionalLong.empty())
                 .isEqualTo(isDecoded ? OptionalLong.empty() : OptionalLong.of(Numbering.of(schema)));
     }
 }
