@@ -1,6 +1,5 @@
 package io.tallyhouse.http;
 
-import io.tallyhouse.runtime.Knobs;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -48,15 +47,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private @Nullable ServerExchange exchange;
     private @Nullable Future<?> timer;
     private volatile boolean stranger = true;
-    private final EventLoop first;
-    private boolean moving;
     private boolean advancing;
     private boolean limited;
     private long deadlineNanos;
 
     HttpConnection(SocketChannel channel, PortLimits limits, OpenConnections open, HttpSession session) {
         this.channel = channel;
-        this.first = channel.eventLoop();
         this.limits = limits;
         this.open = open;
         this.session = session;
@@ -199,7 +195,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             session.closed();
             return false;
         }
-        return exchange != null ? leave(exchange) : state == State.IDLE && !moving && serveNext();
+        return exchange != null ? leave(exchange) : state == State.IDLE && serveNext();
     }
 
     private boolean leave(ServerExchange finished) {
@@ -211,35 +207,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } else if (skipped) {
             state = State.IDLE;
             limit(limits.idle());
-            settle(finished.head().method().name().equals("PUT"));
         } else {
             return false;
         }
         exchange = null;
         return true;
-    }
-
-    private void settle(boolean upload) {
-        String name = switch (Knobs.HTTP.get()) {
-            case 1 -> (hashCode() & 1) == 0 ? "0" : "1";
-            case 2 -> upload ? "0" : "1";
-            case 3 -> upload ? "relay" : "1";
-            case 4 -> upload ? "relay" : "raft";
-            case 5 -> "0";
-            default -> "";
-        };
-        EventLoop wanted = (EventLoop) Knobs.LOOPS.getOrDefault(name, first);
-        if (!wanted.equals(loop())) {
-            moving = true;
-            if (timer != null) {
-                timer.cancel(false);
-            }
-            var _ = channel.deregister().addListener(_ -> wanted.register(channel).addListener(_ -> {
-                moving = false;
-                closeIfOverdue();
-                advance();
-            }));
-        }
     }
 
     private boolean serveNext() {

@@ -1,6 +1,5 @@
 package io.tallyhouse.http;
 
-import io.tallyhouse.runtime.Knobs;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.ServerBootstrap;
@@ -52,8 +51,6 @@ public final class HttpServer implements AutoCloseable {
 
     public HttpServer(Tls tls) {
         this.tls = tls;
-        Knobs.LOOPS.put("0", loops.next());
-        Knobs.LOOPS.put("1", loops.next());
     }
 
     /** While the condition holds, and during a stop, replies ask clients to use another node. It must be cheap. */

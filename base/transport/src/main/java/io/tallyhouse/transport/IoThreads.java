@@ -1,6 +1,5 @@
 package io.tallyhouse.transport;
 
-import io.tallyhouse.runtime.Knobs;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
@@ -22,11 +21,6 @@ final class IoThreads implements AutoCloseable {
             EventLoops.start("transport", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 6));
     private final EventLoopGroup raft = EventLoops.start("raft", 1);
     private final EventLoopGroup storeWrites = EventLoops.start("store-relay", 1);
-
-    IoThreads() {
-        Knobs.LOOPS.put("raft", raft.next());
-        Knobs.LOOPS.put("relay", storeWrites.next());
-    }
 
     EventLoop next() {
         return group.next();

@@ -156,9 +156,7 @@ final class LogSegments implements Closeable {
         ByteBuffer zeros = ByteBuffer.allocate(Math.min(segmentBytes, 1 << 20));
         try (FileChannel file = FileChannel.open(filling, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             for (long offset = 0; offset < segmentBytes; offset += zeros.capacity()) {
-                for (int page = 0; page < zeros.capacity(); page += 4096) {
-                    Disk.write(file, zeros.slice(page, Math.min(4096, zeros.capacity() - page)), offset + page);
-                }
+                Disk.write(file, zeros.clear(), offset);
                 file.force(false);
             }
         }

@@ -1,6 +1,5 @@
 package io.tallyhouse.replication.platform;
 
-import io.tallyhouse.runtime.Knobs;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.runtime.Scheduling;
@@ -41,7 +40,6 @@ public final class SystemPlatform implements Platform {
     private final ThreadLoop loop;
     private final ExecutorService logWriter = pool("log-writer", 1, Scheduling.PROMPT);
     private final ExecutorService disk = pool("replica-disk", DISK_THREADS, Scheduling.PATIENT);
-    private final ExecutorService oneApplier = pool("applier", 1, Scheduling.PROMPT);
     private final ExecutorService appliers;
     private final ExecutorService backgroundAppliers;
     private final ExecutorService queries;
@@ -88,12 +86,7 @@ public final class SystemPlatform implements Platform {
 
     @Override
     public Executor appliers() {
-        return switch (Knobs.APPLIER.get()) {
-            case 1 -> oneApplier;
-            case 2 -> loop;
-            case 3 -> (Executor) Knobs.LOOPS.getOrDefault("1", loop);
-            default -> unlessClosed(appliers);
-        };
+        return unlessClosed(appliers);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.tallyhouse.replication.raft;
 
-import io.tallyhouse.runtime.Knobs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Entry;
@@ -66,7 +65,7 @@ final class ApplyQueue {
             urgent = awaited;
             if (!awaited && !timed) {
                 timed = true;
-                context.loop().schedule(this::endGathering, GATHERING.plusMillis(Knobs.GATHER.get()));
+                context.loop().schedule(this::endGathering, GATHERING);
             }
         }
         startIfDue(RUN_BYTES);

@@ -1,6 +1,5 @@
 package io.tallyhouse.replication.raft;
 
-import io.tallyhouse.runtime.Knobs;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.replication.platform.Loop;
 import io.tallyhouse.runtime.Settings;
@@ -31,7 +30,6 @@ public final class Rounds {
     private List<Runnable> waitingForSpares = new ArrayList<>();
     private long nextSpareRoundNanos;
     private long sequence;
-    private boolean ticking;
     private long firstOfRound;
     private long followedNanos;
     private long answerNanos;
@@ -50,12 +48,7 @@ public final class Rounds {
         long waitNanos;
         synchronized (this) {
             waiting.add(work);
-            if (waiting.size() > 1 || ticking) {
-                return;
-            }
-            if (Knobs.RAFT_TICK.get() > 0) {
-                ticking = true;
-                loop.execute(this::tick);
+            if (waiting.size() > 1) {
                 return;
             }
             waitNanos = nanosUntilDue();
@@ -66,7 +59,7 @@ public final class Rounds {
     /** Runs {@code work} in the next of the rarer rounds for followers that no majority needs. */
     void joinSpares(Runnable work) {
         waitingForSpares.add(work);
-        if (waitingForSpares.size() == 1 && !ticking) {
+        if (waitingForSpares.size() == 1) {
             runAfter(nextSpareRoundNanos - nanoTime.getAsLong(), this::startSpares);
         }
     }
@@ -82,9 +75,6 @@ public final class Rounds {
                 return;
             }
             answered = true;
-            if (ticking) {
-                return;
-            }
         }
         loop.execute(this::startIfDue);
     }
@@ -109,7 +99,7 @@ public final class Rounds {
 
     /** Whether this node is likely to sync as a follower before an entry that it sends now is answered. */
     boolean expectsSync() {
-        return Knobs.LEADER_RIDE.get() > 0 || nanoTime.getAsLong() - followedNanos < answerNanos / 2;
+        return nanoTime.getAsLong() - followedNanos < answerNanos / 2;
     }
 
     private synchronized long nanosUntilDue() {
@@ -137,25 +127,10 @@ public final class Rounds {
         });
     }
 
-    private void tick() {
-        int period = Knobs.RAFT_TICK.get();
-        synchronized (this) {
-            answered = true;
-            ticking = period > 0;
-        }
-        startIfDue();
-        if (period == 0 || nextSpareRoundNanos - nanoTime.getAsLong() < 300_000) {
-            startSpares();
-        }
-        if (period > 0) {
-            runAfter(Knobs.untilTick(period, 0), this::tick);
-        }
-    }
-
     private void startSpares() {
         List<Runnable> due = waitingForSpares;
         waitingForSpares = new ArrayList<>();
-        nextSpareRoundNanos = nanoTime.getAsLong() + (Knobs.SPARE_GAP.get() == 0 ? spareGapNanos : 1000L * Knobs.SPARE_GAP.get());
+        nextSpareRoundNanos = nanoTime.getAsLong() + spareGapNanos;
         due.forEach(loop::execute);
     }
 

@@ -1,6 +1,5 @@
 package io.tallyhouse.store.agreement;
 
-import io.tallyhouse.runtime.Knobs;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import io.tallyhouse.model.Failure;
@@ -97,12 +96,7 @@ public final class WriteRelay {
                     .add(holders, offer, floor);
             waitingBytes += offer.getSerializedSize();
             long waitNanos = nextSendNanos - System.nanoTime();
-            if (Knobs.STORE_TICK.get() > 0) {
-                if (!timed) {
-                    timed = true;
-                    timers.execute(this::endGap);
-                }
-            } else if (waitingBytes >= ENOUGH_BYTES || (!timed && (waitNanos <= 0 || hasLoneWriter()))) {
+            if (waitingBytes >= ENOUGH_BYTES || (!timed && (waitNanos <= 0 || hasLoneWriter()))) {
                 due = take();
             } else if (!timed) {
                 timed = true;
@@ -122,11 +116,7 @@ public final class WriteRelay {
     private void endGap() {
         List<RelayedBatch> due;
         synchronized (this) {
-            int period = Knobs.STORE_TICK.get();
-            timed = period > 0;
-            if (timed) {
-                var _ = timers.schedule(this::endGap, Knobs.untilTick(period, 0), TimeUnit.NANOSECONDS);
-            }
+            timed = false;
             due = take();
         }
         due.forEach(RelayedBatch::send);

@@ -1,6 +1,5 @@
 package io.tallyhouse.store.disk;
 
-import io.tallyhouse.runtime.Knobs;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,17 +35,11 @@ final class BatchQueue<T> {
         synchronized (this) {
             long nowNanos = System.nanoTime();
             long wantedNanos = nowNanos + Math.max(unhurried ? rideNanos : 0, earliestNanos - nowNanos);
-            int period = Knobs.STORE_TICK.get();
-            if (period > 0) {
-                long until = Knobs.untilTick(period, Knobs.SYNC_PHASE.get());
-                boolean justMissed = !unhurried && until > 1000L * period - 700_000;
-                wantedNanos = nowNanos + (justMissed ? 0 : until);
-            }
             if (waiting.isEmpty() || wantedNanos - dueNanos < 0) {
                 dueNanos = wantedNanos;
             }
             waiting.add(change);
-            if (dueNanos - wakeNanos < -20_000) {
+            if (dueNanos - wakeNanos < 0) {
                 toWake = sleeper;
                 sleeper = null;
             }
@@ -61,10 +54,6 @@ final class BatchQueue<T> {
             long sleepNanos;
             synchronized (this) {
                 long nowNanos = System.nanoTime();
-                int period = Knobs.STORE_TICK.get();
-                if (period > 0) {
-                    idleNanos = Knobs.untilTick(period, Knobs.SYNC_PHASE.get());
-                }
                 sleepNanos = waiting.isEmpty() ? idleNanos : dueNanos - nowNanos;
                 if (sleepNanos <= 0 && !waiting.isEmpty()) {
                     sleeper = null;

@@ -45,7 +45,6 @@ public record TimedRun(
 
         CompletableFuture<Spent> atStart = CompletableFuture.supplyAsync(this::spent, clock.at(openingNanos(workload)));
         CompletableFuture<Spent> atEnd = CompletableFuture.supplyAsync(this::spent, clock.at(workload.endNanos()));
-        clock.at(workload.warmUpNanos()).execute(() -> target.progress().printf("Timing%n"));
         writers.run(clock);
         Spent before = Futures.await(atStart);
         Spent after = Futures.await(atEnd);
