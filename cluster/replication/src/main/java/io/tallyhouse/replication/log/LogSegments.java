@@ -24,6 +24,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 final class LogSegments implements Closeable {
     private static final String SUFFIX = ".log";
     private static final int READ_TRIES = 3;
+
+    /** Linux caches a file in pieces as large as the writes that filled it, and each later sync walks a whole piece. */
+    private static final int FILL_BYTES = 16 << 10;
+
+    private static final int FILL_BYTES_PER_SYNC = 1 << 20;
     /** Opening the rows and the store's index writes a few small files. */
     private static final long START_BYTES = 8 << 20;
 
@@ -153,11 +158,14 @@ final class LogSegments implements Closeable {
     /** Syncs as it goes, because one large sync would delay the commits that share the disk. */
     private void fillSpare() throws IOException {
         Path filling = directory.resolve("filling");
-        ByteBuffer zeros = ByteBuffer.allocate(Math.min(segmentBytes, 1 << 20));
+        ByteBuffer zeros = ByteBuffer.allocate(Math.min(segmentBytes, FILL_BYTES));
         try (FileChannel file = FileChannel.open(filling, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             for (long offset = 0; offset < segmentBytes; offset += zeros.capacity()) {
                 Disk.write(file, zeros.clear(), offset);
-                file.force(false);
+                long end = offset + zeros.capacity();
+                if (end % FILL_BYTES_PER_SYNC == 0 || end >= segmentBytes) {
+                    file.force(false);
+                }
             }
         }
         Disk.rename(filling, spare);

@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.platform;
 
+import io.tallyhouse.runtime.WallTicks;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.runtime.Scheduling;
@@ -115,6 +116,11 @@ public final class SystemPlatform implements Platform {
     @Override
     public long wallTimeMs() {
         return wallClock.millis();
+    }
+
+    @Override
+    public long tickClockNanos() {
+        return WallTicks.nowNanos();
     }
 
     /** A device's number can change at a reboot, and a deleted file's inode can go to its copy. */
