@@ -94,8 +94,9 @@ final class ColumnChecks {
         return commit.getSnapshotsList().stream()
                 .flatMap(snapshot -> snapshot.getAddList().stream())
                 .allMatch(file -> Footers.hasTableColumns(file)
-                        && digests.get(file.getPath()) instanceof Long digest
-                        && passed.contains(PassedFooters.Key.of(table, layout, digest, file)));
+                        && digests.containsKey(file.getPath())
+                        && passed.contains(
+                                PassedFooters.FileShape.of(table, layout, digests.get(file.getPath()), file)));
     }
 
     private static boolean isWrittenFor(TableLayout layout, Commit commit) {
@@ -131,7 +132,7 @@ final class ColumnChecks {
         Rules rules = rules(table, commit, now);
         ObjLongConsumer<FileEntry> onPassed = (file, digest) -> {
             if (isWrittenFor(now, commit)) {
-                passed.add(PassedFooters.Key.of(table, now, digest, file));
+                passed.add(PassedFooters.FileShape.of(table, now, digest, file));
             }
         };
         List<Finding> findings = IntStream.range(0, entries.size())

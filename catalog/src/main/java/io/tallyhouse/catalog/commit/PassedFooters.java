@@ -20,9 +20,9 @@ final class PassedFooters {
     private static final int MAX_REMEMBERED = 200_000;
 
     /** Everything that such a check depends on. */
-    record Key(TableId table, long definitionVersion, long schemaDigest, FileKind kind, int specId, long nulls) {
-        static Key of(TableId table, TableLayout layout, long schemaDigest, FileEntry file) {
-            return new Key(
+    record FileShape(TableId table, long definitionVersion, long schemaDigest, FileKind kind, int specId, long nulls) {
+        static FileShape of(TableId table, TableLayout layout, long schemaDigest, FileEntry file) {
+            return new FileShape(
                     table,
                     layout.definition().getVersion(),
                     schemaDigest,
@@ -44,16 +44,16 @@ final class PassedFooters {
         }
     }
 
-    private final Cache<Key, Boolean> passed = Caffeine.newBuilder()
+    private final Cache<FileShape, Boolean> passed = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(MAX_REMEMBERED)
             .build();
 
-    void add(Key key) {
-        passed.put(key, true);
+    void add(FileShape shape) {
+        passed.put(shape, true);
     }
 
-    boolean contains(Key key) {
-        return passed.getIfPresent(key) != null;
+    boolean contains(FileShape shape) {
+        return passed.getIfPresent(shape) != null;
     }
 }

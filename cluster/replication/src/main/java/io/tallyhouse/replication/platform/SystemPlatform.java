@@ -1,10 +1,10 @@
 package io.tallyhouse.replication.platform;
 
-import io.tallyhouse.runtime.WallTicks;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.WallTicks;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.runtime.scheduler.WorkLine;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.tallyhouse.replication.raft;
 
-import io.tallyhouse.runtime.WallTicks;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.replication.platform.Loop;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.WallTicks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

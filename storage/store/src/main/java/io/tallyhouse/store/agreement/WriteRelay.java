@@ -1,10 +1,10 @@
 package io.tallyhouse.store.agreement;
 
-import io.tallyhouse.runtime.WallTicks;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.runtime.WallTicks;
 import io.tallyhouse.store.disk.DiskSpace;
 import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.Outcome;
