@@ -141,13 +141,15 @@ public final class Peers {
         return health.computeIfAbsent(node, _ -> new Health());
     }
 
-    // A commit's look-up must not queue behind anything large.
+    // A commit's look-up must not queue behind anything large, and nor must small writes that a relay sends together.
     private static Service serviceFor(Request request) {
         return switch (request.getKindCase()) {
             case LOOKUP, REFILL, FENCE, ROLL_CALL, REBUILD -> Service.STORE_CONTROL;
             case PREPARE -> request.getPrepare().getKeysCount() == 1 ? Service.STORE_CONTROL : Service.STORE_DATA;
             case ACCEPT, OFFER ->
-                request.getSerializedSize() <= SMALL_WRITE_BYTES ? Service.STORE_WRITES : Service.STORE_DATA;
+                request.getSerializedSize() / Math.max(1, request.getAccept().getBallotsCount()) <= SMALL_WRITE_BYTES
+                        ? Service.STORE_WRITES
+                        : Service.STORE_DATA;
             default -> Service.STORE_DATA;
         };
     }

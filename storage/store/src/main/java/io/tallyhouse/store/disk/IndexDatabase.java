@@ -76,6 +76,10 @@ public final class IndexDatabase implements Closeable {
                 .setMemtableWholeKeyFiltering(true)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setBytesPerSync(1 << 20)
+                // A checkpoint is one write of many megabytes, and every other sync on the disk would wait for them
+                // all.
+                .setWalBytesPerSync(1 << 20)
+                .setStrictBytesPerSync(true)
                 .setAllowFAllocate(false)
                 .setMaxLogFileSize(4 << 20)
                 .setKeepLogFileNum(2)

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +17,42 @@ import org.jspecify.annotations.Nullable;
  * batch waits for it, and it never sees what lived for less than a lap. Any thread may read.
  */
 final class Overlay {
-    private record Laps(RedoEdits open, RedoEdits ended) {
+    /** Enough for the deletes that all workers have under way. */
+    private static final int RECENT_READS = 1 << 13;
+
+    /**
+     * @param recentReads what the database said of some rows, by their hashes, since a vote reads the row that its promise
+     *     has just read. A change of such a row is in one of these laps, which come first
+     */
+    private record Laps(RedoEdits open, RedoEdits ended, AtomicReferenceArray<@Nullable Edit> recentReads) {
+        Laps(RedoEdits open, RedoEdits ended) {
+            this(open, ended, new AtomicReferenceArray<>(RECENT_READS));
+        }
+
+        @Nullable
+        Edit inMemory(byte[] key, int hash) {
+            Edit edit = latest(key, hash);
+            if (edit != null) {
+                return edit;
+            }
+            Edit read = recentReads.get(hash & (RECENT_READS - 1));
+            return read != null && Arrays.equals(read.key(), key) ? read : null;
+        }
+
+        /** Other sections are also written straight to the database. */
+        Edit noteRead(Edit read, int hash) {
+            if (Section.ROWS.has(read.key())) {
+                recentReads.lazySet(hash & (RECENT_READS - 1), read);
+            }
+            return read;
+        }
+
         @Nullable
         Edit latest(byte[] key) {
-            int hash = RedoEdits.hash(key);
+            return latest(key, RedoEdits.hash(key));
+        }
+
+        private @Nullable Edit latest(byte[] key, int hash) {
             Edit edit = open.get(key, hash);
             return edit != null ? edit : ended.get(key, hash);
         }
@@ -34,15 +67,22 @@ final class Overlay {
     }
 
     Optional<byte[]> get(byte[] key) {
-        Edit edit = laps.latest(key);
-        return edit != null ? Optional.ofNullable(edit.value()) : database.get(key);
+        Laps now = laps;
+        int hash = RedoEdits.hash(key);
+        Edit edit = now.inMemory(key, hash);
+        if (edit == null) {
+            edit = now.noteRead(new Edit(key, database.get(key).orElse(null)), hash);
+        }
+        return Optional.ofNullable(edit.value());
     }
 
     /** The key's last edit, which is a delete if it has had none. Null if only the disk can tell. */
     @Nullable
     Edit peek(byte[] key) {
-        Edit edit = laps.latest(key);
-        return edit != null || database.mayHave(key) ? edit : new Edit(key, null);
+        Laps now = laps;
+        int hash = RedoEdits.hash(key);
+        Edit edit = now.inMemory(key, hash);
+        return edit != null || database.mayHave(key) ? edit : now.noteRead(new Edit(key, null), hash);
     }
 
     /** Up to {@code limit} entries of one section, from {@code from} and below {@code to}, as they were at one moment. */

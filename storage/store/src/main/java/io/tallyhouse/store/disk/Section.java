@@ -65,6 +65,10 @@ public enum Section {
         return new byte[] {(byte) (tag + 1)};
     }
 
+    boolean has(byte[] key) {
+        return key[0] == tag;
+    }
+
     static int indexOf(byte[] key) {
         return key[0] - 'a';
     }

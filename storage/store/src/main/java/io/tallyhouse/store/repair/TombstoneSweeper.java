@@ -1,5 +1,7 @@
 package io.tallyhouse.store.repair;
 
+import com.google.common.collect.Lists;
+import io.tallyhouse.model.Futures;
 import io.tallyhouse.store.agreement.Placement;
 import io.tallyhouse.store.disk.Section;
 import io.tallyhouse.store.disk.StoreDisk;
@@ -12,6 +14,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Removes tombstones that every partner has, and files that no row names. */
 public final class TombstoneSweeper {
+    /** Uploads wait while the writer purges, so it takes few at a time unless many have gathered. */
+    private static final int LEAST_SLICE = 48;
+
+    private static final int SLICES_OF_BACKLOG = 200;
+
     private final StoreDisk disk;
     private final Acknowledgements acknowledgements;
     private volatile long sweptThrough;
@@ -29,25 +36,36 @@ public final class TombstoneSweeper {
     /** A late vote for the deleted write revives nothing, since the tombstone's ballot stays promised. */
     public void purgeTombstones() {
         while (!Thread.currentThread().isInterrupted()) {
-            List<FeedEntry> tombstones = disk.index()
+            List<FeedEntry> page = disk.index()
                     .entries(Section.TOMBSTONES, sweptThrough, acknowledgements.ofAll(), Placement.BATCH_KEYS);
-            if (tombstones.isEmpty()) {
+            if (page.isEmpty()) {
                 return;
             }
-            long last = tombstones.getLast().getSequence();
-            AtomicBoolean purged = new AtomicBoolean();
-            disk.writer().commit(batch -> {
-                // Asked again in the writer's order: a partner that has fenced since must learn of every purge.
-                if (last <= acknowledgements.ofAll()) {
-                    tombstones.forEach(tombstone -> batch.forget(tombstone.getKey(), tombstone.getSequence()));
-                    batch.state().setPurgedThrough(Math.max(last, batch.state().getPurgedThrough()));
-                    purged.set(true);
+            long backlog = disk.index().state().getTombstones();
+            int slice = Math.clamp(backlog / SLICES_OF_BACKLOG, LEAST_SLICE, Placement.BATCH_KEYS);
+            for (List<FeedEntry> tombstones : Lists.partition(page, slice)) {
+                if (!purge(tombstones)) {
+                    break;
                 }
-            });
-            if (purged.get()) {
-                sweptThrough = last;
             }
         }
+    }
+
+    private boolean purge(List<FeedEntry> tombstones) {
+        long last = tombstones.getLast().getSequence();
+        AtomicBoolean purged = new AtomicBoolean();
+        Futures.await(disk.writer().submit(0, true, batch -> {
+            // Asked again in the writer's order: a partner that has fenced since must learn of every purge.
+            if (last <= acknowledgements.ofAll()) {
+                tombstones.forEach(tombstone -> batch.forget(tombstone.getKey(), tombstone.getSequence()));
+                batch.state().setPurgedThrough(Math.max(last, batch.state().getPurgedThrough()));
+                purged.set(true);
+            }
+        }));
+        if (purged.get()) {
+            sweptThrough = last;
+        }
+        return purged.get();
     }
 
     public void deleteLooseFiles() throws IOException {
