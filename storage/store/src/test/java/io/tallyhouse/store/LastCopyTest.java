@@ -108,7 +108,7 @@ class LastCopyTest extends ThreeNodeTest {
         cluster.restore("a", found);
         cluster.start("a");
 
-        assertComesBackToB(object);
+        assertComesBackToB(object, afterAPurge ? 0 : 1);
     }
 
     @Test
@@ -129,7 +129,7 @@ class LastCopyTest extends ThreeNodeTest {
 
         cluster.start("a");
 
-        assertComesBackToB(object);
+        assertComesBackToB(object, 0);
     }
 
     private StoredObject putOnAAndBAndLoseB() throws IOException {
@@ -148,9 +148,9 @@ class LastCopyTest extends ThreeNodeTest {
         List.of(nodes).forEach(cluster::awaitCaughtUp);
     }
 
-    private void assertComesBackToB(StoredObject object) throws IOException {
+    private void assertComesBackToB(StoredObject object, int otherObjects) throws IOException {
         StoreCluster.eventually(
-                () -> assertThat(cluster.metric("b", "store.objects")).isOne());
+                () -> assertThat(cluster.metric("b", "store.objects")).isEqualTo(otherObjects + 1));
         cluster.awaitRepaired();
         assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, SMALL));
     }
