@@ -67,7 +67,7 @@ So the p99s are those of a typical second, in ms, and differences under about 50
 and a leader's entries ride with the sync that it makes as a follower. The store's tick also shortened the commit's p99, probably because the disk has fewer flushes to do.
 Spares stay at 3 ms: Raft's and the log's threads took 307 and 315 µs with that, against 299 and 311 at 6 ms, and 370 and 378 without ticks.
 
-Raft's tick adds 0.25 ms to the median commit. It is used only while commands often overlap, so a lone client never waits for it. **All our nodes shared one clock.** On machines whose clocks differ by a millisecond, ticks are only a fixed gap, and will save less.
+Raft's tick adds 0.25 ms to the median commit. It is used only while commands often overlap, so a lone client never waits for it. Four clients that send without a pause already do. **All our nodes shared one clock.** On machines whose clocks differ by a millisecond, ticks are only a fixed gap, and will save less.
 
 **Not fewer threads.** The fewest would save about 0.2 ms more, but make a burst last a third longer, and a commit's p99 in it was 17 to 19 ms against 9 to 16. Real writers flush on the second, so bursts set the p99 that users see.
 Loops that hand requests to a pool only while they are behind might have both. We did not build that, since large transfers would also have to leave the relay's loop.

@@ -52,7 +52,10 @@ final class FaultyPlatform implements Platform {
     final Gate syncs = new Gate();
     final Gate reads = new Gate();
     final AtomicLong wallOffsetMs = new AtomicLong();
+
+    /** All but those that start rounds, which are far shorter than any other. */
     volatile boolean dropsTimers;
+
     volatile Duration syncDelay = Duration.ZERO;
     volatile Duration diskWorkDelay = Duration.ZERO;
     private final Platform real;
@@ -75,7 +78,7 @@ final class FaultyPlatform implements Platform {
 
             @Override
             public void schedule(Runnable task, Duration delay) {
-                if (!dropsTimers) {
+                if (!dropsTimers || delay.toMillis() < 2) {
                     loop.schedule(loops.guard(task), delay);
                 }
             }

@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 public final class Rounds {
     private static final int TICKS_PER_WINDOW = 32;
 
-    /** In one window. A few clients that wait for their answers stay below it, since ticks would only slow them. */
+    /** In one window. With fewer, a tick would gather too little to be worth its wait. */
     private static final int OVERLAPS_FOR_TICKS = 20;
 
     private final Loop loop;
