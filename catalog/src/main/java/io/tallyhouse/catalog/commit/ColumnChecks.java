@@ -164,7 +164,12 @@ final class ColumnChecks {
      * @param onPassed gets the digest of that schema, if the file passes without a look at its values
      */
     private Finding check(
-            TableId table, Rules rules, FileEntry file, ObjectStore store, StoredObject object, ObjLongConsumer<FileEntry> onPassed) {
+            TableId table,
+            Rules rules,
+            FileEntry file,
+            ObjectStore store,
+            StoredObject object,
+            ObjLongConsumer<FileEntry> onPassed) {
         String location = TablePaths.uri(table, file.getPath());
         try (LargeWork.Place usual = usualSchemas.placeFor(table.tenant());
                 LargeWork.Place large = largeSchemas.placeFor(table.tenant())) {
