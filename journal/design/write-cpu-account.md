@@ -85,3 +85,26 @@ Loops that hand requests to a pool only while they are behind might have both. W
 | 1 MiB, and is then written with `O_DIRECT` and `O_DSYNC` | 147 | 619 |
 
 Linux now caches a file in pieces as large as the writes that made them, and ext4 walks all the blocks of a piece to write one. The shared log is now filled 16 KiB at a time. Every variant above had small pieces too.
+
+## The JVM's options
+
+Each node had other options, on six crowded cores at 1,000 to 1,200 writes a second. These are single runs, in µs a write on that node.
+
+| | all threads but the compilers' | the optimizing compiler |
+|---|---|---|
+| after 45 s: ZGC; generational Shenandoah; the parallel collector | 1,173; 1,127; 1,037 | 107; 99; 81 |
+| after 60 s: as it is; without compact headers; with less inlining | 1,058; 1,098; 1,059 | 137; 116; 50 |
+| after 330 s: as it is; with less inlining, in two ways | 1,247; 1,315; 1,306 | 61; 30; 26 |
+
+So the cheapest collector would save 12%, and its pauses rule it out. Less inlining (`-XX:InlineSmallCode=1000`, with or without lower limits on size and depth) would flatter a benchmark of a minute, and cost a warm node 5%. We changed none of them.
+
+## The store's writer
+
+Four changes rest on the profile and on arithmetic. None was timed by itself.
+
+| change | reason |
+|---|---|
+| Tombstones are purged a two-hundredth of the backlog at a time, and share the uploads' syncs. | A node purged a thousand at once, four times a second, and uploads waited behind each such batch. |
+| A vote does not read from RocksDB the row that its promise has just read. | Those second reads were about 1.2% of the profile. |
+| A checkpoint reaches the disk a megabyte at a time. | It was one sync of about 15 MB, on the disk that the commits sync to. |
+| Small uploads that are relayed together keep their own connection. | In a burst their message passed 32 KiB, and went behind bulk transfers. |

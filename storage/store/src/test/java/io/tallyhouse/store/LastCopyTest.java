@@ -9,14 +9,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.model.Stoppage.Cause;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.DiskProbe;
+import io.tallyhouse.store.agreement.BallotClock;
 import io.tallyhouse.store.disk.Blocks;
+import io.tallyhouse.store.disk.Formats;
+import io.tallyhouse.store.format.Accept;
+import io.tallyhouse.store.format.Keys;
+import io.tallyhouse.store.format.Proposal;
+import io.tallyhouse.store.format.Request;
+import io.tallyhouse.store.format.Response;
+import io.tallyhouse.transport.Service;
+import io.tallyhouse.transport.Transport;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,6 +120,40 @@ class LastCopyTest extends ThreeNodeTest {
         cluster.start("a");
 
         assertComesBackToB(object, afterAPurge ? 0 : 1);
+    }
+
+    /** B and c both repair it, and one's ballot can shut out the other's when only a has voted in that. */
+    @Test
+    void evenIfARepairOfItWasCutShort() throws IOException {
+        StoredObject object = putOnAAndBAndLoseB();
+        rebuildOn("b", "c");
+        AtomicBoolean mayRepair = new AtomicBoolean();
+        cluster.refuse((to, request) -> to.equals("a") && request.hasFeed() && !mayRepair.get());
+        cluster.start("a");
+        cluster.awaitCaughtUp("a");
+        Transport repairer = cluster.network.join("repairer");
+        Response own =
+                askA(repairer, Request.newBuilder().setLookup(Keys.newBuilder().addKeys("k")));
+        long ballot = askA(repairer, Request.newBuilder().setFence(0)).getClock() + 2 * BallotClock.SECOND;
+        Accept.Builder accept = Accept.newBuilder()
+                .setBallot(ballot)
+                .addProposals(Proposal.newBuilder()
+                        .setKey("k")
+                        .setWrite(own.getVotes(0).getWrite()));
+        assertThat(askA(repairer, Request.newBuilder().setAccept(accept)).getGranted(0))
+                .isTrue();
+
+        mayRepair.set(true);
+
+        assertComesBackToB(object, 0);
+    }
+
+    private Response askA(Transport caller, Request.Builder request) {
+        request.setEpoch(cluster.map().placementGroups().getFirst().epoch());
+        return Formats.parse(
+                Response.parser(),
+                caller.call("a", Service.STORE_DATA, request.build().toByteString(), Duration.ofSeconds(60))
+                        .join());
     }
 
     @Test

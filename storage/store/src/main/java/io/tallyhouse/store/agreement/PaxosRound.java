@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -153,8 +154,8 @@ final class PaxosRound {
         // A write that only one voted for never existed, and the others are a majority that may decide without it.
         // Repair drops it, because its writer may have died so long ago that nothing would collect it any more.
         boolean abandoned = (lost || change.isRepair())
-                && heard.latest().getBallot() > highest(Response::getUnsureThrough)
                 && heard.write().isPresent()
+                && !mayHaveLostVotes(heard)
                 && heard.withoutLatestWrite().isOfQuorum();
         VoteTally tally = abandoned ? heard.withoutLatestWrite() : heard;
 
@@ -181,6 +182,17 @@ final class PaxosRound {
         change.proposing(made, ballot, holders);
         accept.addProposals(made);
         proposing.add(change);
+    }
+
+    /**
+     * Whether the latest write may be from before a rebuild or a vouch. A repair that was cut short leaves its last copy
+     * with a newer ballot, so the write's own time counts too.
+     */
+    private boolean mayHaveLostVotes(VoteTally heard) {
+        long unsureThrough = highest(Response::getUnsureThrough);
+        long writtenNanos =
+                TimeUnit.MILLISECONDS.toNanos(heard.latest().getWrite().getWrittenAtMs());
+        return heard.latest().getBallot() <= unsureThrough || (heard.hasCopy() && writtenNanos < unsureThrough);
     }
 
     private void sendProposals() {
