@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.data.partition.Partition;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileScan;
@@ -68,6 +69,42 @@ class MixedErasTest {
         assertThat(MemoryLake.paths(lake.engine(table).newScan())).isEmpty();
         assertThatThrownBy(() -> MemoryLake.paths(lake.engine(table).newScan().useSnapshot(misfiledIn)))
                 .hasStackTraceContaining("has rows of another partition");
+    }
+
+    /** Iceberg lets bounds be wider than the rows, and until 0.11 its library filed dates before 1970 one year late. */
+    @ParameterizedTest
+    @CsvSource({"0,1969-12-01,1970-06-01", "-4,1965-03-01,1965-03-01"})
+    void aNewTableStaysReadableWhenAnotherColumnIsWidened(int year, String lower, String upper) {
+        Type date = Types.DateType.get();
+        Schema schema = new Schema(
+                Types.NestedField.optional(1, "d", date), Types.NestedField.optional(2, "id", Types.IntegerType.get()));
+        PartitionSpec spec = PartitionSpec.builderFor(schema).year("d").build();
+        TableRef table = lake.memory.createTable(1, Definitions.first(schema, spec, SortOrder.unsorted(), Map.of()));
+        DataFile file = DataFiles.builder(spec)
+                .withPath(lake.upload(table, "data/sound.parquet"))
+                .withFileSizeInBytes(1)
+                .withPartition(new Partition(List.of(year)))
+                .withMetrics(new Metrics(
+                        1L,
+                        null,
+                        null,
+                        Map.of(1, 0L),
+                        null,
+                        Map.of(1, Conversions.toByteBuffer(date, DateTimeUtil.isoDateToDays(lower))),
+                        Map.of(1, Conversions.toByteBuffer(date, DateTimeUtil.isoDateToDays(upper)))))
+                .build();
+        lake.commit(table, Operation.APPEND, List.of(file), List.of());
+        Runnable read =
+                () -> assertThat(MemoryLake.paths(lake.engine(table).newScan().filter(equal("d", upper))))
+                        .hasSize(1);
+        read.run();
+
+        lake.engine(table)
+                .updateSchema()
+                .updateColumn("id", Types.LongType.get())
+                .commit();
+
+        KnownBug.stillFails("has rows of another partition", read::run);
     }
 
     private int listed(TableRef table, Expression filter) {
