@@ -31,9 +31,10 @@ public final class SharedBudget {
     /** Fails with {@code UNAVAILABLE}, and takes nothing, if there is no room. */
     public void take(int caller, long amount) {
         long byCaller = usedByCaller.merge(caller, amount, Long::sum);
-        long free = total - used.addAndGet(amount);
-        if (!fits(byCaller, free)) {
-            giveBack(caller, amount);
+        // An amount that does not fit must not be counted even for a moment, or it would get others refused.
+        long before = used.getAndUpdate(all -> fits(byCaller, total - all - amount) ? all + amount : all);
+        if (!fits(byCaller, total - before - amount)) {
+            uncount(caller, amount);
             throw Failure.UNAVAILABLE.because(refusal);
         }
     }
@@ -47,7 +48,7 @@ public final class SharedBudget {
 
     public void giveBack(int caller, long amount) {
         used.addAndGet(-amount);
-        usedByCaller.computeIfPresent(caller, (_, held) -> held == amount ? null : held - amount);
+        uncount(caller, amount);
     }
 
     public long share() {
@@ -60,6 +61,10 @@ public final class SharedBudget {
 
     public long usedBy(int caller) {
         return usedByCaller.getOrDefault(caller, 0L);
+    }
+
+    private void uncount(int caller, long amount) {
+        usedByCaller.computeIfPresent(caller, (_, held) -> held == amount ? null : held - amount);
     }
 
     private boolean fits(long byCaller, long free) {

@@ -2,6 +2,9 @@ package io.tallyhouse.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhouse.model.RequestException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,6 +14,24 @@ class SharedBudgetTest {
     private static final long PIECE_BYTES = 16 << 10;
 
     private final SharedBudget budget = new SharedBudget(TOTAL_BYTES, TOTAL_BYTES / 2, "full");
+
+    @Test
+    void aHeavyCallersRefusedTriesTakeNoRoomFromALightOne() {
+        SharedBudget shared = new SharedBudget(1000, 500, "full");
+        CompletableFuture<Void> heavy = CompletableFuture.runAsync(() -> {
+            for (int tries = 0; tries < 20_000; tries++) {
+                assertThatThrownBy(() -> shared.take(1, 1000)).hasMessage("full");
+            }
+        });
+
+        while (!heavy.isDone()) {
+            shared.take(2, 10);
+            shared.giveBack(2, 10);
+        }
+
+        assertThat(heavy).isCompleted();
+        assertThat(shared.used()).isZero();
+    }
 
     @ParameterizedTest
     @CsvSource({"1, 150000000", "4, 30000000", "300, 400000"})
