@@ -1,5 +1,6 @@
 package io.tallyhouse.runtime.scheduler;
 
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -82,6 +83,12 @@ public final class FairQueue<C, T> {
     public @Nullable T oldestOf(C caller) {
         Flow flow = flows.get(caller);
         return flow == null ? null : flow.items.peek();
+    }
+
+    /** The newest comes first. */
+    Stream<T> newestOf(C caller) {
+        Flow flow = flows.get(caller);
+        return flow == null ? Stream.empty() : flow.items.reversed().stream();
     }
 
     int sizeOf(C caller) {

@@ -14,7 +14,9 @@ final class LongJob {
         UNCOUNTED
     }
 
-    final WorkLine line;
+    /** It may change when the job is first queued, and not afterwards. */
+    WorkLine line;
+
     State state;
     /** When it came, and later when it last stopped running. */
     long sinceNanos;

@@ -26,6 +26,7 @@ final class RunQueue {
     /** More of one tenant's jobs of one kind than any honest burst brings to a node. */
     private static final int FLOOD_JOBS = 2000;
 
+    private static final int TRICKLE_JOBS = 16;
     private static final long HELD_BACK_NANOS = 1_000_000_000;
     private static final long STALLED_NANOS = 250_000_000;
     /** Each may hold a page of a listing. */
@@ -88,6 +89,9 @@ final class RunQueue {
         boolean isFlood = waiting.sizeOf(first.job.line) >= FLOOD_JOBS;
         if (oldest != null && hasWaited(oldest, isFlood ? HELD_BACK_NANOS : PATIENCE_NANOS / 2, nowNanos)) {
             return false;
+        }
+        if (oldest != null && hasWaited(oldest, HELD_BACK_NANOS, nowNanos)) {
+            passBurstThatHasEnded(first.job, nowNanos);
         }
         first.job.sinceNanos = nowNanos;
         waiting.add(first);
@@ -185,6 +189,21 @@ final class RunQueue {
 
     int waitingJobs() {
         return waiting.size();
+    }
+
+    /**
+     * A tenant's reader sends the same request as its thousands of scheduled engines, so only its timing tells them apart.
+     * Jobs that trickle in after a burst get a line of their own.
+     */
+    private void passBurstThatHasEnded(LongJob job, long nowNanos) {
+        WorkLine trickle = new WorkLine(job.line.tenant(), job.line.kind() + " after a burst");
+        long recent = waiting.newestOf(job.line)
+                .limit(TRICKLE_JOBS)
+                .filter(other -> !hasWaited(other, HELD_BACK_NANOS, nowNanos))
+                .count();
+        if (recent + waiting.sizeOf(trickle) < TRICKLE_JOBS) {
+            job.line = trickle;
+        }
     }
 
     /** Light work may pass the width. So may a line with nothing open, if a few lines hold all of it. */

@@ -1,5 +1,6 @@
 package io.tallyhouse.runtime.scheduler;
 
+import java.util.stream.Stream;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,6 +85,10 @@ final class SliceQueue {
     @Nullable
     TimeSlice oldestOf(WorkLine line) {
         return kindOf(line).lines.oldestOf(line);
+    }
+
+    Stream<TimeSlice> newestOf(WorkLine line) {
+        return kindOf(line).lines.newestOf(line);
     }
 
     int sizeOf(WorkLine line) {

@@ -202,6 +202,20 @@ class SharedCoresTest {
     }
 
     @Test
+    void aTenantsReadersPassWhatIsLeftOfItsEnginesBurst() {
+        Sender readers = new Sender(1, "load", 10).at(5);
+        Sender engines = new Sender(1, "load", 100).at(450);
+        machine.run(1, List.of(engines));
+
+        machine.run(1, List.of(engines.at(0)));
+        machine.run(8, List.of(readers, engines));
+
+        assertThat(engines.done).as("engines served meanwhile").isGreaterThan(560);
+        assertThat(readers.done).isEqualTo(40);
+        assertThat(readers.longestWaitMs).isLessThanOrEqualTo(10);
+    }
+
+    @Test
     void aPoolThatOtherProgramsStarveDoesNotShrink() {
         RunQueue queue = new RunQueue(32);
         for (int job = 0; job < 100; job++) {
