@@ -1,6 +1,5 @@
 package io.tallyhouse.admission;
 
-import io.tallyhouse.runtime.TickVariant;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.runtime.scheduler.WorkLine;
 import java.util.concurrent.CompletableFuture;
@@ -41,9 +40,6 @@ final class ChargedPass implements Pass {
         }
         Intake.Ticket taken = node.intake().enter(caller, work, node.nanoTime().getAsLong());
         ticket = taken;
-        if (!taken.turn.isDone() && taken.isInBurst && TickVariant.now().standsBack()) {
-            node.scheduler().standBack();
-        }
         return taken.turn;
     }
 

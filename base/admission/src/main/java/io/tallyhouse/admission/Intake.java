@@ -2,7 +2,6 @@ package io.tallyhouse.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhouse.runtime.TickVariant;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tallyhouse.runtime.scheduler.FairQueue;
@@ -34,7 +33,6 @@ final class Intake {
     /** One request's place. */
     static final class Ticket {
         final CompletableFuture<Void> turn = new CompletableFuture<>();
-        boolean isInBurst;
         private final WorkLine line;
         private long beganNanos;
         private boolean metNoQueue;
@@ -52,7 +50,6 @@ final class Intake {
     private final SequencedSet<Ticket> underWay = new LinkedHashSet<>();
 
     private final Multiset<WorkLine> linesUnderWay = HashMultiset.create();
-    private int commits;
     private long formedAtNanos;
     private volatile boolean isRefusing;
 
@@ -74,7 +71,6 @@ final class Intake {
         boolean mayWait = work == Work.UPLOAD || window.isCongested();
         if (mayWait && !hasRoomFor(ticket.line)) {
             formedAtNanos = waiting.isEmpty() ? nowNanos : formedAtNanos;
-            ticket.isInBurst = !window.isCongested();
             waiting.add(ticket.line, ticket);
             waitingTenants.add(tenant);
         } else {
@@ -139,7 +135,7 @@ final class Intake {
         List<Ticket> begun = new ArrayList<>();
         synchronized (this) {
             change.run();
-            while (!waiting.isEmpty() && underWay.size() < window.size() && commits < TickVariant.now().mostCommits()) {
+            while (!waiting.isEmpty() && underWay.size() < window.size()) {
                 Ticket next = requireNonNull(waiting.poll());
                 waiting.charge(next.line, 1);
                 waitingTenants.remove(next.line.tenant());
@@ -154,14 +150,12 @@ final class Intake {
 
     private void end(Ticket ticket) {
         if (underWay.remove(ticket)) {
-            commits -= ticket.line.kind().equals("COMMIT") ? 1 : 0;
             linesUnderWay.remove(ticket.line);
         }
     }
 
     private void begin(Ticket ticket, long nowNanos) {
         underWay.add(ticket);
-        commits += ticket.line.kind().equals("COMMIT") ? 1 : 0;
         linesUnderWay.add(ticket.line);
         ticket.beganNanos = nowNanos;
         ticket.metNoQueue = window.began(underWay.size());

@@ -1,7 +1,5 @@
 package io.tallyhouse.admission;
 
-import io.tallyhouse.runtime.TickVariant;
-
 /**
  * How many short requests a node should have under way: enough to keep it busy, and no more, since nothing can pass a
  * request that has begun. By Little's law that is a rate times the time that a request takes when it meets no queue.
@@ -47,9 +45,6 @@ final class IntakeWindow {
 
     /** A node with a backlog never has a quiet moment by itself, so now and then it halves the window for a few requests. */
     int size() {
-        if (TickVariant.now().window() > 0) {
-            return TickVariant.now().window();
-        }
         return hasBacklog && untilProbe <= 0 ? size / 2 : size;
     }
 

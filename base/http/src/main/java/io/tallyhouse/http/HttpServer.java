@@ -66,7 +66,7 @@ public final class HttpServer implements AutoCloseable {
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(MAX_PIECE_BYTES);
         ChannelFuture bound = new ServerBootstrap()
-                .group(acceptor, Boolean.getBoolean("try.loops") && !ports.isEmpty() ? EventLoops.start("httpb", 4) : loops)
+                .group(acceptor, loops)
                 .channel(EventLoops.listeningSocket())
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)

@@ -68,7 +68,6 @@ final class RunQueue {
     /** How many jobs may be open. */
     private int width;
 
-    volatile long standsBackUntilNanos;
     private double ceiling;
     private int stalled;
     private long cpuNanosSinceTick;
@@ -111,11 +110,7 @@ final class RunQueue {
     /** A slice to run now, if there is a place for one. Report its end to {@link #ran}. */
     @Nullable
     TimeSlice next(long nowNanos) {
-        boolean standsBack = nowNanos < standsBackUntilNanos;
         beginJobs();
-        if (standsBack && urgent.isEmpty() && !running.isEmpty()) {
-            return null;
-        }
         boolean isFull = running.size() >= places();
         if (isFull && nowNanos - running.getLast().beganNanos < OVERRUN_NANOS) {
             return null;
@@ -155,7 +150,7 @@ final class RunQueue {
         cpuNanosSinceTick = 0;
         tickedAtNanos = nowNanos;
         ceiling = Math.clamp(
-                isCrowded && !isStarved && nowNanos >= standsBackUntilNanos + 20_000_000 ? width * CEILING_FALL : ceiling * CEILING_RISE, leastWidth, mostWidth);
+                isCrowded && !isStarved ? width * CEILING_FALL : ceiling * CEILING_RISE, leastWidth, mostWidth);
         boolean wouldGain = wantsPlace() ? width < mostPlaces * JOBS_PER_PLACE : !waiting.isEmpty();
         int change = wouldGain ? JOBS_PER_PLACE : Integer.signum(wantsPlace() ? 0 : restingWidth - width);
         width = Math.min(width + change, (int) ceiling);

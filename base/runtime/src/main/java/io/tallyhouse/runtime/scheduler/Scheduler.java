@@ -36,7 +36,7 @@ public final class Scheduler {
      */
     public record Status(int places, int waitingJobs, Set<Integer> heldBack, long cpuNanos) {}
 
-    private final Executor carriers = Executors.newCachedThreadPool((Boolean.getBoolean("try.nice") ? Scheduling.BACKGROUND : Scheduling.PATIENT).threads(
+    private final Executor carriers = Executors.newCachedThreadPool(Scheduling.PATIENT.threads(
             Thread.ofPlatform().name("long-work-", 0).daemon().factory()));
     private final Executor afterAnOverrun =
             CompletableFuture.delayedExecutor(RunQueue.OVERRUN_NANOS, TimeUnit.NANOSECONDS, Runnable::run);
@@ -110,10 +110,6 @@ public final class Scheduler {
                     status = new Status(queue.places(), queue.waitingJobs(), queue.heldBack(nowNanos), cpuNanos);
                 })
                 .forEach(this::start);
-    }
-
-    public void standBack() {
-        queue.standsBackUntilNanos = nowNanos() + 10_000_000;
     }
 
     public int cores() {

@@ -65,7 +65,7 @@ public final class SystemPlatform implements Platform {
                 settings.get(ReplicationSettings.THREADS),
                 Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
         this.appliers = warmPool("applier", threads, Scheduling.PROMPT);
-        this.backgroundAppliers = warmPool("follower-applier", threads, Boolean.getBoolean("try.nice") ? Scheduling.BACKGROUND : Scheduling.PATIENT);
+        this.backgroundAppliers = warmPool("follower-applier", threads, Scheduling.PATIENT);
         this.queries = warmPool("group-query", threads, Scheduling.PROMPT);
         this.wallClock = wallClock;
     }

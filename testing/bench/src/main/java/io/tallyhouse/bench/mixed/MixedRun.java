@@ -1,6 +1,5 @@
 package io.tallyhouse.bench.mixed;
 
-import io.tallyhouse.runtime.TickVariant;
 import com.google.common.collect.ImmutableMap;
 import io.tallyhouse.bench.http.Driver;
 import io.tallyhouse.bench.load.Fleet;
@@ -88,14 +87,6 @@ public final class MixedRun {
                 Thread.ofPlatform().name("errands").daemon()::start);
         WriterReport writers = writes.measure(clock);
         Futures.await(others);
-        for (int turn = 0; Boolean.getBoolean("try.turns") && turn < TickVariant.COUNT; turn++) {
-            TickVariant variant = TickVariant.at(turn * 1000L);
-            Predicate<Plan.Entry> its = commit -> commit.files() == 1
-                    && commit.dueNanos() >= schedule.writes().workload().warmUpNanos()
-                    && variant.equals(TickVariant.at(clock.start().plusNanos(commit.dueNanos()).toEpochMilli()));
-            target.progress().printf("variant %d %d %b: %s | %s%n", variant.window(), variant.mostCommits(), variant.standsBack(),
-                    writes.writers().commitTimes().of(its), writes.writers().writeTimes().of(its));
-        }
         Map<String, Latency> kinds =
                 latencies(Slice.between(schedule.writes().workload().warmUpNanos(), Long.MAX_VALUE));
         return new MixedReport(
