@@ -71,6 +71,7 @@ burst. The price is that a tenant which floods a node with five kinds of work ge
 ## The bounds of the old tests
 
 Some tests came back looser with the scheduler. A reviewer who had not written it (a model) restored the bounds of `f414e311`, and kept each one that is missed as a known bug.
+All but the shares of CPU were [later met](intake.md).
 All figures are from the models. A pair is for one flooding tenant and for 300.
 
 | | old bound | scheduler |

@@ -33,7 +33,7 @@ public final class Admission {
         this.enabled = settings.get(AdmissionSettings.ENABLED);
         this.scheduler = scheduler;
         this.accounts = new Accounts(settings, this::holdsBack, nanoTime);
-        this.intake = new Intake(scheduler.cores(), nanoTime.getAsLong());
+        this.intake = new Intake(scheduler, nanoTime.getAsLong());
         this.refusals = new RecentRefusals(accounts);
         this.shared = new ChargedPass.Shared(scheduler, intake, nanoTime);
         this.nanoTime = nanoTime;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tallyhouse.runtime.scheduler.FairQueue;
+import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.runtime.scheduler.WorkLine;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -21,6 +22,8 @@ final class Intake {
     static final long BURST_NANOS = 1_000_000_000;
 
     private static final int CREDIT_REQUESTS = 8;
+    /** See journal/design/intake.md. */
+    private static final int FEW_PER_WINDOW = 6;
 
     /** Refusals aim at having this much of the node's work waiting. */
     private static final long AIMED_NANOS = 50_000_000;
@@ -34,12 +37,14 @@ final class Intake {
     static final class Ticket {
         final CompletableFuture<Void> turn = new CompletableFuture<>();
         private final WorkLine line;
+        private final boolean isUpload;
         private long beganNanos;
         private boolean metNoQueue;
         private boolean hasLeft;
 
-        private Ticket(WorkLine line) {
-            this.line = line;
+        private Ticket(int tenant, Work work) {
+            this.line = new WorkLine(tenant, work.name());
+            this.isUpload = work == Work.UPLOAD;
         }
     }
 
@@ -50,11 +55,14 @@ final class Intake {
     private final SequencedSet<Ticket> underWay = new LinkedHashSet<>();
 
     private final Multiset<WorkLine> linesUnderWay = HashMultiset.create();
+    private final Scheduler scheduler;
+    private int uploadsUnderWay;
     private long formedAtNanos;
     private volatile boolean isRefusing;
 
-    Intake(int cores, long nowNanos) {
-        this.window = new IntakeWindow(cores, nowNanos);
+    Intake(Scheduler scheduler, long nowNanos) {
+        this.scheduler = scheduler;
+        this.window = new IntakeWindow(scheduler.cores(), nowNanos);
     }
 
     /** @param endsAWrite such a request has more room, since refusing it would waste the upload before it */
@@ -67,8 +75,8 @@ final class Intake {
     }
 
     synchronized Ticket enter(int tenant, Work work, long nowNanos) {
-        Ticket ticket = new Ticket(new WorkLine(tenant, work.name()));
-        boolean mayWait = work == Work.UPLOAD || window.isCongested();
+        Ticket ticket = new Ticket(tenant, work);
+        boolean mayWait = ticket.isUpload || window.isCongested();
         if (mayWait && !hasRoomFor(ticket.line)) {
             formedAtNanos = waiting.isEmpty() ? nowNanos : formedAtNanos;
             waiting.add(ticket.line, ticket);
@@ -117,8 +125,17 @@ final class Intake {
     /** A line may always have an equal part of the window, or a few tenants' slow requests could hold all of it. */
     private boolean hasRoomFor(WorkLine line) {
         int part = window.size() / (linesUnderWay.elementSet().size() + 1);
-        return (waiting.isEmpty() && underWay.size() < window.size())
+        return (waiting.isEmpty() && (window.isCongested() ? underWay.size() : uploadsUnderWay) < window.size())
                 || (linesUnderWay.count(line) < part && waiting.oldestOf(line) == null);
+    }
+
+    /** Each upload of a burst comes back as a commit, so they are let in slowly while commits are piling up. */
+    private boolean hasRoomForWaiter() {
+        if (window.isCongested()) {
+            return underWay.size() < window.size();
+        }
+        int few = window.size() / FEW_PER_WINDOW;
+        return uploadsUnderWay < (underWay.size() - uploadsUnderWay < few ? window.size() : few);
     }
 
     private synchronized double sharesWaiting(int tenant) {
@@ -135,7 +152,7 @@ final class Intake {
         List<Ticket> begun = new ArrayList<>();
         synchronized (this) {
             change.run();
-            while (!waiting.isEmpty() && underWay.size() < window.size()) {
+            while (!waiting.isEmpty() && hasRoomForWaiter()) {
                 Ticket next = requireNonNull(waiting.poll());
                 waiting.charge(next.line, 1);
                 waitingTenants.remove(next.line.tenant());
@@ -144,18 +161,21 @@ final class Intake {
                     begun.add(next);
                 }
             }
+            scheduler.standBack(!waiting.isEmpty() && !window.isCongested());
         }
         begun.forEach(ticket -> ticket.turn.complete(null));
     }
 
     private void end(Ticket ticket) {
         if (underWay.remove(ticket)) {
+            uploadsUnderWay -= ticket.isUpload ? 1 : 0;
             linesUnderWay.remove(ticket.line);
         }
     }
 
     private void begin(Ticket ticket, long nowNanos) {
         underWay.add(ticket);
+        uploadsUnderWay += ticket.isUpload ? 1 : 0;
         linesUnderWay.add(ticket.line);
         ticket.beganNanos = nowNanos;
         ticket.metNoQueue = window.began(underWay.size());

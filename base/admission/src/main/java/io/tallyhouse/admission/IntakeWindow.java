@@ -7,8 +7,9 @@ package io.tallyhouse.admission;
  */
 final class IntakeWindow {
     private static final int LEAST = 48;
-    /** A little more than a core can serve. It is the guess until congestion shows the real rate. */
-    private static final double PER_CORE_PER_NANO = 1500 / 1e9;
+    private static final int LEAST_IN_A_BURST = 96;
+    /** More than a core can serve. It is the guess until congestion shows the real rate. */
+    private static final double PER_CORE_PER_NANO = 2500 / 1e9;
 
     /** Quiet times are taken with the window half full. So under two, it shrinks unless its second half adds to the rate. */
     private static final double GAIN = 1.8;
@@ -27,7 +28,7 @@ final class IntakeWindow {
     private static final long LEAST_STUCK_NANOS = 50_000_000;
 
     private final int cores;
-    private int size = LEAST;
+    private int size = LEAST_IN_A_BURST;
     private double quietNanos = 4e6;
     private double recentNanos;
     private double endedPerNano;
@@ -97,6 +98,6 @@ final class IntakeWindow {
         double wanted = isCongested
                 ? endedPerNano * Math.max((double) BATCHING_NANOS, GAIN * quietNanos)
                 : cores * PER_CORE_PER_NANO * quietNanos;
-        size = Math.max(LEAST, (int) wanted);
+        size = Math.max(isCongested ? LEAST : LEAST_IN_A_BURST, (int) wanted);
     }
 }

@@ -182,6 +182,24 @@ class OverloadTest {
         }
     }
 
+    @Test
+    void aBurstsUploadsSlowDownWhileCommitsPileUpButNeverStop() {
+        Admission node = simulation.admission();
+        List<Pass> burst = Stream.generate(() -> node.admit(1, Work.UPLOAD, 5000))
+                .limit(1000)
+                .toList();
+        List<CompletableFuture<Void>> turns = burst.stream().map(Pass::turn).toList();
+        for (int commit = 0; commit < 500; commit++) {
+            assertThat(node.admit(2, Work.COMMIT, 500).turn()).isDone();
+        }
+
+        burst.subList(0, 200).forEach(upload -> upload.finish(Pass.Outcome.DONE, 0));
+
+        assertThat(turns.subList(200, 1000))
+                .filteredOn(CompletableFuture::isDone)
+                .hasSizeBetween(1, 20);
+    }
+
     private void drain() {
         simulation.run(1, Map.of(HONEST, 20));
     }

@@ -1,6 +1,7 @@
 package io.tallyhouse.http;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -23,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** HTTP/1.1 for all of a node's ports, on a few event loops that they share. */
+/** HTTP/1.1 for all of a node's ports, on a few event loops. */
 public final class HttpServer implements AutoCloseable {
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int MAX_PIECE_BYTES = 64 << 10;
@@ -42,8 +43,9 @@ public final class HttpServer implements AutoCloseable {
     /** Accepting has a thread of its own, so that a new client is not kept waiting by a busy loop. */
     private final EventLoopGroup acceptor = EventLoops.start("http-accept", 1);
 
-    private final EventLoopGroup loops = EventLoops.start(
-            "http", Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_LOOP), 2, 12));
+    /** Each port has its own, so that a commit or a head never waits on its loop behind a burst of uploads. */
+    private final List<EventLoopGroup> loopsOfPorts = new CopyOnWriteArrayList<>();
+
     private final Tls tls;
     private final List<HttpPort> ports = new CopyOnWriteArrayList<>();
 
@@ -65,6 +67,9 @@ public final class HttpServer implements AutoCloseable {
                 .setMaxInitialLineLength(limits.maxLineBytes())
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(MAX_PIECE_BYTES);
+        EventLoopGroup loops = EventLoops.start(
+                "http", Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_LOOP), 2, 12));
+        loopsOfPorts.add(loops);
         ChannelFuture bound = new ServerBootstrap()
                 .group(acceptor, loops)
                 .channel(EventLoops.listeningSocket())
@@ -106,7 +111,7 @@ public final class HttpServer implements AutoCloseable {
         }
         ports.forEach(HttpPort::closeConnections);
         ports.clear();
-        for (EventLoopGroup threads : List.of(acceptor, loops)) {
+        for (EventLoopGroup threads : Iterables.concat(List.of(acceptor), loopsOfPorts)) {
             threads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         }
     }

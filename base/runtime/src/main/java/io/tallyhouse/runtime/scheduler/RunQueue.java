@@ -68,6 +68,8 @@ final class RunQueue {
     /** How many jobs may be open. */
     private int width;
 
+    private volatile boolean standsBack;
+    private boolean stoodBackAtTick;
     private double ceiling;
     private int stalled;
     private long cpuNanosSinceTick;
@@ -147,10 +149,12 @@ final class RunQueue {
     void tick(boolean isCrowded, long nowNanos) {
         // If all its places together get less than a core, other programs have the rest, and shrinking only starves it.
         boolean isStarved = wantsPlace() && cpuNanosSinceTick < nowNanos - tickedAtNanos;
+        // Nor is it to blame for a burst of short work, which would otherwise keep it at its smallest.
+        boolean isToBlame = isCrowded && !isStarved && !standsBack && !stoodBackAtTick;
+        stoodBackAtTick = standsBack;
         cpuNanosSinceTick = 0;
         tickedAtNanos = nowNanos;
-        ceiling = Math.clamp(
-                isCrowded && !isStarved ? width * CEILING_FALL : ceiling * CEILING_RISE, leastWidth, mostWidth);
+        ceiling = Math.clamp(isToBlame ? width * CEILING_FALL : ceiling * CEILING_RISE, leastWidth, mostWidth);
         boolean wouldGain = wantsPlace() ? width < mostPlaces * JOBS_PER_PLACE : !waiting.isEmpty();
         int change = wouldGain ? JOBS_PER_PLACE : Integer.signum(wantsPlace() ? 0 : restingWidth - width);
         width = Math.min(width + change, (int) ceiling);
@@ -178,8 +182,13 @@ final class RunQueue {
         return waiting.tenantsWhoseOldest(first -> hasWaited(first, HELD_BACK_NANOS, nowNanos));
     }
 
+    /** Any thread may call this. */
+    void standBack(boolean isBurst) {
+        standsBack = isBurst;
+    }
+
     int places() {
-        return Math.min(mostPlaces, width / JOBS_PER_PLACE);
+        return standsBack ? 1 : Math.min(mostPlaces, width / JOBS_PER_PLACE);
     }
 
     int waitingJobs() {

@@ -112,6 +112,11 @@ public final class Scheduler {
                 .forEach(this::start);
     }
 
+    /** While a burst of short work lasts, long work has one place. It must be brief. This takes no lock. */
+    public void standBack(boolean isBurst) {
+        queue.standBack(isBurst);
+    }
+
     public int cores() {
         return cores;
     }

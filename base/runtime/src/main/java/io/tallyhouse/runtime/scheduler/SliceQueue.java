@@ -1,6 +1,5 @@
 package io.tallyhouse.runtime.scheduler;
 
-import java.util.stream.Stream;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * thousand tenants' engines leave listings as much as one tenant's would. Not thread-safe.
  */
 final class SliceQueue {
+    /** Queries work for every other kind, so they have the share of all those together. */
+    private static final int QUERY_SHARES = 8;
+
     private final class Kind {
         final FairQueue<WorkLine, TimeSlice> lines = new FairQueue<>(credit);
         long used = level - credit;
@@ -65,7 +68,7 @@ final class SliceQueue {
 
     void charge(WorkLine line, long use) {
         Kind kind = kindOf(line);
-        kind.used += use;
+        kind.used += line.kind().equals(WorkLine.SHARD_QUERY) ? use / QUERY_SHARES : use;
         kind.lines.charge(line, use);
     }
 

@@ -1,4 +1,7 @@
 package io.tallyhouse.runtime.scheduler;
 
 /** One tenant's long work of one kind. A node has only a few kinds. */
-public record WorkLine(int tenant, String kind) {}
+public record WorkLine(int tenant, String kind) {
+    /** What jobs on any node ask of a shard's leader. They have begun, and fail if it waits long. */
+    public static final String SHARD_QUERY = "shard query";
+}

@@ -216,6 +216,35 @@ class SharedCoresTest {
     }
 
     @Test
+    void queriesOfShardsKeepUpBesideFloodsOfEveryOtherKind() {
+        Sender queries = new Sender(1, WorkLine.SHARD_QUERY, 5).at(600);
+
+        machine.run(
+                SECONDS,
+                List.of(
+                        queries,
+                        creates(2).from(50),
+                        listings(2).from(50),
+                        largeCommits(2).from(50)));
+
+        assertThat(queries.longestWaitMs).isLessThanOrEqualTo(20);
+    }
+
+    @Test
+    void longWorkStandsBackForABurstOfShortWorkAndThenHasItsPlacesAgain() {
+        RunQueue queue = new RunQueue(32);
+        int before = queue.places();
+
+        queue.standBack(true);
+        IntStream.rangeClosed(1, 5).forEach(tick -> queue.tick(true, tick * 20_000_000L));
+        assertThat(queue.places()).isEqualTo(1);
+        queue.standBack(false);
+        queue.tick(true, 120_000_000);
+
+        assertThat(queue.places()).isEqualTo(before).isGreaterThan(2);
+    }
+
+    @Test
     void aPoolThatOtherProgramsStarveDoesNotShrink() {
         RunQueue queue = new RunQueue(32);
         for (int job = 0; job < 100; job++) {

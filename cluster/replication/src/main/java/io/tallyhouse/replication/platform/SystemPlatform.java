@@ -103,7 +103,7 @@ public final class SystemPlatform implements Platform {
     @Override
     public Executor longQueries(int tenant) {
         return query -> scheduler
-                .threads(new WorkLine(tenant, "shard query"))
+                .threads(new WorkLine(tenant, WorkLine.SHARD_QUERY))
                 .newThread(query)
                 .start();
     }

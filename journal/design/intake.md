@@ -1,0 +1,84 @@
+# Where short requests wait
+
+## The problem
+
+During `bench mixed` with a burst of engines, at 3,000 writes a second, a small commit's p99 was 85 to 96 ms. The target is 15, at 5,000 a second. [The scheduler](one-scheduler.md) also missed
+several bounds that the older queues had met, because it let any number of short requests begin.
+
+We blamed the engines, and listed ten places where their work might delay a commit. **That guess was wrong.** The worst ten seconds were hardly worse than the whole run, so the cause had to be
+present all the time. It is the *tick*: a third of the writers flush on the wall clock's second, so 1,000 writes fall due at once. On one node with five cores and no large burst, commits on a tick had a median
+of 50 ms, and the others 3.7.
+
+At about 2 ms of CPU a write, a tick is 2 s of work, or over 60 ms on all 32 cores. So **no order of service can meet the whole write's target of 30 ms on this load.** At 5,000 a second, a write would have to cost under 0.6 ms,
+the generator's share included. What we can choose is who waits. Until now everybody did, since commits and heads queued behind the tick's uploads on every thread.
+
+The generator had the same fault. It sent uploads and commits on the same threads, and started a virtual thread for each write. `798a3359` mends that. In one run each on five full cores, it moved the commit's p99 from 132 to 122 ms.
+We did not time it alone on 32 cores, so an unknown part of the gain over the 85 to 96 ms is the generator's.
+
+## The design
+
+A node keeps a window of short requests under way, and the rest wait at its door, by tenant in turn. In a burst only uploads wait. If the node stays behind, all short requests do.
+
+| option | verdict |
+|---|---|
+| A fixed number of slots | It was a setting in 0.3.0. A number that is small enough for a tick would throttle a cluster with slow links. |
+| The least latency of the last few seconds, times the rate | Under a lasting overload the least latency includes the queue, and the window grows without end. Not built. |
+| **The latency with the window half full, times the rate, times 1.8** | If the second half adds no throughput, the window shrinks. If the time is all distance, it grows. |
+
+The model in `OverloadTest` found four faults in the first version.
+
+- Waiting until most requests were late let one heavy tenant put thousands of commits into a fair shard, where they delayed nobody else. A third is now enough.
+- When a link went from 0 to 80 ms, the window lowered the rate that it was sized by, and a third of the uploads were refused. The estimate of the rate now does not fall in a queue's first second.
+- Halving the window to measure it delayed requests on a slow link that had no backlog. It is now halved only while there is one.
+- One tenant's burst was judged against the whole node's rate, although it gets only its share.
+
+Reading found another. An upload that is paused for its tenant's limit, or whose body comes slowly, would have held a place. So a request takes its place only when it is ready, and a streamed upload is long work.
+
+## Twelve variants in one run
+
+The commit "Put variants of the handling of a tick behind switches" has them, and "Remove the variants of the handling of a tick" removes them. Each second of the wall clock used the next variant, so each had five ticks
+of the same run, alternately. We ran this on 32 idle cores, once with event loops that both ports share, and once with loops for each port:
+
+    ./tallyhouse bench mixed --rate 3000 --history-every 200 --warm-up 35 --seconds 60 --seed 7
+
+A cell has the p99 of a commit of one file, and then of its whole write, in whole milliseconds. *Standing back* means that long work has one place while uploads wait.
+
+| window | shared loops | and standing back | separate loops | and standing back |
+|---|---|---|---|---|
+| none | 34; 101 | 27; 102 | 47; 141 | 43; 88 |
+| by Little's law, at least 48 | 10; 164 | 14; 145 | 9; 110 | 11; 129 |
+| 48 | 13; 153 | 12; 139 | 9; 137 | 10; 129 |
+| 24 | 10; 211 | 9; 190 | 8; 193 | 8; 183 |
+| 96, and no upload begins beside 24 commits | 18; 131 | 14; 118 | 14; 101 | **12; 92** |
+| 96, and none beside 12 | 34; 143 | 11; 120 | 12; 111 | **9; 105** |
+
+A small window only moves the wait into the upload, and adds to it, since the store's batches shrink. Holding uploads back by the number of *commits* under way gives most of the gain for much less.
+We chose a point between the two bold cells. Our rule also always lets 16 uploads run, or a stuck shard's commits would stop them all.
+
+On five cores we also tried long work and followers at nice 10. That run was good, but it changed the loops too, and [niceness has starved compaction before](compaction.md). We left it out.
+
+## With the engines' burst, and other loads
+
+These are single runs on 32 idle cores, with the second row's window, separate loops and standing back.
+
+| load | result |
+|---|---|
+| `mixed --steady --engines-together --rate 3000 --history-every 20 --seconds 60` | The commit's p99 was 26 ms, and 36 in the worst 10 s. The whole write's was 181, and a head's 22. Engines took 21 s at the median, and a reader's load had a p99 of 20 s. |
+| `noisy --rate 2000 --history-every 200 --seconds 6 --warm-up 25` | The commit's p99 was 24 ms in the first quiet window and 8 in the last. Beside backfills it was 11, a flood of tables 27, the crowd 34, huge commits 66, and all four 26. Nothing honest was refused. |
+| `overload --capacity 25000 --skew 0 --warm-up 10 --seconds 6` | 47,000 commits a second arrived and all were acknowledged. Light tenants had a median of 222 ms and a p99 of 650, where the target is 100. The nodes stalled for memory 63 times. |
+| `commit --no-live-uploads --tables 1 --tenants 1 --rate 20000` | The leader's applying thread was 97% busy, and the backlog grew to 10 s. Nothing was refused. One table takes about 12,000 commits a second, and the target is 30,000. |
+
+The machine used 19 cores in the half of the mixed run before the burst, and 25 in the other. Long work went from 3.1 cores to 4.9, so the pools were near their floor. **ZGC went from 1.0 to 3.0,** and stalled threads 13 times.
+So a core of long work brings two more with it, and a larger pool could make a burst about twice as short at best, on a machine with no core left for commits. We left the floor alone.
+
+Three more changes came of these runs. Only tests show them, and each test failed without its change.
+
+- About 50 listings and loads got 429 from a shard in the burst. We take the cause to be that a leader's long queries were one kind of work among ten, although they serve all the others. In the model they waited 5 s. They now have eight shares.
+- A large tenant's readers wait in the same line as its engines. Jobs that trickle in after a burst now get a line of their own. The mixed run had this, and its p99 did not move: one reader in fifteen arrives
+  within the burst's four seconds, where nothing tells it from an engine.
+- Earlier runs of `bench noisy` refused one or two honest commits for memory. The budget counted a large request for a moment before refusing it, and a small one that came just then found no room.
+
+## A bound that stays missed
+
+`SharedCoresTest` wants a flood of short commits that fills every core to get at most twice the CPU of a flood of large ones. Another of its cases wants that flood to get three quarters of the cores. Both cannot hold.
+We kept the second, since giving long work a third of an overloaded node would slow every light tenant's commits.
