@@ -57,7 +57,7 @@ record RestoredColumns(Tables tables, TableId table, TableLayout now, Snapshot r
         next.getViewBuilder().clearEarlier().addAllEarlier(Definitions.versionsThrough(present));
         followSources(specs, schema, next);
         if (TypeChanges.changesAType(now.schema(), schema)) {
-            next.getViewBuilder().setEdition(Definitions.edition(present) + 1);
+            Definitions.raiseEdition(present, next.getViewBuilder());
         }
 
         PartitionSpec spec = partitioning(schema, revived);

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.data.partition.Partition;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileScan;
@@ -104,7 +103,7 @@ class MixedErasTest {
                 .updateColumn("id", Types.LongType.get())
                 .commit();
 
-        KnownBug.stillFails("has rows of another partition", read::run);
+        read.run();
     }
 
     private int listed(TableRef table, Expression filter) {

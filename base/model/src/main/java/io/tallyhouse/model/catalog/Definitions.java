@@ -39,6 +39,15 @@ public final class Definitions {
         return definition.getView().hasEdition() ? definition.getView().getEdition() : 1;
     }
 
+    public static void raiseEdition(DefinitionOrBuilder present, DefinitionView.Builder next) {
+        next.setEdition(edition(present) + 1).setHadEditionZero(!mayBeOfFirstRelease(present));
+    }
+
+    /** True also if a column's type changed under 0.2.0 or 0.3.0, which did not note where the edition began. */
+    public static boolean mayBeOfFirstRelease(DefinitionOrBuilder definition) {
+        return edition(definition) > 0 && !definition.getView().getHadEditionZero();
+    }
+
     public static boolean allowsBlindAppends(Definition definition) {
         return Boolean.parseBoolean(
                 definition.getPropertiesOrDefault(BLIND_APPENDS, "false").strip());

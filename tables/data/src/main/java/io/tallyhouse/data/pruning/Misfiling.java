@@ -69,9 +69,8 @@ public final class Misfiling {
         }
     }
 
-    /** A table that a later release created starts at edition 0. */
     public static boolean isPossibleIn(TableLayout layout) {
-        return Definitions.edition(layout.definition()) > 0
+        return Definitions.mayBeOfFirstRelease(layout.definition())
                 && layout.specs().values().stream()
                         .anyMatch(spec -> !new Misfiling(spec, layout.schema()).fields.isEmpty());
     }

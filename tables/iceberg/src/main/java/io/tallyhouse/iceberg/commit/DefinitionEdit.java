@@ -89,7 +89,7 @@ final class DefinitionEdit {
                     .forEach(spec -> TypeChanges.followSources(spec, next.schema(), definition.getViewBuilder()));
         }
         if (TypeChanges.changesAType(base.schema(), next.schema())) {
-            definition.getViewBuilder().setEdition(Definitions.edition(listing.definition()) + 1);
+            Definitions.raiseEdition(listing.definition(), definition.getViewBuilder());
             change.setWidensColumn(!startsAfresh);
         }
         addParts(change, listing.schemas(), next.schemas().stream().map(Definitions::part));

@@ -186,7 +186,7 @@ public final class ManifestLists {
     }
 
     private void requireRightPartitions(TableId table, Definition definition, long snapshotId) {
-        if (Definitions.edition(definition) == 0) {
+        if (!Definitions.mayBeOfFirstRelease(definition)) {
             return;
         }
         TableLayout layout = layouts.of(table, definition);
