@@ -141,7 +141,7 @@ public final class Committer implements Commits {
                 .thenCompose(reply -> reply.getBufferFull()
                         ? steps.begin(() -> land(table, Attachments.storeAll(table.id(), commit, store.store()), steps))
                         : CompletableFuture.completedFuture(reply))
-                .thenApply(TableReply::getResult);
+                .thenApply(reply -> resultOf(reply).orElseThrow());
     }
 
     private CompletableFuture<TableReply> land(TableRef table, Commit commit, Steps steps) {

@@ -84,6 +84,7 @@ public final class StagedCommitRows {
             case RESULT -> reply.setResult(stage.getResult());
             case REFUSAL -> reply.setRefusal(stage.getRefusal());
             case RECHECK_AT_INDEX -> reply.setRecheckAtIndex(stage.getRecheckAtIndex());
+            case BUFFER_FULL -> reply.setBufferFull(true);
             case OUTCOME_NOT_SET -> reply.setLandingStage(stageId);
         };
     }
@@ -123,8 +124,12 @@ public final class StagedCommitRows {
             }
         } catch (RequestException refused) {
             stage.setRefusal(RefusalCodec.of(refused));
-        } catch (TryAgain recheck) {
-            stage.setRecheckAtIndex(recheck.reply().getRecheckAtIndex());
+        } catch (TryAgain again) {
+            if (again.reply().getBufferFull()) {
+                stage.setBufferFull(true);
+            } else {
+                stage.setRecheckAtIndex(again.reply().getRecheckAtIndex());
+            }
         }
     }
 

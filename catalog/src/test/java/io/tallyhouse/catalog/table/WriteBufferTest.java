@@ -124,6 +124,18 @@ final class WriteBufferTest {
         assertReadable(live());
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 0", "10000, 6000"})
+    void aCommitOfSeveralPartsLandsWhetherOrNotTheBufferHasRoom(String room, long buffered) {
+        table = table(Map.of("buffer.shard-bytes", room), 1);
+
+        assertThat(table.commit(attaching(600, 10))).isEqualTo(1);
+        assertThat(files().findIntact(Lists.transform(live(), this::keyOf)))
+                .hasSize(600)
+                .allMatch(Optional::isPresent);
+        assertThat(bufferedBytes()).isEqualTo(buffered);
+    }
+
     @Test
     void aListingMergesThemWithStoredFilesUnderAnyPrefix() {
         table.append(table.data("a"), table.data("data/a"), table.data("data/z"), table.data("e"));
