@@ -108,10 +108,11 @@ public record ShardPins(ShardClient shards, Duration longestLife, Duration holdD
     }
 
     @Override
-    public Loaded load(TableRef table, KnownTable known) {
-        TableReply news = shards.read(
-                query(target(table)).setHold(HoldRequest.newBuilder().setKnown(known)));
-        TableDescription held = holdUnless(news, table, HoldRequest.newBuilder());
+    public Loaded load(TableRef table, OptionalLong snapshotId, KnownTable known) {
+        HoldRequest.Builder hold = HoldRequest.newBuilder();
+        snapshotId.ifPresent(hold::setSnapshotId);
+        TableReply news = shards.read(query(target(table)).setHold(hold.clone().setKnown(known)));
+        TableDescription held = holdUnless(news, table, hold);
         // A rebuild between the two calls changes the version, and what the ids mean.
         if (held.getHead().getDefinitionVersion() != news.getHead().getDefinitionVersion()) {
             return new Loaded(held, List.of(), List.of(), Optional.empty());

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table;
 
 import io.tallyhouse.catalog.retention.RenderingRows;
+import io.tallyhouse.catalog.table.proto.HoldRequest;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.HeadOrBuilder;
@@ -15,7 +16,8 @@ final class LoadDelta {
 
     private LoadDelta() {}
 
-    static void add(TableView table, KnownTable known, TableReply.Builder reply) {
+    static void add(TableView table, HoldRequest hold, TableReply.Builder reply) {
+        KnownTable known = hold.getKnown();
         HeadOrBuilder head = table.head();
         reply.setHead(table.row.getHead());
         if (head.getIsView()) {
@@ -27,9 +29,11 @@ final class LoadDelta {
             Optional.ofNullable(DefinitionVersions.findPart(table, DefinitionPart.Kind.SORT_ORDER, orderId))
                     .ifPresent(reply::addParts);
         }
-        if (known.getSnapshotId() < head.getSnapshotId()) {
-            reply.addAllSnapshots(SnapshotHistory.page(table, known.getSnapshotId(), MAX_SNAPSHOTS));
-            Rendering rendering = RenderingRows.latest(table, known.getRenderingName(), head.getSnapshotId());
+        long heldId = hold.hasSnapshotId() ? hold.getSnapshotId() : head.getSnapshotId();
+        if (known.getSnapshotId() < heldId) {
+            int unknown = (int) Math.min(MAX_SNAPSHOTS, heldId - known.getSnapshotId());
+            reply.addAllSnapshots(SnapshotHistory.page(table, known.getSnapshotId(), unknown));
+            Rendering rendering = RenderingRows.latest(table, known.getRenderingName(), heldId);
             reply.setRendering(
                     rendering != null
                             ? rendering

@@ -158,7 +158,7 @@ final class TableQueries {
             reply.setDescription(describe(table));
         }
         if (hold.hasKnown()) {
-            LoadDelta.add(table, hold.getKnown(), reply);
+            LoadDelta.add(table, hold, reply);
         }
         return reply;
     }

@@ -49,7 +49,7 @@ public final class IcebergService {
         committer = new TableCommitter(catalog, store, listings, layouts, lists, holds, uploads, memory);
         views = new Views(catalog);
         planner = new ScanPlanner(catalog, listings, layouts, cacheBytes);
-        renderedObjects = new PromisedFiles(catalog, renderings, listings, lists, holds, uploads);
+        renderedObjects = new PromisedFiles(catalog, loader, renderings, listings, lists, holds, uploads);
     }
 
     public TableLoader loader() {

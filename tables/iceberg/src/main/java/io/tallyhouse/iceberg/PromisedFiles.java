@@ -39,6 +39,7 @@ import org.apache.iceberg.view.ViewMetadataParser;
 /** Renders a file that a load has named when it is first read. */
 final class PromisedFiles implements RenderedObjects {
     private final Catalog catalog;
+    private final TableLoader loader;
     private final Renderings renderings;
     private final TableListings listings;
     private final ManifestLists lists;
@@ -47,12 +48,14 @@ final class PromisedFiles implements RenderedObjects {
 
     PromisedFiles(
             Catalog catalog,
+            TableLoader loader,
             Renderings renderings,
             TableListings listings,
             ManifestLists lists,
             RecentHolds holds,
             RecentManifests uploads) {
         this.catalog = catalog;
+        this.loader = loader;
         this.renderings = renderings;
         this.listings = listings;
         this.lists = lists;
@@ -113,7 +116,7 @@ final class PromisedFiles implements RenderedObjects {
     private TableDescription hold(TableId table, PromisedNames.ListName name) {
         return holds.at(table, name.snapshotId())
                 .filter(held -> Definitions.edition(held.getDefinition()) == name.edition())
-                .orElseGet(() -> new SnapshotHolds(catalog).holdIfListed(table, name.snapshotId()));
+                .orElseGet(() -> loader.holdFor(table, name));
     }
 
     private StoredObject metadataFile(TableId table, TableVersion version, String path) {

@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
+import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.metadata.RecentHolds;
 import io.tallyhouse.iceberg.metadata.TableEra;
 import io.tallyhouse.iceberg.metadata.TableListing;
@@ -50,11 +51,28 @@ public final class TableLoader {
 
     /** Holds the current snapshot. Its manifest list is rendered only if it is read. */
     public TableListing load(TableRef table) {
-        Pins.Loaded loaded = catalog.pins().load(table, known(table.id()));
+        Pins.Loaded loaded = catalog.pins().load(table, OptionalLong.empty(), known(table.id()));
         holds.remember(table.id(), loaded.table());
         TableListing listing = listings.of(table.id(), loaded);
         loaded.rendering().ifPresent(note -> lists.expect(listing, note));
         return noted(listing);
+    }
+
+    /** Holds the snapshot of a list that is asked for without a load, and brings along what rendering that needs. */
+    TableDescription holdFor(TableId table, PromisedNames.ListName name) {
+        KnownTable known = known(table).toBuilder()
+                .setSnapshotId(name.snapshotId() - 1)
+                .setRenderingName(ManifestLists.likelyNoteName(table, name))
+                .build();
+        return unlessGone(() -> catalog.pins().load(TableRef.byId(table), OptionalLong.of(name.snapshotId()), known))
+                .map(loaded -> {
+                    Definition definition = loaded.table().getDefinition();
+                    listings.expect(table, loaded);
+                    loaded.rendering().ifPresent(note -> lists.expect(table, definition, name, note));
+                    note(table, definition, known.getRenderingName());
+                    return loaded.table();
+                })
+                .orElseGet(() -> new SnapshotHolds(catalog).holdIfListed(table, name.snapshotId()));
     }
 
     private KnownTable known(TableId table) {
@@ -67,15 +85,18 @@ public final class TableLoader {
     }
 
     private TableListing noted(TableListing listing) {
-        Definition definition = listing.definition();
+        note(listing.table(), listing.definition(), lists.likelyNoteName(listing));
+        return listing;
+    }
+
+    private void note(TableId table, Definition definition, String noteName) {
         listed.put(
-                listing.table(),
+                table,
                 new Listed(
-                        TableEra.of(listing.table(), definition),
+                        TableEra.of(table, definition),
                         definition.getVersion(),
                         definition.getCurrentSchemaId(),
-                        lists.likelyNoteName(listing)));
-        return listing;
+                        noteName));
     }
 
     private TableDescription hold(TableRef table) {

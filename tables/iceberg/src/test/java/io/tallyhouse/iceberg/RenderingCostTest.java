@@ -122,6 +122,18 @@ class RenderingCostTest {
     }
 
     @Test
+    void soDoesAnotherNodeThatABalancerSendsItTo() {
+        IntStream.range(0, 100).forEach(id -> lake.append(table, id));
+        lake.node.loader().load(table);
+        lake.append(table, 100);
+        List<String> calls = new CopyOnWriteArrayList<>();
+
+        assertThat(countingNode(calls).renderedObjects().resolve(table.id(), PromisedNames.list(100, 0), ""))
+                .isPresent();
+        assertThat(calls).containsExactly("load", "changes", "recordRendering");
+    }
+
+    @Test
     void inABurstThatOverflowsTheCacheACommitStillFindsTheHistoryThatItsLoadFetched() {
         Commit large = Commit.newBuilder()
                 .addSnapshots(SnapshotDraft.newBuilder().putSummary("note", "x".repeat(50_000)))

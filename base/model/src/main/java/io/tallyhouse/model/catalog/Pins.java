@@ -56,7 +56,7 @@ public interface Pins {
     TableDescription hold(TableRef table, OptionalLong snapshotId);
 
     /** Holds the head, and in the same round trip brings what a node that knows this much would read next. */
-    Loaded load(TableRef table, KnownTable known);
+    Loaded load(TableRef table, OptionalLong snapshotId, KnownTable known);
 
     Duration holdDuration();
 

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 
 /** Each table's encoded history, so that a load fetches only the snapshots that are new to this node. */
@@ -35,11 +36,17 @@ public final class Histories {
     private final long maxLineBytes;
     private final Cache<TableEra, History> cache;
 
+    /** For each table, the last snapshot that came without its history. */
+    private final Cache<TableEra, ListedSnapshot> single;
+
     public Histories(Tables tables, long cacheBytes, int maxListed, long maxLineBytes) {
         this.tables = tables;
         this.maxListed = maxListed;
         this.maxLineBytes = maxLineBytes;
-        this.cache = RecentlyUsed.cache(cacheBytes, (TableEra _, History history) -> weight(history));
+        this.single =
+                RecentlyUsed.cache(cacheBytes / 100, (TableEra _, ListedSnapshot snapshot) -> snapshot.weightBytes());
+        this.cache =
+                RecentlyUsed.cache(cacheBytes - cacheBytes / 100, (TableEra _, History history) -> weight(history));
     }
 
     /**
@@ -78,6 +85,10 @@ public final class Histories {
         return known == null ? 0 : known.line().getLast().id();
     }
 
+    void expect(TableEra era, ListedSnapshot snapshot) {
+        single.put(era, snapshot);
+    }
+
     /** Asks the catalog unless a load has lately listed the snapshot. */
     public ListedSnapshot snapshot(TableId table, Definition definition, long snapshotId) {
         TableEra key = TableEra.of(table, definition);
@@ -85,6 +96,7 @@ public final class Histories {
                 .takeWhile(snapshot -> snapshot.id() >= snapshotId)
                 .filter(snapshot -> snapshot.id() == snapshotId)
                 .findFirst()
+                .or(() -> Optional.ofNullable(single.getIfPresent(key)).filter(last -> last.id() == snapshotId))
                 .orElseGet(() -> fetch(key, snapshotId));
     }
 

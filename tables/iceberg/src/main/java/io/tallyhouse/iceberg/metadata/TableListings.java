@@ -38,6 +38,13 @@ public final class TableListings {
         return of(table, now, now.hasHeadSnapshot() ? List.of(ListedSnapshot.of(now.getHeadSnapshot())) : List.of());
     }
 
+    /** Keeps what came with the hold of one snapshot. */
+    public void expect(TableId table, Pins.Loaded loaded) {
+        TableEra era = TableEra.of(table, loaded.table().getDefinition());
+        loaded.parts().forEach(part -> parts.remember(era, part));
+        SnapshotPages.list(loaded.snapshots()).forEach(snapshot -> histories.expect(era, snapshot));
+    }
+
     public TableListing of(TableId table, Pins.Loaded loaded) {
         TableEra era = TableEra.of(table, loaded.table().getDefinition());
         loaded.parts().forEach(part -> parts.remember(era, part));

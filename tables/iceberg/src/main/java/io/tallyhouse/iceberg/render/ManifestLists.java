@@ -39,6 +39,7 @@ import io.tallyhouse.runtime.LargeWork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.Lock;
@@ -73,6 +74,9 @@ public final class ManifestLists {
 
     /** A load does not tell which series its client will be given. */
     private final Cache<TableId, Boolean> lastReadGuarded =
+            CacheBuilder.newBuilder().maximumSize(NOTES).build();
+
+    private final Cache<TableId, Long> lastRead =
             CacheBuilder.newBuilder().maximumSize(NOTES).build();
 
     /** Those that came with a load or a commit, whose lists an engine is about to read. */
@@ -115,6 +119,11 @@ public final class ManifestLists {
         return likelySeries(head).noteName();
     }
 
+    /** Right unless the table's shard has been rebuilt. */
+    public static String likelyNoteName(TableId table, PromisedNames.ListName name) {
+        return new Series(table, Definition.getDefaultInstance(), name.edition(), name.isGuarded()).noteName();
+    }
+
     private Series likelySeries(TableListing head) {
         return new Series(
                 head.with(lastReadGuarded.getIfPresent(head.table()) == null ? SparkGuards.NONE : SparkGuards.ALL));
@@ -123,6 +132,10 @@ public final class ManifestLists {
     /** Takes the newest note that the catalog had, so that reading the head's list need not ask for it. */
     public void expect(TableListing head, Rendering note) {
         expect(likelySeries(head), head.snapshotId(), note);
+    }
+
+    public void expect(TableId table, Definition definition, PromisedNames.ListName name, Rendering note) {
+        expect(new Series(table, definition, name.edition(), name.isGuarded()), name.snapshotId(), note);
     }
 
     private void expect(Series series, long snapshotId, Rendering note) {
@@ -200,10 +213,12 @@ public final class ManifestLists {
     /**
      * Clients walk history backwards, and a rendering builds only on an earlier one. So on the way to an old snapshot
      * this renders some at halving distances, which makes a walk over n snapshots cost n log n files instead of n².
+     * A reader that a commit has overtaken is no walker, so that begins only with a second step back.
      */
     private ManifestList ofAnyAge(Series series, TableDescription now, long snapshotId) {
         long floor = Math.max(IdLine.of(now.getHead()).idAt(1), now.getHead().getFloor());
-        if (snapshotId < now.getHead().getSnapshotId()
+        long readBefore = Objects.requireNonNullElse(lastRead.asMap().put(series.table(), snapshotId), 0L);
+        if (snapshotId < Math.min(readBefore, now.getHead().getSnapshotId())
                 && snapshotId > floor
                 && cached(series, snapshotId).isEmpty()) {
             long from = latest(series, snapshotId).map(Rendering::getSnapshotId).orElse(0L);
@@ -217,8 +232,11 @@ public final class ManifestLists {
                 position += (end - position) / 2;
                 anchor(series, ids.idAt(position));
             }
+            return of(series, snapshotId);
         }
-        return of(series, snapshotId);
+        return cached(series, snapshotId)
+                .or(() -> continueEarlierNote(series, snapshotId))
+                .orElseGet(() -> find(series, snapshotId));
     }
 
     /** Lands an engine's commit. The engine reads the new list at once, so the same log entry notes a small append's tail. */
@@ -274,13 +292,10 @@ public final class ManifestLists {
             turn.lock();
         }
         try {
-            return cached(series, snapshotId)
-                    .or(() -> continueEarlierNote(series, snapshotId))
-                    .orElseGet(() -> {
-                        Optional<Rendering> latest = latest(series, snapshotId);
-                        return openIfOf(series, snapshotId, latest)
-                                .orElseGet(() -> renderFrom(series, snapshotId, latest));
-                    });
+            return cached(series, snapshotId).orElseGet(() -> {
+                Optional<Rendering> latest = latest(series, snapshotId);
+                return openIfOf(series, snapshotId, latest).orElseGet(() -> renderFrom(series, snapshotId, latest));
+            });
         } finally {
             turn.unlock();
         }
