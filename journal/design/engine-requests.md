@@ -66,9 +66,7 @@ Times are in ms.
 but that includes the native writes, their idle work and compiling, since this is a new cluster's first burst. We have not measured a warm cluster.
 
 Nearly all of an engine's time goes to its load, most likely in the queue. Each load here is a node's first sight of a history, which alone costs more than the target
-of 3 ms, half of it in zlib. The floor for that is copying about 100 KB, and reaching it needs deflated blocks that outlast a node's heap: in the shard, or
-on the node's disk. The next thing to cut is a reader's wait on a busy table. If one more commit lands between its load and its read of the list, the node
-takes it for a client that walks backwards, and may first hold and render several older snapshots.
+of 3 ms, half of it in zlib. [The second pass](#the-second-pass) took that up.
 
 ## What we tried or considered, and did not keep
 
@@ -90,3 +88,70 @@ commits. An engine's own commit already holds the head, so its next load is one 
 **DDL without its rehearsal, or without waiting for the settlement,** was not built either. The rehearsal is one read among ten calls, and without it every
 create of a taken name would use up an id. The settlement writes the audit entry, which a user expects to find once the reply has come. We only removed two
 reads from a create's reply, which fetched the schema, the spec and the sort order one by one.
+
+## The second pass
+
+### Where a visit's CPU goes
+
+The first profile had left out the JVM's own threads. So we read each thread's CPU from the kernel, on three nodes that shared four busy cores, with 30 engines a second. These are shares of two
+consecutive half minutes. The cores were saturated, and the nodes' idle work is included.
+
+| threads | share | mostly |
+|---|---|---|
+| The JIT's compilers | 32%, 40% | |
+| Long work | 24%, 20% | history, then the shards' queries, rendering and importing |
+| Raft, its log and its reads | 11%, 9% | about seven reads and three commands a visit |
+| The store | 7%, 7% | three uploads, four look-ups by quorum and three reads |
+| HTTP and S3 | 5%, 5% | six requests |
+| Messages between nodes | 5%, 5% | sockets and signatures |
+| Applying commands | 5%, 3% | |
+| The collector | 1%, 2% | |
+| Timers and the rest | 10%, 9% | |
+
+We had taken a history for most of a visit. A sampled profile put it at about a fifth of what is not compiling. The largest part of a first burst is the compiler, and most of the rest runs in code that it has not reached.
+**We never got these nodes warm:** after three minutes the compilers still had that share. So the cost of a visit to a warm cluster is still not measured. The generator shares its tokens and connections, so sign-ins are
+not in these figures either.
+
+A visit has three uploads and a commit, and a native write, with one of each, costs 2 ms. So no change to the Iceberg code alone can reach 3 ms.
+
+### What we changed
+
+1. **A history is [written straight from the rows](history-blocks.md#writing-straight-from-the-rows),** which halves a node's first load and allocates a fifth as much.
+2. **A load brings the newest note of a list,** even an older one. The list is then drafted without asking for that note or for the snapshot.
+3. **A node that is asked for a list without a load** gets the schema, the spec, the snapshot and the note with its hold. That was five reads.
+4. **A node keeps the small manifests that were just uploaded through it.** A stock engine uploads through the node that it loaded from, so its commit saves two look-ups by quorum and two reads.
+5. **A small data file's footer is read without a second look-up.**
+6. **A node remembers its holds for 15 s instead of 2,** and by snapshot. A queue of over 2 s used to add two reads to each visit, just when the node was busiest.
+7. **A reader that a commit has overtaken** [renders only its own list](rendering.md#walking-backwards).
+
+`RenderingCostTest` counts the calls of 2, 3, 4 and 7. Only the first change was timed by itself.
+
+### The burst again
+
+```
+./tallyhouse bench mixed --steady --rate 200 --burst 2400 --history-every 50 --stagger 3 --warm-up 8 --seconds 20
+```
+
+We ran `140bbb3a` without and with these changes alone, alternately, on 32 cores. It is a new cluster's first burst. Nothing was refused, and every run passed its checks. Times are in ms.
+
+The first comparison lacked change 3, and gained less than we expected. A profile then showed why. The generator sends each S3 request to a random node, and asks for no gzip with a commit. A stock engine uses the one
+endpoint that its load named, and always accepts gzip. Two thirds of the lists were therefore rendered elsewhere. The commit then noted its parent's list a second time, which was a mistake in change 2 that we have mended.
+For the second comparison we made the generator act as stock engines do, on both sides. We did not keep that, so that figures stay comparable with earlier ones.
+
+| | random nodes, before | after | as stock engines, before | after |
+|---|---|---|---|---|
+| cores that the host took away | **2.3**, 0.0, 0.4 | 0.1, 0.0, 0.0 | 0.0, 0.0, 0.0 | 0.0, 0.0, 0.0 |
+| cores used by the nodes | 10.1, 8.2, 9.4 | 8.2, 7.5, 7.9 | 8.8, 8.6, 8.9 | 7.1, 7.5, 8.0 |
+| an engine's load and append, p50 | 4,915, 1,379, 2,552 | 2,660, 1,948, 2,204 | 1,719, 1,185, 1,912 | 843, 1,003, 1,835 |
+| its p99, where the target is 1,000 | 9,347, 5,652, 5,882 | 5,243, 4,674, 5,087 | 5,661, 5,374, 5,341 | 4,432, 4,006, 4,829 |
+| its load alone, p50 | 3,758, 775, 1,744 | 233, 93, 160 | 1,579, 939, 1,604 | 78, 103, 117 |
+| its commit alone, p50 | 483, 146, 268 | **1,672, 1,507, 1,492** | 42, 64, 73 | **540, 637, 1,139** |
+| a native commit of one file, p99 | 36, 14, 15 | 19, 13, 13 | 15, 16, 14 | **38, 18,** 15 |
+| the slowest of 12 to 28 pins | 25, 11, 11 | 9, 10, 8 | 13, 12, 11 | **28, 18, 18** |
+
+The nodes saved about 10 ms for each engine, and all that they used still comes to about 60. **The targets are missed by far.** In the second comparison, short requests' tails were worse, and we do not know why.
+
+The wait has moved from the load to the commit. Probably that is because each kind of work has an equal share, and a load is now the cheaper. A node has room for about 300 of the benchmark's histories, which is fewer than before,
+so in a longer backlog a commit fetches its history again. Serving a tenant's commits before its loads is the next thing to try.
+
+**Less inlining** (`-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9`) about halved the optimizing compiler's CPU. It made a warm native write 5% dearer, so we kept the defaults.

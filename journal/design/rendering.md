@@ -43,6 +43,8 @@ Clients visit history from new to old, and a rendering builds only on an earlier
 rendering would rewrite a manifest of thousands of files at every step. Instead, on the way to an old snapshot we render
 the floor and then midpoints. `RenderingCostTest` holds that walk under 10,000 entries.
 
+At first any read of an older list counted as such a walk, so a reader whose load a commit had overtaken waited for several renderings. Now only a read that is older than the node's last one of that table does.
+
 ## Names before bytes
 
 A load names every snapshot's list and up to 100 metadata files, and few are ever read. A metadata file's name spells out

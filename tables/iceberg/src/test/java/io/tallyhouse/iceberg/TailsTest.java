@@ -327,6 +327,9 @@ class TailsTest {
                 new Catalog(real.shards(), real.tables(), real.commits(), racing, real.upkeep(), real.inventory()),
                 lake.store,
                 Settings.DEFAULTS);
+        assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(3, 0), ""))
+                .as("the first step of a walk backwards")
+                .isPresent();
 
         assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(2, 0), ""))
                 .isPresent();
