@@ -74,9 +74,14 @@ final class FailingStore implements ObjectStore {
         return objects.read(object, offset, length);
     }
 
+    /** Those threads read a small file whole. */
     @Override
     public List<ByteString> readAll(List<SizedVersion> versions) {
-        return ask(() -> objects.readAll(versions));
+        if (world.isOnFiber()) {
+            return ask(() -> objects.readAll(versions));
+        }
+        requireUp();
+        return objects.readAll(versions);
     }
 
     @Override

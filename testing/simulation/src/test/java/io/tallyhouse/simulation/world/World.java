@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,6 +40,7 @@ public final class World {
     private final Map<String, Long> counts = new TreeMap<>();
     private final Chance chance;
     private final Consumer<String> trace;
+    private final Set<Thread> fiberThreads = ConcurrentHashMap.newKeySet();
     private Semaphore runningFiber;
     private long nowNanos;
     private long scheduled;
@@ -97,6 +99,7 @@ public final class World {
         Semaphore turn = new Semaphore(0);
         fibers.add(turn);
         Thread.startVirtualThread(() -> {
+            fiberThreads.add(Thread.currentThread());
             turn.acquireUninterruptibly();
             guarded(() -> {
                 requireRunning();
@@ -104,10 +107,16 @@ public final class World {
                 done.complete(null);
             });
             fibers.remove(turn);
+            fiberThreads.remove(Thread.currentThread());
             eventsTurn.release();
         });
         after(0, () -> resume(turn));
         return done;
+    }
+
+    /** False on a thread that the code under test has started, which must not wait for the world. */
+    public boolean isOnFiber() {
+        return fiberThreads.contains(Thread.currentThread());
     }
 
     /** Blocks the calling fiber while the world goes on. */
