@@ -26,7 +26,7 @@ import org.apache.iceberg.io.InputFile;
 
 /** Compares one table with the answers that its commits got. */
 record TableCheck(Table table, Plan plan, Ledger ledger, List<Integer> commits, long keptFromMicros) {
-    private static final Pattern POSTED = Pattern.compile("/data/[0-9a-f-]{36}\\.parquet$");
+    private static final Pattern POSTED = Pattern.compile("/data/([0-9a-f-]{36}|posted-[0-9a-f-]{38})\\.parquet$");
 
     List<String> problems() {
         List<String> problems;
