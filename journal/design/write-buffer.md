@@ -1,14 +1,83 @@
 # The shard as a write buffer for small files
 
-A small write passes two consensus systems in series, and the store keeps lasting records of a file that soon dies. One log entry could carry a file of up to 64 KiB with its commit.
-[Chunks](chunks.md) were laid out to allow that. **None of this is built or measured.** It is worth keeping only if it saves a quarter of a write's CPU or of its p99.
+## The problem
 
-- **Command.** `FileChanges.Addition.bytes` (<= 64 KiB), only for server-named paths under a reserved prefix that the S3 port refuses to PUT. The gateway draws the write id; written_wall_ms is the entry's time. No fence or recheck applies.
-- **Rows.** RowKind BUFFERED(31), keyed by write id, NOT inside the append's row: listings scan those, and pack() rewrites them. Put it in a second column family with blob files (with lead 1), chosen by the kind byte in RocksView and
-  RocksDatabase.addToBatch, with atomic_flush on. A kind's range never spans families, except in DroppedTables.erase, ShardTenants.walk and export/RowPages. In the default family 5 KB a file would quadruple RocksDB's 45 us.
-- **Finding bytes.** PathRow gains `oneof { bool buffered; PackSlice {pack path, offset} }`, size and checksum. OpenChunk synthesises it and path blocks hold encoded PathRows, so a GET is `table.path(path)` and one get. LIST merges PathIndex.page.
-- **Packing** is a COMPACT turn's last step, or falls due after 5 minutes: read the buffered rows (one query), put one object, send `Pack{object, [write id, offset]}`. Apply: requireStillStored for the pack, seal the open chunk, rewrite the PathRows in place
-  in their block (needs PathIndex.update; put() would spill each), delete the BUFFERED rows. That command is the only thing that frees a live file's bytes, so plant the simulation's bug there. A file that was doomed meanwhile is skipped; a pack with no member is doomed at once.
-- **Collection.** The pack has a PathRow whose `entries` counts members. Dooming a member needs no collector: forget its path and decrement. A pack that is partly dead gets a timer for repacking within the erasure time.
-- **Bounds.** Census gets buffered_bytes, and a tenant's share goes in TenantRow; over the limit the reply is "store it and retry". Raise replication.log-retained-bytes to about 4 GiB. Check that RowStore.verify covers blob files (it reads only SSTs today).
-- **Splits.** Every new row is under the table's own prefix and names no other table, so a split copies or drops them by prefix. known_at_index in chunks and blocks is the parent's log index, which both halves inherit.
+A write in one call passed two consensus systems in series: the store agreed on the file, and then the shard agreed on the commit. The store also kept lasting records of a file
+that compaction would replace within minutes. In a profile, the store's threads took a quarter of the write's CPU, and its round trip was half of the wait.
+We decided beforehand to keep a buffer only if it saved a quarter of the CPU or of the p99. The targets were 0.8 ms of CPU and a p99 of 6 ms.
+
+[The manual](../../docs/internals/architecture.md#the-write-buffer) describes what was built. This entry says why it has that shape.
+
+## What it gained
+
+Three nodes ran on one machine of 32 cores, with 4,000 posts a second spread evenly over 600 new tables. Each table kept 60 snapshots, so compaction, packing, expiry and collection all kept pace
+with the writes. Each run had 45 s of warm-up and 30 timed seconds, and found every acknowledged commit exactly once. The runs are in the order in which they were made.
+
+| build | CPU for a write | p50 | p99 | cores that the host took away |
+|---|---|---|---|---|
+| before | 2.56 ms | 17.1 ms | 66.3 ms | 8.3 |
+| with the buffer | 1.89 ms | 3.4 ms | 9.5 ms | 0.6 |
+| before | 2.43 ms | 12.6 ms | 48.1 ms | 5.8 |
+| with the buffer | 1.77 ms | 2.9 ms | 7.5 ms | 0 |
+| before | 2.05 ms | 5.8 ms | 12.9 ms | 0 |
+| with the buffer | 1.66 ms | 2.6 ms | 7.1 ms | 0 |
+
+The host disturbed two of the old build's runs, so the medians flatter the buffer. Against the one quiet run, it saves 14 to 19% of the CPU, half of the median wait and 42 to 45% of the p99.
+**It is kept for its p99. It missed the bar for CPU, and both targets.** The figures include the second column family and the check on the network thread, which are described below.
+Neither is in the product yet: a loss after a rebuild was found meanwhile, and its fix comes first. The buffer was not timed without them.
+We did not time uneven traffic, a full catalog, or reads of buffered files.
+
+This is where the CPU went in the last two runs, in microseconds a write. The compiler's figure includes the load generator's.
+
+| threads | before | with the buffer |
+|---|---|---|
+| HTTP loops and requests' own threads, which check the file | 517 | 399 |
+| the store | 488 | 47 |
+| Raft and the log | 345 | 407 |
+| applying, on three replicas | 274 | 291 |
+| compaction and packing | 100 | 114 |
+| the JIT compiler, which was still busy after 45 s | 217 | 238 |
+
+We had guessed that removing the store would halve the cost. It removed what the store's own threads had cost and little more, and the log took a part of that back for carrying the bytes.
+The number of syncs for a write fell only from 1.45 to 1.2, and that of packets from 6.2 to 5.1. What remains is mostly the wake-ups of Raft and the log, and the check of the file.
+
+## The choices
+
+**The shard names the file.** The first plan let the gateway name it, and kept each file's place in the row of its path. Packing would then have sealed the open chunk and rewritten blocks of paths.
+A number in the name makes all that unnecessary. One get finds a buffered file, one seek finds a pack, a listing is a scan, and packing touches no entry. The name also holds the write id,
+because a rebuild can issue a number twice, and a part of the table's id, so that a copy in another table is an ordinary object.
+
+**Only forgetting frees a file.** The plan had dooming free it, to spare the collector. Going through the collector means that pins, holds, drops and a backup's hold need no new rule.
+
+**Packing has its own queue.** As compaction's last step, it would have needed a second path for tables with compaction turned off.
+
+**A full buffer refuses nothing.** The commit stores its files and is sent again. So a bound for each table and one for the shard are enough, and there is no share for each tenant.
+A write that overflows sends its bytes through the log for nothing, which we accept because it means that packing has stalled.
+
+**A column family of their own would halve the rows' background work.** `FileLifeBenchmark` with `-Dattached=5000` counted one replica's CPU for a file's whole life, with 150 busy tables beside 750,000 idle files.
+These are single runs, made side by side on a loaded machine.
+
+| where the bytes are | RocksDB's threads | in all |
+|---|---|---|
+| in the store, which is not counted | 9 µs | 163 µs |
+| among the other rows | 87 µs | 279 µs |
+| in a second family, neither compressed nor cached | 44 µs | 217 µs |
+
+The rows' keys begin with 0xFE, so the second family is one range, and a scan that crosses into it simply goes on there. Blob files were not tried: the scrubber would have had to learn to verify them.
+
+**A tiny file can be checked on the network thread.** That saves two hand-overs for a file of up to 1,024 values. Its gain was not measured by itself.
+
+**The log keeps 512 MiB, as before.** The plan was to keep 4 GiB, since 4,000 files a second fill 512 MiB in about 25 s, and a node that is away for longer must copy rows.
+But a node reads its whole log when it starts, so every restart would have paid. Neither side of that was measured.
+
+## What it costs
+
+- Reading a small posted file needs its table's shard. A pinned reader gets 503 while that shard is down, where it used to need only the store.
+- A rebuild that loses a commit loses its file too. A rebuild from an old copy also loses files that were repacked since, because it names a pack that has been deleted. An independent tester (a model) pointed that out.
+  The cure would be an index at the end of each pack, from which a sweep could adopt it.
+- The nodes wrote 31 to 33 KB to disk for each write, against 28.
+
+## What the tests taught us
+
+The simulation catches a packer that reports a pack which the store never confirmed. At first it missed a second planted bug in 300 seeds, in which files that arrive during a turn are freed with the others.
+A turn took a few simulated milliseconds, so hardly a commit ever came in between.
