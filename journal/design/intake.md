@@ -78,6 +78,15 @@ Three more changes came of these runs. Only tests show them, and each test faile
   within the burst's four seconds, where nothing tells it from an engine.
 - Earlier runs of `bench noisy` refused one or two honest commits for memory. The budget counted a large request for a moment before refusing it, and a small one that came just then found no room.
 
+## A real overload escapes the window
+
+Light tenants' 222 ms contradicted the model, so we logged the window of one node on five cores under `bench overload`. It grew from 48 to between 3,000 and 8,000, and mostly nothing waited. The model's queue is in the shard,
+but the real one is in the event loops, which read a thousand sockets before they write any reply. Requests therefore pass in waves. Congestion ended in each lull, and half of a grown window was itself a queue.
+
+"Measure a congested node's quiet time with a small window" tries a cure, and the next commit removes it. Congestion there lasts through a lull, and the quiet time is taken with only 24 requests under way.
+Its first form acknowledged 12,000 and 8,900 commits a second in two runs, but light tenants still had medians of 294 and 317 ms, and the window still grew past 2,000. Its last form probes for longer.
+Our only runs of that form and of the code before it were on starved cores, and cannot be compared. We left it out, since its cost in throughput is unknown. The next thing to try is for a loop to write replies between its reads.
+
 ## A bound that stays missed
 
 `SharedCoresTest` wants a flood of short commits that fills every core to get at most twice the CPU of a flood of large ones. Another of its cases wants that flood to get three quarters of the cores. Both cannot hold.

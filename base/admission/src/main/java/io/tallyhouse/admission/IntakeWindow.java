@@ -11,19 +11,13 @@ final class IntakeWindow {
     /** More than a core can serve. It is the guess until congestion shows the real rate. */
     private static final double PER_CORE_PER_NANO = 2500 / 1e9;
 
-    /** A busy node takes longer over a request than a quiet one, even if nothing queues. */
-    private static final double GAIN = 3;
+    /** Quiet times are taken with the window half full. So under two, it shrinks unless its second half adds to the rate. */
+    private static final double GAIN = 1.8;
     /** Syncs and packets are shared best with this much of a congested node's work under way. */
     private static final long BATCHING_NANOS = 9_000_000;
 
-    private static final int RECENT_REQUESTS = 16;
-    /** Long enough for the event loops to read all the requests that had piled up in their sockets. */
-    private static final int PROBE_TICKS = 4;
-
-    private static final long BETWEEN_PROBES_NANOS = 1_500_000_000;
-    /** A probe costs a round trip, so a node that is late only for its distance from the others makes few. */
-    private static final long BETWEEN_LATER_PROBES_NANOS = 30_000_000_000L;
-
+    private static final int PROBE_REQUESTS = 16;
+    private static final long BETWEEN_PROBES_NANOS = 200_000_000;
     /** Many more than begin in a burst's first moment, which would otherwise widen the window for that burst. */
     private static final int USUAL_SAMPLES = 256;
 
@@ -39,11 +33,8 @@ final class IntakeWindow {
     private double recentNanos;
     private double endedPerNano;
     private boolean isCongested;
-    private long behindAtNanos;
-    private int probes;
-    private int ticksLeftInProbe;
-    private boolean hasDrained;
-    private long probedAtNanos;
+    private boolean hasBacklog;
+    private int untilProbe;
     private int endedSinceTick;
     private int lateSinceTick;
     private long tickedAtNanos;
@@ -53,9 +44,9 @@ final class IntakeWindow {
         this.tickedAtNanos = nowNanos;
     }
 
-    /** A congested node never has a quiet moment by itself, so now and then it makes one for a few requests. */
+    /** A node with a backlog never has a quiet moment by itself, so now and then it halves the window for a few requests. */
     int size() {
-        return ticksLeftInProbe > 0 ? LEAST / 2 : size;
+        return hasBacklog && untilProbe <= 0 ? size / 2 : size;
     }
 
     /** Whether the node has more work than it can do, and not just a burst. */
@@ -74,9 +65,10 @@ final class IntakeWindow {
 
     /** Returns whether the request meets no queue. */
     boolean began(int underWay) {
-        boolean meetsNoQueue = isCongested ? ticksLeftInProbe > 0 && underWay <= size() : underWay <= size / 2;
-        hasDrained |= meetsNoQueue;
-        return meetsNoQueue;
+        if (hasBacklog && --untilProbe <= -PROBE_REQUESTS) {
+            untilProbe = Math.max(2 * size, (int) endedIn(BETWEEN_PROBES_NANOS));
+        }
+        return underWay <= size / 2;
     }
 
     void served(long tookNanos, boolean metNoQueue) {
@@ -84,22 +76,19 @@ final class IntakeWindow {
         lateSinceTick += tookNanos > LATE_NANOS ? 1 : 0;
         // One that was stuck counts for little, or a shard's outage would soon make such a wait look usual.
         double countedNanos = Math.min((double) tookNanos, stuckNanos());
-        recentNanos += (countedNanos - recentNanos) / RECENT_REQUESTS;
+        recentNanos += (countedNanos - recentNanos) / PROBE_REQUESTS;
         if (metNoQueue) {
             quietNanos += isCongested
-                    ? 2 * (countedNanos - quietNanos) / RECENT_REQUESTS
+                    ? 2 * (countedNanos - quietNanos) / PROBE_REQUESTS
                     : Math.min(quietNanos, countedNanos - quietNanos) / USUAL_SAMPLES;
         }
     }
 
     /** @param queuedNanos for how long there have been requests waiting to begin */
     void tick(long queuedNanos, long nowNanos) {
-        boolean hasBacklog = queuedNanos > (isCongested ? 0 : BACKLOG_NANOS);
-        boolean isBehind = hasBacklog || 3 * lateSinceTick > endedSinceTick;
-        behindAtNanos = isBehind ? nowNanos : behindAtNanos;
-        // Busy event loops pass requests on in waves, and the lull between two is no end to the congestion.
-        isCongested = isBehind || (isCongested && nowNanos - behindAtNanos < BACKLOG_NANOS);
-        probeIfDue(hasBacklog, nowNanos);
+        hasBacklog = queuedNanos > (isCongested ? 0 : BACKLOG_NANOS);
+        isCongested = hasBacklog || 3 * lateSinceTick > endedSinceTick;
+        untilProbe = hasBacklog ? untilProbe : 0;
         double change = ((double) endedSinceTick / Math.max(1, nowNanos - tickedAtNanos) - endedPerNano) / 8;
         // If a link or a disk has just turned slow, it is the window itself that lowers the rate.
         endedPerNano += queuedNanos > 0 && queuedNanos < Intake.BURST_NANOS ? Math.max(0, change) : change;
@@ -110,20 +99,5 @@ final class IntakeWindow {
                 ? endedPerNano * Math.max((double) BATCHING_NANOS, GAIN * quietNanos)
                 : cores * PER_CORE_PER_NANO * quietNanos;
         size = Math.max(isCongested ? LEAST : LEAST_IN_A_BURST, (int) wanted);
-    }
-
-    private void probeIfDue(boolean hasBacklog, long nowNanos) {
-        long gapNanos = hasBacklog || probes == 1 ? BETWEEN_PROBES_NANOS : BETWEEN_LATER_PROBES_NANOS;
-        if (!isCongested) {
-            probes = 0;
-            ticksLeftInProbe = 0;
-        } else if (probes == 0 || nowNanos - probedAtNanos > gapNanos) {
-            probes++;
-            ticksLeftInProbe = PROBE_TICKS;
-            hasDrained = false;
-            probedAtNanos = nowNanos;
-        } else if (hasDrained && ticksLeftInProbe > 0) {
-            ticksLeftInProbe--;
-        }
     }
 }
