@@ -298,6 +298,22 @@ class PostgresPortIT {
     }
 
     @Test
+    void aTransactionTellsApartTablesWhoseNamesDifferInCase() throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
+        sql.queries().run("CREATE TABLE \"T\" AS SELECT 2 AS id");
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            assertThat(ids(connection)).containsExactly("1");
+            assertThat(rows(statement.executeQuery("FROM T"), "id")).containsExactly("2");
+            statement.execute("DELETE FROM T");
+            connection.commit();
+        }
+        assertThat(sql.rows("FROM t")).containsExactly("[1]");
+        assertThat(sql.rows("FROM T")).isEmpty();
+    }
+
+    @Test
     void aReusedQueryTakesANullStringInsideATransaction() throws Exception {
         try (Connection connection = connect();
                 PreparedStatement echo = connection.prepareStatement("SELECT ? AS text")) {

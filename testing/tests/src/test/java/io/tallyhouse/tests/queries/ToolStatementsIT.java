@@ -237,6 +237,18 @@ class ToolStatementsIT {
     }
 
     @Test
+    void aCascadeThatLacksTheSchemasGrantDropsNothing() {
+        runAll("CREATE TABLE t AS SELECT 1 AS n");
+        Tenant narrowed =
+                CLUSTER.client().tenant(sql.tenant().access().create("narrowed", TenantRole.WRITE, "write:app.t"));
+
+        assertThatThrownBy(() -> narrowed.queries().run("DROP SCHEMA app CASCADE"))
+                .hasMessageContaining("needs the grant write:app,");
+
+        assertThat(rows("FROM t")).containsExactly("[1]");
+    }
+
+    @Test
     void aQuerysTextAndRowsBelongToItsSenderAndTheAdmins() {
         Tenant sender = CLUSTER.client().tenant(sql.tenant().access().create("sender", TenantRole.READ));
         Tenant other = CLUSTER.client().tenant(sql.tenant().access().create("other", TenantRole.WRITE));

@@ -79,6 +79,10 @@ final class DdlStatements {
                     .ifPresent(uuid -> routes.add(contents.route(each).with("table-uuid", uuid)));
         }
         below.reversed().forEach(namespace -> routes.add(session.tenant().route(namespace)));
+        if (!routes.isEmpty()) {
+            // It is not empty yet, so this only refuses a sender who may not drop it, before anything is lost.
+            routes.addFirst(session.tenant().route(top));
+        }
         return routes.stream()
                 .map(route -> StatementCommits.tolerating(
                                 StatementCommits.delete(route),

@@ -111,10 +111,12 @@ public final class Sources implements AutoCloseable {
 
     /** @param moment tells apart the snapshots of one table; empty for the head */
     Optional<Found> find(List<TableIdentifier> spellings, String moment, Supplier<Map<String, ?>> terms) {
+        // A rerun keeps to the spelling that it found. A transaction's pin may have been taken for another name.
+        boolean isSettled = spellings.stream().anyMatch(name -> saved.containsKey(key(name, moment)));
         List<TableIdentifier> chosen = spellings.stream()
-                .filter(name -> earlier(key(name, moment)) != null)
+                .filter(name -> !isSettled || earlier(key(name, moment)) != null)
                 .toList();
-        for (TableIdentifier name : chosen.isEmpty() ? spellings : chosen) {
+        for (TableIdentifier name : chosen) {
             String key = key(name, moment);
             if (!found.containsKey(key)) {
                 Source before = earlier(key);
