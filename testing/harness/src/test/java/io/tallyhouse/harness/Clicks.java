@@ -5,6 +5,7 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 
 import com.google.common.collect.Streams;
+import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
@@ -37,6 +38,11 @@ public final class Clicks {
 
     public static Table create(Tenant tenant, String name) {
         return tenant.createTable(TableIdentifier.of(NAMESPACE, name), SCHEMA);
+    }
+
+    /** Appends through the store, which a small {@link Table#append} does not use. */
+    public static long uploadAndCommit(Table table, Iterable<? extends Record> rows) {
+        return table.commit(Commit.append(table.write(rows)));
     }
 
     public static List<Record> rows(long... ids) {

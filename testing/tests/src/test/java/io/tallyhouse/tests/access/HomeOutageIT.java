@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.client.Admin;
-import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tallyhouse;
@@ -35,7 +34,7 @@ class HomeOutageIT {
     void aPinsFilesStayReadableAfterItsTenantsLeaseHasRunOut() throws Exception {
         TestNode store = cluster.node("node2");
         Table table = Clicks.create(cluster.client().tenant(cluster.newTenant()), "events");
-        table.commit(Commit.append(table.write(Clicks.rows(1))));
+        Clicks.uploadAndCommit(table, Clicks.rows(1));
         try (Pin pin = table.pin()) {
             StorageKeys keys = pin.storage().keys();
             String file = pin.files().dataFiles().getFirst().location().replaceFirst("s3://[^/]+", "");
@@ -87,7 +86,7 @@ class HomeOutageIT {
         Admin operator = elsewhere.admin(cluster.adminToken());
         Tenant tenant = elsewhere.tenant(cluster.newTenant());
         Table table = Clicks.create(tenant, "events");
-        table.commit(Commit.append(table.write(Clicks.rows(1))));
+        Clicks.uploadAndCommit(table, Clicks.rows(1));
         try (Pin pin = table.pin()) {
             StorageKeys keys = pin.storage().keys();
             String file = pin.files().dataFiles().getFirst().location().replaceFirst("s3://[^/]+", "");

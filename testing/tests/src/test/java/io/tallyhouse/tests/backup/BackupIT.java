@@ -166,7 +166,7 @@ class BackupIT {
     @Test
     void aLaterBackupCopiesOnlyWhatIsNewAndItsRevocationsHoldForAnEarlierOne() throws Exception {
         Table table = Clicks.create(tenant, "clicks");
-        table.append(Clicks.rows(1));
+        Clicks.uploadAndCommit(table, Clicks.rows(1));
         TenantCredentials revoked = tenant.access().create("revoked", TenantRole.READ);
         TenantCredentials rotated = tenant.access().create("rotated", TenantRole.READ);
         TenantCredentials deleted = SOURCE.newTenant();
@@ -174,7 +174,7 @@ class BackupIT {
         TenantCredentials suspended = SOURCE.newTenant();
         String first = backUp().required("backup").asText();
 
-        table.append(Clicks.rows(2));
+        Clicks.uploadAndCommit(table, Clicks.rows(2));
         tenant.access().revoke("revoked");
         TenantCredentials successor = tenant.access().rotate("rotated", Duration.ZERO);
         SOURCE.admin().deleteTenant(deleted.name());
@@ -267,7 +267,8 @@ class BackupIT {
 
     @Test
     void damageToAnyFileIsRefusedByNameBeforeTheClusterChanges() throws Exception {
-        Clicks.create(tenant, "clicks").append(Clicks.rows(1));
+        Table table = Clicks.create(tenant, "clicks");
+        Clicks.uploadAndCommit(table, Clicks.rows(1));
         String name = backUp().required("backup").asText();
         startTarget(1, 2);
         List<Path> files = Stream.concat(
@@ -302,11 +303,11 @@ class BackupIT {
     @Test
     void pruningLeavesNoByteThatOnlyThePrunedBackupsHad() throws Exception {
         Table table = forgetful(tenant, "clicks");
-        table.append(noise(3));
+        Clicks.uploadAndCommit(table, noise(3));
         ListedFile erased = table.files().iterator().next();
         String erasedBytes =
                 new String(table.storage().read(erased.file().location(), 1000, 100), StandardCharsets.ISO_8859_1);
-        long head = table.append(Clicks.rows(7));
+        long head = Clicks.uploadAndCommit(table, Clicks.rows(7));
         String first = backUp().required("backup").asText();
         table.commit(Commit.delete(List.of(), List.of(erased.file().location())).onBase(head));
         awaitCollection(table, List.of(erased.file().location()));

@@ -5,7 +5,6 @@ import static io.tallyhouse.tests.backup.BackupCase.name;
 import static io.tallyhouse.tests.backup.BackupCase.noise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.Clicks;
@@ -35,7 +34,7 @@ class BucketBackupIT {
         Table table = Clicks.create(SOURCE.client().tenant(credentials), "clicks");
         table.append(noise(9_000));
         backUp(PLACE).json();
-        table.commit(Commit.append(table.write(Clicks.rows(-1))));
+        Clicks.uploadAndCommit(table, Clicks.rows(-1));
         assertThat(backUp(PLACE + "/").json().required("copied-objects").asLong())
                 .isEqualTo(1);
 

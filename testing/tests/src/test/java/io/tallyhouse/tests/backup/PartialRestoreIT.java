@@ -145,7 +145,7 @@ class PartialRestoreIT {
     @Test
     void aDamagedBackupLeavesNoHalfOfATenant() throws IOException {
         Table table = Clicks.create(tenant, "clicks");
-        table.commit(Commit.append(table.write(Clicks.rows(1))));
+        Clicks.uploadAndCommit(table, Clicks.rows(1));
         backUp();
         for (Path file :
                 BackupCase.filesUnder(backups.resolve("packs/" + table.head().shard()))) {

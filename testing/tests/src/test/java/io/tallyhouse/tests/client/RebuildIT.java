@@ -57,7 +57,7 @@ class RebuildIT {
                 PartitionSpec.unpartitioned(),
                 Map.of("compaction.enabled", "false"));
         tenant.createTable(DROPPED, Clicks.SCHEMA);
-        LongStream.rangeClosed(1, KEPT_COMMITS).forEach(id -> events.append(Clicks.rows(id)));
+        LongStream.rangeClosed(1, KEPT_COMMITS).forEach(id -> Clicks.uploadAndCommit(events, Clicks.rows(id)));
         for (TestNode node : List.of(first, second)) {
             node.kill();
             node.saveDisk();
@@ -66,7 +66,8 @@ class RebuildIT {
         awaitAllWell();
 
         cluster.node("node3").kill();
-        LongStream.rangeClosed(KEPT_COMMITS + 1, ALL_COMMITS).forEach(id -> events.append(Clicks.rows(id)));
+        LongStream.rangeClosed(KEPT_COMMITS + 1, ALL_COMMITS)
+                .forEach(id -> Clicks.uploadAndCommit(events, Clicks.rows(id)));
         unsent = Commit.append(events.write(Clicks.rows(-1)));
         tenant.dropTable(DROPPED);
         lostTenant = cluster.newTenant();
@@ -115,7 +116,7 @@ class RebuildIT {
         assertThat(check.out().lines().filter(line -> line.contains("MISSING")))
                 .as("%s", check)
                 .hasSize(ALL_COMMITS - KEPT_COMMITS);
-        assertThat(events.append(Clicks.rows(0))).isGreaterThan(ALL_COMMITS);
+        assertThat(Clicks.uploadAndCommit(events, Clicks.rows(0))).isGreaterThan(ALL_COMMITS);
 
         for (TestNode node : cluster.nodes()) {
             node.kill();
@@ -167,7 +168,7 @@ class RebuildIT {
 
         assertThat(events.head().snapshotId()).isEqualTo(KEPT_COMMITS);
         assertThat(tenant.tables(Clicks.NAMESPACE)).containsExactlyInAnyOrder(DROPPED, events.name());
-        long next = events.append(Clicks.rows(0));
+        long next = Clicks.uploadAndCommit(events, Clicks.rows(0));
         assertThat(next).isGreaterThan(ALL_COMMITS);
         assertThat(events.snapshots()).hasSize(KEPT_COMMITS + 1);
         assertThat(events.load().currentSnapshot().parentId()).isEqualTo(KEPT_COMMITS);
