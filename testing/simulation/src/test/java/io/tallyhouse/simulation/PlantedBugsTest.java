@@ -83,6 +83,11 @@ class PlantedBugsTest {
                 }
                 """,
                 "snapshot lost an attached file"),
+        FREES_FILES_THAT_CAME_DURING_PACKING(
+                "catalog/buffer/WriteBuffer",
+                "head().setBufferedFrom(file.getNumber() + 1);",
+                "head().setBufferedFrom(head().getNextNumber());",
+                "snapshot lost an attached file"),
         TAKES_AN_UNANSWERED_UPLOAD_FOR_DONE(
                 "model/store/UploadStream",
                 "stored = store.put(key, new ByteArrayInputStream(chunk.toByteArray()));",

@@ -55,8 +55,14 @@ final class SimulatedWorker {
         Lists.partition(upkeep.claim(shard, Upkeep.Chore.COLLECT, 4, CLAIM), 3).forEach(collector::collect);
         upkeep.claim(shard, Upkeep.Chore.SWEEP, 4, CLAIM).forEach(sweeper::sweep);
         for (TableId table : upkeep.claim(shard, Upkeep.Chore.PACK, 4, CLAIM)) {
-            upkeep.pack(table, () -> Instant.ofEpochMilli(world.wallTimeMs()));
+            upkeep.pack(table, this::timeAfterAStall);
             world.count("turns of packing");
         }
+    }
+
+    /** A packer looks at its clock between reading and storing. Without a stall there, hardly a commit would come between. */
+    private Instant timeAfterAStall() {
+        world.sleep(world.chance().nanos(20, 600));
+        return Instant.ofEpochMilli(world.wallTimeMs());
     }
 }
