@@ -80,4 +80,4 @@ But a node reads its whole log when it starts, so every restart would have paid.
 ## What the tests taught us
 
 The simulation catches a packer that reports a pack which the store never confirmed. At first it missed a second planted bug in 300 seeds, in which files that arrive during a turn are freed with the others.
-A turn took a few simulated milliseconds, so hardly a commit ever came in between.
+A turn took a few simulated milliseconds, so hardly a commit ever came in between. The simulated packer now stalls there, and the fourth seed catches the bug.
