@@ -45,7 +45,7 @@ class LostDiskIT {
         TestNode absent = cluster.node("node3");
         TenantCredentials tenant = cluster.newTenant();
         Table early = Clicks.create(cluster.client().tenant(tenant), "events");
-        early.append(Clicks.rows(1));
+        Clicks.uploadAndCommit(early, Clicks.rows(1));
         try (Load load = new Load(cluster)) {
             forgetful.kill();
             forgetful.saveDisk();
@@ -53,7 +53,7 @@ class LostDiskIT {
 
             absent.kill();
             load.awaitCommits(10);
-            early.append(Clicks.rows(2));
+            Clicks.uploadAndCommit(early, Clicks.rows(2));
             witness.kill();
             forgetful.kill();
             disk.strike(forgetful);

@@ -100,7 +100,7 @@ class HomeOutageIT {
             operator.resume(tenant.name());
             await().atMost(TestCluster.PATIENCE).until(() -> !remembersASuspension(store));
             // Once another tenant can write, the restarted store needs nothing more from the other node.
-            Clicks.create(elsewhere.tenant(cluster.newTenant()), "events").append(Clicks.rows(1));
+            Clicks.uploadAndCommit(Clicks.create(elsewhere.tenant(cluster.newTenant()), "events"), Clicks.rows(1));
 
             cluster.node("node1").pause();
             try {

@@ -42,7 +42,7 @@ class WrongDiskIT {
         cluster.restartAndSettle();
         grow();
         Table table = tableThrough("node2");
-        table.append(Clicks.rows(1));
+        Clicks.uploadAndCommit(table, Clicks.rows(1));
 
         first.powerOff();
         first.rollBackDisk();
@@ -50,7 +50,7 @@ class WrongDiskIT {
         await().atMost(TestCluster.PATIENCE).until(() -> !first.isRunning());
 
         assertThat(first.log()).anyMatch(line -> line.contains("belongs to another cluster"));
-        table.append(Clicks.rows(2));
+        Clicks.uploadAndCommit(table, Clicks.rows(2));
         assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
     }
 
@@ -63,7 +63,7 @@ class WrongDiskIT {
         first.saveDisk();
         cluster.restartAndSettle();
         grow();
-        table.append(Clicks.rows(1));
+        Clicks.uploadAndCommit(table, Clicks.rows(1));
 
         cluster.nodes().forEach(TestNode::kill);
         first.powerOff();
@@ -90,7 +90,7 @@ class WrongDiskIT {
         mover.set("node.directory", moved);
         cluster.restartAndSettle();
         absent.kill();
-        table.append(Clicks.rows(1));
+        Clicks.uploadAndCommit(table, Clicks.rows(1));
 
         cluster.nodes().forEach(TestNode::kill);
         LocalCluster.forgetMarks(moved);

@@ -33,7 +33,7 @@ class AwaitedNodesIT {
     @Test
     void aHeldNodeAndASilentZoneAreRebuiltOnlyWhenAnOperatorSaysSo() {
         Table table = Clicks.create(cluster.client().tenant(cluster.newTenant()), "events");
-        LongStream.range(0, 10).forEach(id -> table.append(Clicks.rows(id)));
+        LongStream.range(0, 10).forEach(id -> Clicks.uploadAndCommit(table, Clicks.rows(id)));
 
         run("nodes hold node4");
         cluster.node("node4").kill();
