@@ -108,3 +108,23 @@ Four changes rest on the profile and on arithmetic. None was timed by itself.
 | A vote does not read from RocksDB the row that its promise has just read. | Those second reads were about 1.2% of the profile. |
 | A checkpoint reaches the disk a megabyte at a time. | It was one sync of about 15 MB, on the disk that the commits sync to. |
 | Small uploads that are relayed together keep their own connection. | In a burst their message passed 32 KiB, and went behind bulk transfers. |
+
+## Old against new
+
+`fad02a73` and `45fa278c` differ by this page's changes and one about footers. They ran alternately, with a short warm-up, on a host that took cores away.
+
+    ./tallyhouse bench commit --steady --skew 0 --rate 4000 --tables 600 --stagger 5 --warm-up 20 --seconds 18
+
+| | before | after |
+|---|---|---|
+| cores stolen | 12.7, 1.25, 0.13 | 2.82, 0.66, 1.53 |
+| CPU a write, µs | 2,680, 2,390, 2,304 | 2,397, 2,302, 2,516 |
+| the generator's | 468, 368, 350 | 377, 362, 395 |
+| commit p50, ms | 13.9, 3.0, 2.5 | 4.1, 3.4, 3.8 |
+| commit p99 | 50, 10.6, 6.7 | 16.5, 9.1, 11.0 |
+| whole write p99 | 100, 22.5, 14.2 | 32.8, 18.2, 22.9 |
+| flushes a write | 0.38, 1.24, 1.42 | 0.90, 1.05, 0.94 |
+
+**These runs show no gain in CPU or p99.** The medians of CPU are equal, and p99 follows the stolen cores. Leaving out the first run, flushes fell by about a quarter, CPU over the generator's fell by 2 to 3%,
+and the median commit rose by 0.5 ms or more, which is more than the switches had shown. The case for the ticks therefore rests on the variants that took turns, and needs a quiet run.
+`replication.round-tick-us=1` turns Raft's ticks off. The aim of 1.0 ms is missed.
