@@ -219,3 +219,12 @@ cores, when the removal of a node did not end within its four minutes.
 
 By torture itself: position deletes, multipart uploads, TLS, SQL's rewrites, five nodes for longer than a move, the loss of a
 founder for good, and damage to the sorted files of the store's index. Damage strikes only one node in a run.
+
+## A false report of lost rows
+
+One run reported that an acknowledged append was missing from snapshot 95 and from three later ones. Iceberg's client had built the append on 94, and we recorded
+the number that the client had worked out. But an engine's append may land over our own compaction. Snapshot 95 had exactly the rows that the replay gives 94, a writer
+that read 96 found the append's file there, and the later snapshots followed a restore of 95.
+
+The record now takes the number from the server's reply. Such an append breaks the promise on conflicts if any client's acknowledged commit lies between its base and itself.
+An independent reviewer (a model) agreed that nothing was lost, and found one gap: an append over a commit that landed unacknowledged now passes. Closing it needs the operations of the snapshots in between.

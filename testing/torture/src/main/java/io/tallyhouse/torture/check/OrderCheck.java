@@ -50,6 +50,13 @@ record OrderCheck(List<CommitFate> commits, List<HeadSeen> heads, Consumer<Viola
             if (sent.terms() == Terms.BASE && commit.snapshotId() != sent.snapshotId() + 1) {
                 report.accept(Promise.CONFLICTS.brokenBy("%s landed on another base", commit));
             }
+            if (sent.terms() == Terms.OVER_COMPACTION
+                    && (commit.snapshotId() <= sent.snapshotId()
+                            || landed.stream()
+                                    .anyMatch(other -> other.snapshotId() > sent.snapshotId()
+                                            && other.snapshotId() < commit.snapshotId()))) {
+                report.accept(Promise.CONFLICTS.brokenBy("%s landed over another client's commit", commit));
+            }
             if (commit.isRestore()) {
                 removers.clear();
             }

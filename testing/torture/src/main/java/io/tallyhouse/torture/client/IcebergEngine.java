@@ -27,9 +27,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -87,8 +89,11 @@ final class IcebergEngine implements AutoCloseable {
                     append.commit();
                     return transaction;
                 })
-                .ifPresent(transaction ->
-                        commit(transaction, table.rowsIn(files.stream().map(DataFile::location)), RowIds.NONE));
+                .ifPresent(transaction -> commit(
+                        transaction,
+                        Terms.OVER_COMPACTION,
+                        table.rowsIn(files.stream().map(DataFile::location)),
+                        RowIds.NONE));
     }
 
     /** Puts one row in place of those that it loaded. Any that have landed since must stop it. */
@@ -111,7 +116,7 @@ final class IcebergEngine implements AutoCloseable {
                         && transaction.table().currentSnapshot().sequenceNumber() == head.snapshotId() + 1)
                 .ifPresent(transaction -> {
                     caller.rest(500);
-                    commit(transaction, table.rowsIn(Stream.of(file.location())), discarded);
+                    commit(transaction, Terms.BASE, table.rowsIn(Stream.of(file.location())), discarded);
                 });
     }
 
@@ -160,7 +165,7 @@ final class IcebergEngine implements AutoCloseable {
     }
 
     /** A transaction moves to a newer base when it commits, so it is recorded afterwards, with the snapshot that it built. */
-    private void commit(Transaction transaction, RowIds added, RowIds removed) {
+    private void commit(Transaction transaction, Terms ifOvertaken, RowIds added, RowIds removed) {
         History history = caller.history();
         long beginUs = history.nowUs();
         int status = 200;
@@ -172,9 +177,16 @@ final class IcebergEngine implements AutoCloseable {
             complaint = failure.toString();
         }
         Span span = history.since(beginUs);
-        long snapshotId = transaction.table().currentSnapshot().sequenceNumber();
+        Snapshot built = transaction.table().currentSnapshot();
+        // Only the server's reply says where it landed.
+        Snapshot replied = status == 200
+                ? ((BaseTransaction) transaction).underlyingOps().current().snapshot(built.snapshotId())
+                : null;
+        long snapshotId = (replied == null ? built : replied).sequenceNumber();
+        Terms terms = snapshotId == built.sequenceNumber() ? Terms.BASE : ifOvertaken;
         String key = UUID.randomUUID().toString();
-        history.add(new Sent(span, table.id(), key, "iceberg", Terms.BASE, snapshotId - 1, added, removed, List.of()));
+        history.add(new Sent(
+                span, table.id(), key, "iceberg", terms, built.sequenceNumber() - 1, added, removed, List.of()));
         history.add(new Answered(span, node, key, status, status == 200 ? snapshotId : 0, complaint));
     }
 

@@ -21,6 +21,8 @@ public sealed interface HistoryEvent {
     enum Terms {
         ANY_HEAD,
         BASE,
+        /** An engine's append, which may land after snapshots that only compaction has made since its base. */
+        OVER_COMPACTION,
         READ,
         RESTORE,
         /** Events, which land on any head, and may share their snapshot with other posts. */

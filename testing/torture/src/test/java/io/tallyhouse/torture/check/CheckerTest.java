@@ -268,6 +268,13 @@ class CheckerTest {
     }
 
     @Test
+    void anEnginesAppendLandsOverMoreThanCompaction() {
+        commit(9, "stale", Terms.OVER_COMPACTION, 1, "7", "");
+        answer(10, "stale", 200, 4);
+        breaks(Promise.CONFLICTS);
+    }
+
+    @Test
     void twoCommitsRemoveOneFile() {
         commit(9, "rival", Terms.READ, 1, "7", "0", "file0");
         answer(10, "rival", 200, 4);
