@@ -13,7 +13,7 @@ At about 2 ms of CPU a write, a tick is 2 s of work, or over 60 ms on all 32 cor
 the generator's share included. What we can choose is who waits. Until now everybody did, since commits and heads queued behind the tick's uploads on every thread.
 
 The generator had the same fault. It sent uploads and commits on the same threads, and started a virtual thread for each write. `798a3359` mends that. In one run each on five full cores, it moved the commit's p99 from 132 to 122 ms.
-We did not time it alone on 32 cores, so an unknown part of the gain over the 85 to 96 ms is the generator's.
+On 32 cores the old code still had [a p99 of 92 to 99 ms](#all-changes-together) with it, so the gain is not the generator's.
 
 ## The design
 
@@ -77,6 +77,46 @@ Three more changes came of these runs. Only tests show them, and each test faile
 - A large tenant's readers wait in the same line as its engines. Jobs that trickle in after a burst now get a line of their own. The mixed run had this, and its p99 did not move: one reader in fifteen arrives
   within the burst's four seconds, where nothing tells it from an engine.
 - Earlier runs of `bench noisy` refused one or two honest commits for memory. The budget counted a large request for a moment before refusing it, and a small one that came just then found no room.
+
+## All changes together
+
+    ./tallyhouse bench mixed --steady --engines-together --rate 3000 --history-every 10 --seconds 60
+
+We ran `798a3359` and `c258d4ef` alternately, three times each, on 32 idle cores. Both have the mended generator. The second has the window, and also the [shared ticks](write-cpu-account.md)
+and the [cheaper requests of engines](engine-requests.md), so these runs do not say what each gained. Times are in ms unless a row says otherwise.
+
+| | before | after |
+|---|---|---|
+| cores that the host took away | 0.56, 0.20, 0.15 | 0.10, 0.21, 0.01 |
+| cores used by the nodes | 20.3, 18.6, 18.7 | 18.0, 17.8, 16.6 |
+| CPU for a native write | 6.76, 6.22, 6.22 | 5.96, 5.97, 5.52 |
+| commit of one file, p50 | 7.3, 5.9, 5.7 | 4.8, 5.0, 4.3 |
+| its p99 | 99, 92, 99 | 38, 73, 32 |
+| whole write of one file, p50 | 20.1, 14.7, 14.3 | 12.4, 13.5, 10.7 |
+| its p99 | 200, 171, 184 | 152, 171, 130 |
+| all commits in the worst 10 s, p99 | 134, 121, 154 | 57, 127, 53 |
+| all whole writes in the worst 10 s, p99 | 323, 223, 273 | 195, 245, 167 |
+| commit of 2 to 6 files, p99 | 102, 95, 109 | 41, 80, 32 |
+| commit of 50 to 500 files, p50 | 89, 75, 73 | 60, 59, 52 |
+| its p99 | 512, 542, 519 | **2,074, 829,** 526 |
+| head, p99 | 79, 70, 69 | 23, 33, 20 |
+| pin, p99 | 46, 45, 48 | 15, 27, 15 |
+| listing of 1,000 files, p99 | 1,072, 1,174, 169 | 276, 189, 129 |
+| create, p99 | 237, 178, 338 | 131, 129, 90 |
+| a reader's load, p99 in seconds | 24.8, 27.0, 25.5 | 11.4, 11.4, 6.9 |
+| a load with its manifest list, p50 | 464, 216, 234 | 75, 62, 45 |
+| its p99, in seconds | 36.6, 28.5, 35.1 | 21.0, 17.7, 14.3 |
+| an engine's load and append, p50 in seconds | 28.2, 26.3, 28.9 | 16.5, 16.6, 13.4 |
+| its p99, in seconds | 37.1, 35.0, 37.2 | 30.0, 25.7, 21.8 |
+| engines that failed in the burst, of about 5,400 | 78, 32, 155 | 0, 0, 0 |
+| listings whose snapshot had expired | 14, 0, 14 | 30, 8, 11 |
+| native commits that failed in the warm-up | 0, 0, 0 | 0, **11,** 0 |
+
+No timed native write failed, and every run found each acknowledged commit exactly once. This load has no timed append outside the burst. **Every target in the table is still missed.** Two things got worse.
+
+- The tail of large commits was longer in two runs. A run has only about 190 of them, so its p99 is the second slowest. They may be paying for long work that stands back, but we have not checked.
+- In the second run, 11 commits, 5 loads and the release of a pin got status 500, because their shard did not confirm them. At least four shards were involved. The commits and loads were all in the warm-up.
+  The virtual cores waited 125 s in all for the host during that run, against 11 and 3 s in the other two. But the old code's first run waited 132 s with no such error. We have no logs of it, so the cause is unknown.
 
 ## A real overload escapes the window
 
