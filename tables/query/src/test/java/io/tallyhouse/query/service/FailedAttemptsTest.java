@@ -163,7 +163,7 @@ class FailedAttemptsTest extends ScriptedWorkers {
         CompletableFuture<Integer> stored = new CompletableFuture<>();
         startWorker(attempt -> {
             tidied.join();
-            CompletableFuture.runAsync(() -> writePage(attempt)).join();
+            CompletableFuture.runAsync(() -> storePage(attempt)).join();
             stored.complete(store.list("", "", 10).size());
             throw new InterruptedException();
         });
@@ -175,6 +175,12 @@ class FailedAttemptsTest extends ScriptedWorkers {
 
         assertThat(stored).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(1);
         await().until(() -> store.list("", "", 10).isEmpty());
+    }
+
+    /** A page is stored in the background. */
+    private void storePage(Attempt attempt) {
+        writePage(attempt);
+        await().until(() -> !store.list("", "", 10).isEmpty());
     }
 
     private static void writePage(Attempt attempt) {
