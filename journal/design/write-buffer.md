@@ -73,8 +73,7 @@ But a node reads its whole log when it starts, so every restart would have paid.
 ## What it costs
 
 - Reading a small posted file needs its table's shard. A pinned reader gets 503 while that shard is down, where it used to need only the store.
-- A rebuild that loses a commit loses its file too. A rebuild from an old copy also loses files that were repacked since, because it names a pack that has been deleted. An independent tester (a model) pointed that out.
-  The cure would be an index at the end of each pack, from which a sweep could adopt it.
+- A rebuild that loses a commit loses its file too. At first it [also lost files that had been repacked](../bugs/rebuild-lost-repacked-files.md) since the surviving copy was made.
 - The nodes wrote 31 to 33 KB to disk for each write, against 28.
 
 ## What the tests taught us

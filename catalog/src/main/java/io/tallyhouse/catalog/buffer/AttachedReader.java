@@ -37,6 +37,9 @@ public record AttachedReader(ShardClient shards, TableId table) {
     public interface PackSource {
         /** In order; {@code NOT_FOUND} if a pack is gone. */
         List<ByteString> read(List<Span> spans);
+
+        /** Called when one of these packs is gone, in case the source can tell the shard where its files went. */
+        default void recover(AttachedReader reader, List<PackRow> places) {}
     }
 
     /** In order; {@code NOT_FOUND} if any has been collected. */
@@ -60,11 +63,12 @@ public record AttachedReader(ShardClient shards, TableId table) {
     }
 
     Stream<StoredObject> list(long fromNumber, int atLeast) {
+        return placesFrom(fromNumber, atLeast).stream().flatMap(this::filesOf);
+    }
+
+    List<PackRow> placesFrom(long number, int atLeast) {
         return ask(query(target(table))
-                        .setAttachedFrom(
-                                TableQuery.Page.newBuilder().setFrom(fromNumber).setLimit(atLeast)))
-                .stream()
-                .flatMap(this::filesOf);
+                .setAttachedFrom(TableQuery.Page.newBuilder().setFrom(number).setLimit(atLeast)));
     }
 
     Map<AttachedName, ByteString> fetch(List<PackRow> places, PackSource source) {
@@ -127,8 +131,15 @@ public record AttachedReader(ShardClient shards, TableId table) {
             try {
                 return names.stream().map(fetch(places, source)::get).toList();
             } catch (RequestException failed) {
+                if (failed.failure() != Failure.NOT_FOUND) {
+                    throw failed;
+                }
                 // A pack is deleted once its files have moved to another.
-                List<PackRow> now = failed.failure() == Failure.NOT_FOUND ? locate(names, true) : places;
+                List<PackRow> now = locate(names, true);
+                if (now.equals(places)) {
+                    source.recover(this, places);
+                    now = locate(names, true);
+                }
                 if (now.equals(places)) {
                     throw failed;
                 }

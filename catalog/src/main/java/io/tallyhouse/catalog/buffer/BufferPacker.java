@@ -17,7 +17,6 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.AttachedName;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
-import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StoredObject;
 import java.time.InstantSource;
 import java.util.List;
@@ -32,9 +31,6 @@ import org.slf4j.LoggerFactory;
 public record BufferPacker(ShardClient shards, ObjectStore store, RandomGenerator random) {
     private static final Logger LOG = LoggerFactory.getLogger(BufferPacker.class);
 
-    /** Tenants can neither list, write nor commit these. */
-    private static final String PACKS = RenderedObjects.DIRECTORY + "pack-";
-
     public boolean pack(TableId table, InstantSource clock) {
         long startMs = clock.millis();
         TableReply work = shards.read(query(target(table)).setToPack(Nothing.getDefaultInstance()));
@@ -42,31 +38,40 @@ public record BufferPacker(ShardClient shards, ObjectStore store, RandomGenerato
         TableCommand.Pack.Builder turn = TableCommand.Pack.newBuilder().setSource(source.getPath());
         Map<AttachedName, ByteString> contents = contentsUnlessLost(table, source);
         if (!contents.isEmpty()) {
-            PackRow.Builder pack =
-                    turn.getPackBuilder().setPath(PACKS + new UUID(random.nextLong(), random.nextLong()));
-            ByteString content = join(source, contents, pack);
+            PackRow.Builder pack = PackRow.newBuilder()
+                    .setPath(PackFormat.path(source, new UUID(random.nextLong(), random.nextLong())));
+            ByteString files = join(source, contents, pack);
+            ByteString index = PackFormat.index(source, pack.build());
             if (clock.millis() - startMs >= work.getTimeMs()) {
                 // No sweep might come for an upload that is later than that.
                 throw Failure.UNAVAILABLE.because("the turn of packing has outlasted its lease");
             }
             String key = TablePaths.key(table, pack.getPath());
-            StoredObject stored = store.put(key, content.newInput());
-            pack.setWriteId(stored.writeId())
-                    .setSize(stored.size())
-                    .setCrc32C(stored.crc32c())
-                    .setWrittenWallMs(stored.writtenAtMs());
+            StoredObject stored = store.put(key, files.concat(index).newInput());
+            turn.setPack(storedAs(pack.setIndexBytes(index.size()), stored));
         }
         return shards.execute(command(target(table)).setPack(turn)).getUnfinishedCount() > 0;
     }
 
+    /** Tells the shard of the packs that it needs but has forgotten in a rebuild. */
+    public void recoverPacks(TableId table) {
+        new PackRecovery(new AttachedReader(shards, table), store).recoverAll();
+    }
+
+    static PackRow storedAs(PackRow.Builder pack, StoredObject stored) {
+        return pack.setWriteId(stored.writeId())
+                .setSize(stored.size())
+                .setCrc32C(stored.crc32c())
+                .setWrittenWallMs(stored.writtenAtMs())
+                .build();
+    }
+
     private Map<AttachedName, ByteString> contentsUnlessLost(TableId table, PackRow source) {
+        AttachedReader reader = new AttachedReader(shards, table);
         try {
-            return new AttachedReader(shards, table).fetch(List.of(source), new StoredPacks(store));
+            return reader.fetch(List.of(source), new StoredPacks(store));
         } catch (RequestException failed) {
-            if (!AttachedReader.isPack(source)
-                    || store.findIntact(List.of(TablePaths.key(table, source.getPath())))
-                            .getFirst()
-                            .isPresent()) {
+            if (new PackRecovery(reader, store).recover(List.of(source)).isEmpty()) {
                 throw failed;
             }
             LOG.warn(

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -175,21 +174,10 @@ public record BufferedStore(ShardClient shards, ObjectStore store) implements Ob
     /** A pack that is gone counts only if its files have not moved meanwhile. */
     private List<Optional<StoredObject>> describeIntact(AttachedReader reader, List<String> keys) {
         List<PackRow> places = reader.locate(names(keys), false);
-        Set<ObjectVersion> intact = store
-                .findIntact(places.stream()
-                        .filter(AttachedReader::isPack)
-                        .map(pack -> reader.objectOf(pack).key())
-                        .toList())
-                .stream()
-                .flatMap(Optional::stream)
-                .map(StoredObject::version)
-                .collect(Collectors.toSet());
-        List<PackRow> sound = places.stream()
-                .filter(place -> !AttachedReader.isPack(place)
-                        || intact.contains(reader.objectOf(place).version()))
-                .toList();
-        return sound.size() == places.size()
-                        || reader.locate(names(keys), false).equals(places)
+        List<PackRow> lost = new PackRecovery(reader, store).recover(places);
+        List<PackRow> sound =
+                places.stream().filter(place -> !lost.contains(place)).toList();
+        return lost.isEmpty() || reader.locate(names(keys), false).equals(places)
                 ? describe(reader, keys, sound)
                 : describeIntact(reader, keys);
     }

@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.buffer;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.catalog.table.proto.PackRow;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.SizedVersion;
@@ -27,6 +28,11 @@ record StoredPacks(ObjectStore store) implements AttachedReader.PackSource {
                         ? wholes.next().substring(span.offset(), span.offset() + span.length())
                         : readAlone(span))
                 .toList();
+    }
+
+    @Override
+    public void recover(AttachedReader reader, List<PackRow> places) {
+        new PackRecovery(reader, store).recover(places);
     }
 
     private static boolean isInSmallPack(AttachedReader.Span span) {

@@ -76,7 +76,13 @@ public final class WriteBuffer {
     public void save() {
         while (!forgottenInPacks.isEmpty()) {
             ScannedRow row =
-                    AttachedRows.packFor(table, forgottenInPacks.first()).orElseThrow();
+                    AttachedRows.packFor(table, forgottenInPacks.first()).orElse(null);
+            if (row == null) {
+                // A recovered pack's row lacks the files that were collected before the rebuild, and can go before
+                // them.
+                forgottenInPacks.clear();
+                return;
+            }
             Set<Long> gone = forgottenInPacks.headSet(row.number(), true);
             write(
                     row.number(),
@@ -95,28 +101,57 @@ public final class WriteBuffer {
     /** Returns whether the table is due again at once. A pack that comes too late for all of its files is doomed. */
     public boolean finishTurn(TableCommand.Pack turn) {
         PackRow pack = turn.getPack();
-        // One that is older than the fence may have been swept.
-        if (turn.hasPack() && pack.getWrittenWallMs() >= table.row.getFenceWallMs()) {
-            KnownObjects.put(
-                    table,
-                    pack.getPath(),
-                    PathRow.newBuilder()
-                            .setWriteId(pack.getWriteId())
-                            .setWrittenWallMs(pack.getWrittenWallMs())
-                            .setEntries(1));
+        if (turn.getRecovered()) {
+            recover(turn.getSource(), pack);
+        } else if (!turn.hasPack()) {
+            putOff(turn.getSource());
+        } else if (!mayBeSwept(pack)) {
+            makeKnown(pack);
             if (turn.getSource().isEmpty()) {
                 takeFromBuffer(pack);
             } else {
                 takeFromPack(turn.getSource(), pack);
             }
-        } else if (!turn.hasPack()) {
-            putOff(turn.getSource());
         }
-        head().setPacking(false)
+        // A recovery ends no worker's turn.
+        head().setPacking(turn.getRecovered() && head().getPacking())
                 .setNextRepackMs(
                         AttachedRows.firstThinned(table).map(ScannedRow::number).orElse(0L));
         plan();
         return DueQueues.isDue(head().getDueMs(), table.now);
+    }
+
+    private boolean mayBeSwept(PackRow pack) {
+        return pack.getWrittenWallMs() < table.row.getFenceWallMs();
+    }
+
+    private void makeKnown(PackRow pack) {
+        KnownObjects.put(
+                table,
+                pack.getPath(),
+                PathRow.newBuilder()
+                        .setWriteId(pack.getWriteId())
+                        .setWrittenWallMs(pack.getWrittenWallMs())
+                        .setEntries(1));
+    }
+
+    /** The files that the replacement lacks were collected by commands that have been lost. See {@link PackRecovery}. */
+    private void recover(String lostPath, PackRow pack) {
+        ScannedRow row =
+                AttachedRows.packFor(table, pack.getFiles(0).getNumber()).orElse(null);
+        if (row == null || mayBeSwept(pack) || table.path(pack.getPath()) != null) {
+            return;
+        }
+        PackRow lost = AttachedRows.pack(row.value());
+        if (lost.getPath().equals(lostPath)) {
+            Set<AttachedName> needed = names(lost);
+            makeKnown(pack);
+            remove(row.number(), lost);
+            write(
+                    row.number(),
+                    AttachedRows.only(pack, file -> needed.contains(name(file))),
+                    DueQueues.sooner(lost.getRepackMs(), usualRepackMs()));
+        }
     }
 
     /** Write ids are compared, because a rebuild can give a number to another file. */
@@ -167,15 +202,24 @@ public final class WriteBuffer {
         });
     }
 
+    private long usualRepackMs() {
+        return table.now.logTimeMs() + table.policy.getRepackAfterMs();
+    }
+
     private void write(long number, PackRow pack) {
+        write(number, pack, usualRepackMs());
+    }
+
+    private void write(long number, PackRow pack, long repackMs) {
         if (pack.getFilesCount() == 0) {
             remove(number, pack);
             return;
         }
         PackRow.Builder row = pack.toBuilder();
         if (pack.getRepackMs() == 0
-                && pack.getFilesList().stream().mapToLong(AttachedFile::getSize).sum() < pack.getSize()) {
-            row.setRepackMs(table.now.logTimeMs() + table.policy.getRepackAfterMs());
+                && pack.getFilesList().stream().mapToLong(AttachedFile::getSize).sum()
+                        < pack.getSize() - pack.getIndexBytes()) {
+            row.setRepackMs(repackMs);
             table.put(thinnedKey(number, row), TableEdit.NO_VALUE);
             head().setThinnedPacks(head().getThinnedPacks() + 1)
                     .setNextRepackMs(DueQueues.sooner(head().getNextRepackMs(), row.getRepackMs()));

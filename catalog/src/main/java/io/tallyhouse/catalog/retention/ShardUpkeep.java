@@ -147,6 +147,8 @@ public final class ShardUpkeep implements Upkeep {
 
     @Override
     public Fence raiseFence(TableId table) {
+        // Behind the fence, a pack that a rebuild has forgotten would pass for an orphan.
+        packer.recoverPacks(table);
         var fence = shards.execute(command(target(table)).setRaiseFence(Nothing.getDefaultInstance()))
                 .getFence();
         return new Fence(fence.getBeforeWallMs(), fence.getLast());

@@ -264,6 +264,96 @@ final class WriteBufferTest {
         assertReadable(live());
     }
 
+    @ParameterizedTest
+    @CsvSource({"read, 100, 1", "read, 60000, 2", "audit, 100, 2", "sweep, 100, 1", "sweep, 60000, 3"})
+    void aRebuildKeepsFilesThatWereRepackedSinceItsCopy(String firstUse, int bytes, int repacks) {
+        List<String> paths = attach(5, bytes);
+        List<String> kept = paths.subList(repacks, 5);
+        packAfter(LONG);
+        StoredObject last = files().find(keyOf(paths.getLast())).orElseThrow();
+        repackAndRebuild(paths.subList(0, repacks));
+
+        switch (firstUse) {
+            case "read" -> assertThat(files().readWhole(last.sized())).isEqualTo(sent.get(paths.getLast()));
+            case "audit" -> assertThat(files().findIntact(List.of(last.key()))).containsExactly(Optional.of(last));
+            default -> passDays();
+        }
+
+        assertReadable(kept);
+        assertThat(files().findIntact(List.of(keyOf(paths.getFirst())))).containsExactly(Optional.empty());
+        remove(kept.subList(0, 1));
+        erase();
+        assertThat(paths).filteredOn(this::isInTheStore).isEqualTo(kept.subList(1, kept.size()));
+        // The files that are gone outlive the row of their pack.
+        remove(kept.subList(1, kept.size()));
+        table.collect();
+        table.memory.drop(table.id);
+        passDays();
+        assertThat(table.storedPaths()).isEmpty();
+        assertThat(table.memory.rowsOf(table.id)).isZero();
+    }
+
+    @Test
+    void aSweepAfterARebuildKeepsTheRepackedFilesOfALargeTable() {
+        List<String> removed = new ArrayList<>();
+        for (int pack = 0; pack < 25; pack++) {
+            removed.add(attach(90, 10).getLast());
+            packAfter(LONG);
+        }
+        repackAndRebuild(removed);
+
+        passDays();
+
+        assertReadable(live().stream().filter(path -> !removed.contains(path)).toList());
+    }
+
+    @Test
+    void aRebuildDoesNotDelayErasureFromAPackThatItHasForgotten() {
+        List<String> paths = attach(3, 100);
+        packAfter(LONG);
+        repackAndRebuild(paths.subList(0, 1));
+        remove(paths.subList(1, 2));
+
+        erase();
+        packAfter(Duration.ZERO);
+        table.collect();
+
+        assertThat(paths).filteredOn(this::isInTheStore).isEqualTo(paths.subList(2, 3));
+        assertReadable(paths.subList(2, 3));
+    }
+
+    @Test
+    void twoReadersMayFindTheSamePackAfterARebuild() {
+        List<String> paths = attach(2, 100);
+        packAfter(LONG);
+        repackAndRebuild(paths.subList(0, 1));
+        beforeNext.put("list", () -> assertReadable(paths.subList(1, 2)));
+
+        assertReadable(paths.subList(1, 2));
+        List<String> stored = List.copyOf(table.storedPaths());
+        passDays();
+
+        assertThat(table.storedPaths()).containsExactlyElementsOf(stored);
+        assertReadable(paths.subList(1, 2));
+    }
+
+    /** Erases each file in turn, and then takes the shard back to before that. */
+    private void repackAndRebuild(List<String> removed) {
+        Runnable rebuild = table.memory.groups().saveForRebuild(1);
+        for (String path : removed) {
+            remove(List.of(path));
+            erase();
+        }
+        rebuild.run();
+    }
+
+    private void passDays() {
+        for (int day = 0; day < 10; day++) {
+            packAfter(Duration.ofDays(1));
+            table.collect();
+        }
+    }
+
     private EventsTable table(Map<String, String> settings, int snapshots) {
         UnaryOperator<ObjectStore> watching = real -> Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
             Optional.ofNullable(beforeNext.remove(method.getName())).ifPresent(Runnable::run);

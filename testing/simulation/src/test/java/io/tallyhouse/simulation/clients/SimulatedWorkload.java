@@ -21,6 +21,7 @@ import io.tallyhouse.simulation.cluster.SimulatedCluster;
 import io.tallyhouse.simulation.cluster.SimulatedGateway;
 import io.tallyhouse.simulation.world.Chance;
 import io.tallyhouse.simulation.world.World;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -127,7 +128,7 @@ public final class SimulatedWorkload {
         for (StoredObject object : objects.list(table.ref.id().keyPrefix(), "", Integer.MAX_VALUE)) {
             String path = TablePaths.pathOfKey(object.key());
             if (path.startsWith(RenderedObjects.DIRECTORY)) {
-                packedBytes += object.size();
+                packedBytes += object.size() - indexBytes(object);
             } else {
                 stored.add(path);
             }
@@ -151,6 +152,15 @@ public final class SimulatedWorkload {
                         == table.rowsIn(attached).stream()
                                 .mapToLong(row -> NumberedRows.fileOf(row).length)
                                 .sum();
+    }
+
+    /** A pack that replaces another has a dot in its name, and ends with an index and the index's length. */
+    private int indexBytes(StoredObject pack) {
+        if (!pack.key().contains(".")) {
+            return 0;
+        }
+        byte[] content = store.contentOf(pack.key());
+        return Integer.BYTES + ByteBuffer.wrap(content).getInt(content.length - Integer.BYTES);
     }
 
     private void createOrDrop(TableLifecycle lifecycle) {
