@@ -188,6 +188,21 @@ class PostgresPortIT {
         }
     }
 
+    /** The port forgets its token at a rollback, but a client of the HTTP API can send it again. */
+    @Test
+    void aTokenThatWasRolledBackCannotBeCommitted() {
+        sql.queries().run("CREATE TABLE t (id INTEGER)");
+        for (int round = 0; round < 5; round++) {
+            var insert = sql.queries().inTransaction("new").run("INSERT INTO t VALUES (1)");
+            var transaction =
+                    sql.queries().inTransaction(insert.status().result().transaction());
+            transaction.run("ROLLBACK");
+
+            assertThatThrownBy(() -> transaction.run("COMMIT")).hasMessageContaining("pin");
+        }
+        assertThat(sql.rows("FROM t")).isEmpty();
+    }
+
     @Test
     void noRollbackSucceedsWhileAWriteStays() throws Exception {
         sql.queries().run("CREATE TABLE t (id INTEGER)");

@@ -84,6 +84,11 @@ public final class StatementContext {
         sources.endTransaction();
     }
 
+    /** A token can be committed for as long as its pins live, so they must end before a rollback is reported. */
+    void voidTransaction() {
+        sources.transaction().pins().values().forEach(pinId -> PinnedTable.release(tenant, pinId));
+    }
+
     Namespace home() {
         return namespaces.of(List.of(statement.namespace()));
     }

@@ -149,7 +149,11 @@ public final class Statements {
         boolean commits = !tokens.accept("ROLLBACK") && tokens.accept("COMMIT");
         tokens.expectEnd();
         session.endTransaction();
-        return commits ? new StatementPlan.Write(session.writer().commitTransaction()) : StatementPlan.NOTHING;
+        if (commits) {
+            return new StatementPlan.Write(session.writer().commitTransaction());
+        }
+        session.voidTransaction();
+        return StatementPlan.NOTHING;
     }
 
     private static StatementPlan write(StatementContext session, SqlTokens tokens) {
