@@ -77,16 +77,17 @@ public final class StatementContext {
         return new TableWriter(tenant, sandbox, scans, statement.id(), sources.transaction());
     }
 
-    void endTransaction() {
+    void endTransaction(boolean commits) {
         if (!sources.transaction().isOpen()) {
             throw Failure.INVALID.because("no transaction is open, so each statement has committed by itself");
         }
+        // The loser must not take the pins, which the winner may still need.
+        writer().decideTransaction(commits ? "COMMIT" : "ROLLBACK");
         sources.endTransaction();
-    }
-
-    /** A token can be committed for as long as its pins live, so they must end before a rollback is reported. */
-    void voidTransaction() {
-        sources.transaction().pins().values().forEach(pinId -> PinnedTable.release(tenant, pinId));
+        if (!commits) {
+            // This token may be from before the transaction's first change, and the later ones must end too.
+            sources.transaction().pins().values().forEach(pinId -> PinnedTable.release(tenant, pinId));
+        }
     }
 
     Namespace home() {

@@ -148,12 +148,8 @@ public final class Statements {
     private static StatementPlan endTransaction(StatementContext session, SqlTokens tokens) {
         boolean commits = !tokens.accept("ROLLBACK") && tokens.accept("COMMIT");
         tokens.expectEnd();
-        session.endTransaction();
-        if (commits) {
-            return new StatementPlan.Write(session.writer().commitTransaction());
-        }
-        session.voidTransaction();
-        return StatementPlan.NOTHING;
+        session.endTransaction(commits);
+        return commits ? new StatementPlan.Write(session.writer().commitTransaction()) : StatementPlan.NOTHING;
     }
 
     private static StatementPlan write(StatementContext session, SqlTokens tokens) {

@@ -50,6 +50,7 @@ public record PendingWrites(PinnedTable table, PendingFiles files) {
         return WrittenTable.newBuilder()
                 .addAllName(List.of(table.name().namespace().levels()))
                 .addName(table.name().name())
+                .setTableUuid(table.uuid().toString())
                 .setPinId(table.pinId())
                 .setPath(path)
                 .setSizeBytes(files.getSerializedSize())

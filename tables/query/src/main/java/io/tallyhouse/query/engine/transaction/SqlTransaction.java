@@ -1,9 +1,15 @@
 package io.tallyhouse.query.engine.transaction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
 import java.util.LinkedHashSet;
@@ -11,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expression;
@@ -72,6 +79,35 @@ public final class SqlTransaction {
         PendingWrites writes = writesTo(table).then(added, removed);
         after.setWritten(writes.store(storage));
         return writes;
+    }
+
+    /**
+     * Lets only one of COMMIT and ROLLBACK go on, if there are changes. Each writes its name to the same key, and the store
+     * takes only the first.
+     *
+     * @param storages by a table's UUID
+     */
+    public void decide(String verb, Function<String, Storage> storages) {
+        if (!before.hasWritten()) {
+            return;
+        }
+        WrittenTable written = before.getWritten();
+        TableId table = TableId.parse(written.getTableUuid())
+                .orElseThrow(() -> Failure.INVALID.because("the field transaction is not what a statement gave"));
+        String path = "metadata/%s.decision".formatted(Hashing.sha256().hashString(written.getPinId(), UTF_8));
+        try {
+            storages.apply(written.getTableUuid()).put(TablePaths.uri(table, path), verb.getBytes(UTF_8));
+        } catch (RequestException refused) {
+            if (refused.failure() == Failure.ALREADY_EXISTS) {
+                throw Failure.EXPIRED.because(
+                        "both COMMIT and ROLLBACK were sent for this transaction, and %s came too late".formatted(verb),
+                        refused);
+            }
+            // Nothing can land in a table that is gone.
+            if (refused.failure() != Failure.NO_SUCH_TABLE) {
+                throw refused;
+            }
+        }
     }
 
     /** What COMMIT has to land. */

@@ -98,6 +98,10 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
         };
     }
 
+    public void decideTransaction(String verb) {
+        transaction.decide(verb, tableUuid -> StatementCommits.storage(tenant, tableUuid));
+    }
+
     /** Lands all that the transaction has held back. */
     public Supplier<Change> commitTransaction() {
         return transaction
