@@ -8,7 +8,7 @@ After a rebuild from that copy, all five gave `NoSuchKey`, although four had nev
 **Cause.** Only the shard's row said where a file lay. The old row named a pack that had been deleted. The new pack had a random name and no index, so nothing could find it, and a sweep deleted it as an orphan.
 
 **Fix.** A pack that replaces another is named after its files' first pack, and ends with an index. Whoever misses a pack lists that prefix and offers what it finds to the shard.
-The shard takes the offer only if its row still names the missing pack, so two offers do no harm. Reads, `check` and the packer do this for the packs that they miss.
+The shard takes the offer only if its row still names the missing pack, so two offers do no harm. Reads, `check`, backups and the packer do this for the packs that they miss.
 A sweep does it for all of a table's packs before it raises its fence. A recovered pack keeps the old row's deadline for repacking, so erasure is not put off.
 First packs are unchanged, since a shard that does not know of one still has its files in the buffer, or never had their commits.
 
@@ -19,8 +19,11 @@ First packs are unchanged, since a shard that does not know of one still has its
 
 **What it costs.** Each sweep reads the table's pack rows once more, and looks each pack up in the store. That was not timed.
 
-**What remains.** A file that was collected after the copy was made is gone, as an uploaded one would be. A backup that is taken before anything has missed the old pack reports it as lost.
-If all of a pack's files are collected before anything has missed it, its replacement stays until the table's next sweep, like the files of lost commits. The runbook's `check` prevents both.
+**What remains.** A file that was collected after the copy was made is gone, as an uploaded one would be. `check` names it, but a backup does not, since it looks only for packs.
+If all of a pack's files are collected before anything has missed it, its replacement stays until the table's next sweep, like the files of lost commits. The runbook's `check` prevents that.
+
+**A hole in the first fix.** A review found that a reader could offer a new pack before the worker that had made it reported it, if the old pack vanished just then. The worker's report then looked too late,
+and doomed the pack that was in use. The shard now ignores the report of a pack that it knows. `WriteBufferTest#aPackThatAReaderFindsBeforeItsWorkerReportsItIsKept` failed before that.
 
 **Tests.** `WriteBufferTest#aRebuildKeepsFilesThatWereRepackedSinceItsCopy` covers one to three repacks, with a read, an audit or a sweep coming first. The three tests after it cover many packs,
 erasure and two readers at once. All eight cases failed before the fix.

@@ -54,6 +54,14 @@ public record ClusterSteps(Admin admin) {
                 .getObjectsList();
     }
 
+    /** Later checkpoints may then name other objects in their place. */
+    void reportMissing(List<SavedObject> objects) {
+        if (!objects.isEmpty()) {
+            take(StepRequest.newBuilder()
+                    .setMissedObjects(SavedObjects.newBuilder().addAllObjects(objects)));
+        }
+    }
+
     static long newId() {
         return new SecureRandom().nextLong() | 1;
     }

@@ -82,7 +82,9 @@ final class ObjectCopy {
 
     private List<SavedObject> present(List<SavedObject> named) {
         List<SavedObject> found = cluster.find(named);
-        missing.addAll(Sets.difference(versions(named), versions(found)));
+        Set<ObjectVersion> absent = Sets.difference(versions(named), versions(found));
+        missing.addAll(absent);
+        cluster.reportMissing(absent.stream().map(ObjectParts::named).toList());
         progress.finished(named.size() - found.size());
         return found;
     }

@@ -58,6 +58,14 @@ public record BufferPacker(ShardClient shards, ObjectStore store, RandomGenerato
         new PackRecovery(new AttachedReader(shards, table), store).recoverAll();
     }
 
+    /** The same for each table that has a pack among these keys. */
+    public void recoverPacksAmong(List<String> missingKeys) {
+        missingKeys.stream()
+                .flatMap(key -> TableId.owningKey(key).filter(_ -> PackFormat.isPack(key)).stream())
+                .distinct()
+                .forEach(this::recoverPacks);
+    }
+
     static PackRow storedAs(PackRow.Builder pack, StoredObject stored) {
         return pack.setWriteId(stored.writeId())
                 .setSize(stored.size())

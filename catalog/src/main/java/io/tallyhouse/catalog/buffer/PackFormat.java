@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.buffer;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.table.proto.PackRow;
+import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.RenderedObjects;
 import java.util.UUID;
 
@@ -19,6 +20,10 @@ final class PackFormat {
     /** @param source the buffer, or the pack that the new one is to replace */
     static String path(PackRow source, UUID id) {
         return (AttachedReader.isPack(source) ? prefixOfReplacements(source) : PACKS) + id;
+    }
+
+    static boolean isPack(String key) {
+        return TablePaths.pathOfKey(key).startsWith(PACKS);
     }
 
     static String prefixOfReplacements(PackRow pack) {

@@ -78,8 +78,7 @@ public final class WriteBuffer {
             ScannedRow row =
                     AttachedRows.packFor(table, forgottenInPacks.first()).orElse(null);
             if (row == null) {
-                // A recovered pack's row lacks the files that were collected before the rebuild, and can go before
-                // them.
+                // Files whose collection a rebuild has lost are in no recovered pack, and can outlive its row.
                 forgottenInPacks.clear();
                 return;
             }
@@ -105,7 +104,7 @@ public final class WriteBuffer {
             recover(turn.getSource(), pack);
         } else if (!turn.hasPack()) {
             putOff(turn.getSource());
-        } else if (!mayBeSwept(pack)) {
+        } else if (canTake(pack)) {
             makeKnown(pack);
             if (turn.getSource().isEmpty()) {
                 takeFromBuffer(pack);
@@ -121,8 +120,9 @@ public final class WriteBuffer {
         return DueQueues.isDue(head().getDueMs(), table.now);
     }
 
-    private boolean mayBeSwept(PackRow pack) {
-        return pack.getWrittenWallMs() < table.row.getFenceWallMs();
+    /** One that is older than the fence may have been swept, and a reader may have offered one before its worker did. */
+    private boolean canTake(PackRow pack) {
+        return pack.getWrittenWallMs() >= table.row.getFenceWallMs() && table.path(pack.getPath()) == null;
     }
 
     private void makeKnown(PackRow pack) {
@@ -139,7 +139,7 @@ public final class WriteBuffer {
     private void recover(String lostPath, PackRow pack) {
         ScannedRow row =
                 AttachedRows.packFor(table, pack.getFiles(0).getNumber()).orElse(null);
-        if (row == null || mayBeSwept(pack) || table.path(pack.getPath()) != null) {
+        if (row == null || !canTake(pack)) {
             return;
         }
         PackRow lost = AttachedRows.pack(row.value());

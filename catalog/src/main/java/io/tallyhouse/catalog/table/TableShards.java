@@ -29,6 +29,7 @@ import java.util.function.Function;
 /** Any node's way to the tables of every shard. */
 public final class TableShards {
     private final ShardClient shards;
+    private final BufferPacker packer;
     private final ShardUpkeep upkeep;
     private final Catalog catalog;
     private final ObjectStore files;
@@ -41,11 +42,9 @@ public final class TableShards {
     public TableShards(
             Groups groups, ShardCount shardCount, ObjectStore store, Settings settings, BooleanSupplier othersCommit) {
         this.shards = new ShardClient(groups, shardCount, settings);
+        this.packer = new BufferPacker(shards, store, new SecureRandom());
         this.upkeep = new ShardUpkeep(
-                shards,
-                new BufferPacker(shards, store, new SecureRandom()),
-                settings.get(TableSettings.STEP_ROWS),
-                settings.get(TableSettings.PIN_MAX));
+                shards, packer, settings.get(TableSettings.STEP_ROWS), settings.get(TableSettings.PIN_MAX));
         this.files = new BufferedStore(shards, store);
         Tables tables = new ShardTables(shards);
         Pins pins = new ShardPins(shards, settings.get(TableSettings.PIN_MAX), settings.get(TableSettings.HOLD));
@@ -79,6 +78,10 @@ public final class TableShards {
     /** The store as everything but a backup must see it: with the files that came attached to commits. */
     public ObjectStore files() {
         return files;
+    }
+
+    public BufferPacker packer() {
+        return packer;
     }
 
     public ShardBackups backups() {

@@ -51,6 +51,7 @@ final class WriteBufferTest {
     /** By the name of a method of the store, what happens just before its next call. */
     private final Map<String, Runnable> beforeNext = new HashMap<>();
 
+    private final Map<String, Runnable> afterNext = new HashMap<>();
     private final Map<String, ByteString> sent = new TreeMap<>();
     private Random random = new Random(1);
     private EventsTable table = table(Map.of(), 1);
@@ -265,17 +266,28 @@ final class WriteBufferTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"read, 100, 1", "read, 60000, 2", "audit, 100, 2", "sweep, 100, 1", "sweep, 60000, 3"})
+    @CsvSource({"read, 100, 1", "read, 60000, 2", "audit, 100, 2", "backup, 100, 2", "sweep, 100, 1", "sweep, 60000, 3"
+    })
     void aRebuildKeepsFilesThatWereRepackedSinceItsCopy(String firstUse, int bytes, int repacks) {
         List<String> paths = attach(5, bytes);
         List<String> kept = paths.subList(repacks, 5);
         packAfter(LONG);
         StoredObject last = files().find(keyOf(paths.getLast())).orElseThrow();
+        List<String> packs = table.storedPaths().stream().map(this::keyOf).toList();
         repackAndRebuild(paths.subList(0, repacks));
 
         switch (firstUse) {
             case "read" -> assertThat(files().readWhole(last.sized())).isEqualTo(sent.get(paths.getLast()));
             case "audit" -> assertThat(files().findIntact(List.of(last.key()))).containsExactly(Optional.of(last));
+            case "backup" -> {
+                new TableShards(table.memory.groups(), () -> 1, table.memory.store(), Settings.DEFAULTS)
+                        .packer()
+                        .recoverPacksAmong(packs);
+                assertThat(table.catalog.inventory().objects(table.id, "", 100))
+                        .extracting(
+                                known -> TablePaths.pathOfKey(known.version().key()))
+                        .containsAll(table.storedPaths());
+            }
             default -> passDays();
         }
 
@@ -337,6 +349,25 @@ final class WriteBufferTest {
         assertReadable(paths.subList(1, 2));
     }
 
+    @Test
+    void aPackThatAReaderFindsBeforeItsWorkerReportsItIsKept() {
+        List<String> paths = attach(2, 100);
+        packAfter(LONG);
+        ObjectStore store = table.memory.store();
+        StoredObject first = store.list("", "", 1).getFirst();
+        remove(paths.subList(0, 1));
+        afterNext.put("put", () -> {
+            store.deleteAll(List.of(first.version()));
+            assertReadable(paths.subList(1, 2));
+        });
+
+        erase();
+        passDays();
+
+        assertThat(afterNext).isEmpty();
+        assertReadable(paths.subList(1, 2));
+    }
+
     /** Erases each file in turn, and then takes the shard back to before that. */
     private void repackAndRebuild(List<String> removed) {
         Runnable rebuild = table.memory.groups().saveForRebuild(1);
@@ -358,7 +389,9 @@ final class WriteBufferTest {
         UnaryOperator<ObjectStore> watching = real -> Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
             Optional.ofNullable(beforeNext.remove(method.getName())).ifPresent(Runnable::run);
             try {
-                return method.invoke(real, arguments);
+                Object result = method.invoke(real, arguments);
+                Optional.ofNullable(afterNext.remove(method.getName())).ifPresent(Runnable::run);
+                return result;
             } catch (InvocationTargetException failed) {
                 throw failed.getCause();
             }

@@ -74,11 +74,11 @@ class PlantedBugsTest {
                 "snapshot \\d+ lacks row"),
         FREES_THE_BUFFER_BEFORE_THE_PACK_IS_STORED(
                 "catalog/buffer/BufferPacker",
-                "StoredObject stored = store.put(key, content.newInput());",
+                "StoredObject stored = store.put(key, files.concat(index).newInput());",
                 """
-                StoredObject stored = new StoredObject(key, 1, content.size(), clock.millis(), 0);
+                StoredObject stored = new StoredObject(key, 1, files.size() + index.size(), clock.millis(), 0);
                 try {
-                    stored = store.put(key, content.newInput());
+                    stored = store.put(key, files.concat(index).newInput());
                 } catch (io.tallyhouse.model.RequestException unanswered) {
                 }
                 """,

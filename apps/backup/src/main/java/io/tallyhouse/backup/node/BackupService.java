@@ -63,6 +63,7 @@ public final class BackupService {
             case END_BACKUP_MS -> checkpoints.end(id, step.getEndBackupMs());
             case FIND_OBJECTS ->
                 reply.addAllObjects(objects.find(step.getFindObjects().getObjectsList()));
+            case MISSED_OBJECTS -> checkpoints.missed(step.getMissedObjects().getObjectsList());
             case READ_OBJECTS ->
                 reply.setContent(objects.read(step.getReadObjects().getObjectsList()));
             case READ_PART -> reply.setContent(objects.readPart(step.getReadPart()));

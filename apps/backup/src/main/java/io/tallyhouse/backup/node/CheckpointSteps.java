@@ -1,5 +1,6 @@
 package io.tallyhouse.backup.node;
 
+import io.tallyhouse.backup.wire.SavedObject;
 import io.tallyhouse.backup.wire.SavedShard;
 import io.tallyhouse.backup.wire.StepReply;
 import io.tallyhouse.backup.wire.StepRequest;
@@ -79,6 +80,11 @@ record CheckpointSteps(
     StepReply objects(StepRequest step) {
         return new NamedObjects(clients.apply(export(step).asOf(step.getCheckpoint())), store)
                 .page(step.getShard(), step.getObjectsAfter());
+    }
+
+    void missed(List<SavedObject> objects) {
+        live.packer()
+                .recoverPacksAmong(objects.stream().map(SavedObject::getKey).toList());
     }
 
     private GroupExport export(StepRequest step) {
