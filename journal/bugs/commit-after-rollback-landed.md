@@ -11,4 +11,4 @@ The PostgreSQL port was not affected, because it forgets its token.
 That left a race, in which a `COMMIT` and a `ROLLBACK` that were sent together both succeeded. So each now first writes its own name to one key in the table's location.
 The store takes only the first, and the other statement fails with 410. This costs a transaction that has changed rows one more small upload, which we did not time.
 
-**Test.** `PostgresPortIT#aTokenThatWasRolledBackCannotBeCommitted` failed before the first fix, and `#ofACommitAndARollbackThatRaceExactlyOneSucceeds` before the second.
+**Test.** `QueriesIT#aTokenThatWasRolledBackCannotBeCommitted` failed before the first fix, and `#ofACommitAndARollbackThatRaceExactlyOneSucceeds` before the second.

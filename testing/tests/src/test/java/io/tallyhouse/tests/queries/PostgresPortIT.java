@@ -31,8 +31,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.TimeZone;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -188,55 +186,6 @@ class PostgresPortIT {
 
             assertThat(rows(all.executeQuery(), "debit")).containsExactly("1");
         }
-    }
-
-    /** The port forgets its token at a rollback, but a client of the HTTP API can send it again. */
-    @Test
-    void aTokenThatWasRolledBackCannotBeCommitted() {
-        sql.queries().run("CREATE TABLE t (id INTEGER)");
-        for (int round = 0; round < 5; round++) {
-            var insert = sql.queries().inTransaction("new").run("INSERT INTO t VALUES (1)");
-            var transaction =
-                    sql.queries().inTransaction(insert.status().result().transaction());
-            transaction.run("ROLLBACK");
-
-            assertThatThrownBy(() -> transaction.run("COMMIT")).hasMessageContaining("COMMIT came too late");
-        }
-        assertThat(sql.rows("FROM t")).isEmpty();
-    }
-
-    @Test
-    void ofACommitAndARollbackThatRaceExactlyOneSucceeds() {
-        sql.queries().run("CREATE TABLE t (id INTEGER)");
-        for (int round = 0; round < 5; round++) {
-            var insert = sql.queries().inTransaction("new").run("INSERT INTO t VALUES (%d)".formatted(round));
-            var transaction =
-                    sql.queries().inTransaction(insert.status().result().transaction());
-            Function<String, CompletableFuture<Boolean>> succeeds =
-                    verb -> CompletableFuture.runAsync(() -> transaction.run(verb), Thread::startVirtualThread)
-                            .handle((_, failure) -> failure == null);
-
-            CompletableFuture<Boolean> commit = succeeds.apply("COMMIT");
-            if (round == 0) {
-                assertThat(commit.join()).isTrue();
-            }
-
-            assertThat(succeeds.apply("ROLLBACK").join()).isNotEqualTo(commit.join());
-            assertThat(sql.rows("FROM t WHERE id = " + round)).hasSize(commit.join() ? 1 : 0);
-        }
-    }
-
-    @Test
-    void aTransactionCanBeRolledBackAfterItsTableWasDropped() {
-        sql.queries().run("CREATE TABLE t (id INTEGER)");
-        var insert = sql.queries().inTransaction("new").run("INSERT INTO t VALUES (1)");
-        sql.queries().run("DROP TABLE t");
-
-        var rollback = sql.queries()
-                .inTransaction(insert.status().result().transaction())
-                .run("ROLLBACK");
-
-        assertThat(rollback.status().result().transaction()).isNullOrEmpty();
     }
 
     @Test
