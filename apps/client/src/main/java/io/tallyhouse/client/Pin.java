@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
@@ -90,7 +92,17 @@ public final class Pin implements AutoCloseable {
 
     /** The rows that match and have not been deleted, read a file at a time. */
     public CloseableIterable<Record> rows(Expression filter) {
-        return new SnapshotRows(files(filter), filter, storage);
+        return new SnapshotRows<>(files(filter), filter, storage, _ -> true, Records::fromRow);
+    }
+
+    /**
+     * As {@link #rows}, in the form that {@link io.tallyhouse.data.parquet.RowWriter} takes.
+     *
+     * @param takes is asked about each data file just before it would be read, so that threads can share a listing
+     */
+    public CloseableIterable<StructLike> storedRows(
+            FileListing listing, Expression filter, Predicate<ListedFile> takes) {
+        return new SnapshotRows<>(listing, filter, storage, takes, (_, row) -> row);
     }
 
     /** Reads the snapshot's files, also after a drop. */

@@ -1,5 +1,7 @@
 package io.tallyhouse.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tallyhouse.client.rows.RowCheck;
@@ -9,13 +11,17 @@ import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.data.partition.Partitioner;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.MetricsConfig;
@@ -30,6 +36,7 @@ import org.apache.iceberg.types.Types;
  */
 final class RowUploads implements AutoCloseable {
     private static final int MAX_OPEN_FILES = 64;
+    private static final int MAX_PARTITIONS = 10_000;
     private static final int ROW_GROUP_BYTES = 8 << 20;
     private static final long MAX_FILE_BYTES = 128 << 20;
 
@@ -58,15 +65,40 @@ final class RowUploads implements AutoCloseable {
         for (Record record : rows) {
             check.accept(record);
             StructLike row = Records.toRow(columns, record);
-            Partition partition = partitioner.of(row);
-            Open file = openByLastUse.get(partition);
-            if (file == null) {
-                file = open(partition);
-            }
-            file.writer.add(row);
-            if (file.writer.sizeBytes() >= MAX_FILE_BYTES) {
-                upload(openByLastUse.pollLastEntry().getValue());
-            }
+            add(row, partitioner.of(row));
+        }
+    }
+
+    /** Each pass takes as many partitions as can be open, so that rows in no order do not make a file each. */
+    List<DataFile> writeInPasses(Consumer<Consumer<StructLike>> rows) throws IOException {
+        Partitioner partitioner = new Partitioner(layout.spec());
+        Map<Partition, Integer> passes = new HashMap<>();
+        for (int next = 0; next == 0 || next * MAX_OPEN_FILES < passes.size(); next++) {
+            int pass = next;
+            rows.accept(row -> {
+                Partition partition = partitioner.of(row);
+                if (passes.computeIfAbsent(partition, _ -> passes.size() / MAX_OPEN_FILES) == pass) {
+                    try {
+                        add(row, partition);
+                    } catch (IOException failed) {
+                        throw new UncheckedIOException(failed);
+                    }
+                }
+                checkArgument(passes.size() <= MAX_PARTITIONS, "its rows fall into over %s partitions", MAX_PARTITIONS);
+            });
+            finish();
+        }
+        return uploaded;
+    }
+
+    private void add(StructLike row, Partition partition) throws IOException {
+        Open file = openByLastUse.get(partition);
+        if (file == null) {
+            file = open(partition);
+        }
+        file.writer.add(row);
+        if (file.writer.sizeBytes() >= MAX_FILE_BYTES) {
+            upload(openByLastUse.pollLastEntry().getValue());
         }
     }
 

@@ -16,29 +16,39 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.PrimitiveIterator;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
-import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.io.CloseableGroup;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.CloseableIterator;
 import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Turns a listing into rows: by field id, without deleted rows, and filtered exactly. */
-final class SnapshotRows extends CloseableGroup implements CloseableIterable<Record> {
+final class SnapshotRows<T> extends CloseableGroup implements CloseableIterable<T> {
     private final FileListing listing;
     private final Schema schema;
     private final Filter filter;
     private final Storage storage;
+    private final Predicate<ListedFile> takes;
+    private final BiFunction<Types.StructType, StructLike, T> form;
 
-    SnapshotRows(FileListing listing, Expression filter, Storage storage) {
+    SnapshotRows(
+            FileListing listing,
+            Expression filter,
+            Storage storage,
+            Predicate<ListedFile> takes,
+            BiFunction<Types.StructType, StructLike, T> form) {
+        this.takes = takes;
+        this.form = form;
         this.listing = listing;
         this.schema = listing.schema();
         this.filter = Filter.of(schema, filter);
@@ -47,13 +57,13 @@ final class SnapshotRows extends CloseableGroup implements CloseableIterable<Rec
     }
 
     @Override
-    public CloseableIterator<Record> iterator() {
+    public CloseableIterator<T> iterator() {
         Scan scan = new Scan();
         addCloseable(scan);
         return scan;
     }
 
-    private final class Scan extends AbstractIterator<Record> implements CloseableIterator<Record> {
+    private final class Scan extends AbstractIterator<T> implements CloseableIterator<T> {
         private final Iterator<ListedFile> files = listing.iterator();
         private final RowReader reader = new RowReader(schema, listing.columns());
         private final ScanDeletes<ListedFile> deletes = new ScanDeletes<>(ListedFile::entry, this::read);
@@ -63,12 +73,12 @@ final class SnapshotRows extends CloseableGroup implements CloseableIterable<Rec
         private String location = "";
 
         @Override
-        protected @Nullable Record computeNext() {
+        protected @Nullable T computeNext() {
             try {
                 while (rows.hasNext() || openNext()) {
                     StructLike row = rows.next();
                     if (matches.test(Records.withText(schema.asStruct(), row))) {
-                        return Records.fromRow(schema.asStruct(), row);
+                        return form.apply(schema.asStruct(), row);
                     }
                 }
                 close();
@@ -93,10 +103,10 @@ final class SnapshotRows extends CloseableGroup implements CloseableIterable<Rec
             while (!rows.hasNext() && files.hasNext()) {
                 open.close();
                 ListedFile file = files.next();
-                if (file.entry().getKind() == FileKind.DATA) {
-                    rows = rowsOf(file, deletes.in(file, file.file().location()));
-                } else {
+                if (file.entry().getKind() != FileKind.DATA) {
                     deletes.add(file.withoutStatistics());
+                } else if (takes.test(file)) {
+                    rows = rowsOf(file, deletes.in(file, file.file().location()));
                 }
             }
             return rows.hasNext();

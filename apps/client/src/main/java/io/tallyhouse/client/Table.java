@@ -29,6 +29,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PendingUpdate;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdatePartitionSpec;
 import org.apache.iceberg.UpdateProperties;
@@ -146,6 +147,24 @@ public final class Table {
         } catch (IOException failed) {
             throw unwritable(failed);
         }
+    }
+
+    /**
+     * As {@link #write}, for rows in the form that {@link io.tallyhouse.data.parquet.RowWriter} takes.
+     *
+     * @param rows gives the same rows each time. It is run again if they have more partitions than can be open at once
+     */
+    public List<DataFile> writeStored(Consumer<Consumer<StructLike>> rows) {
+        try (RowUploads uploads = new RowUploads(layout, storage)) {
+            return uploads.writeInPasses(rows);
+        } catch (IOException failed) {
+            throw unwritable(failed);
+        }
+    }
+
+    /** An unused location for a Parquet file. */
+    public String newDataLocation() {
+        return layout.newDataLocation();
     }
 
     /** Writes and commits rows, and returns the new snapshot's id. If they make one small file, that takes one request. */

@@ -16,8 +16,8 @@ import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a decoded row with a value that Parquet can hold and its column cannot. */
-record ValueRules(Schema schema) {
-    void check(StructLike row) {
+public record ValueRules(Schema schema) {
+    public void check(StructLike row) {
         check(row, schema.columns());
     }
 

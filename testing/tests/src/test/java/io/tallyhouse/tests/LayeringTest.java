@@ -74,7 +74,18 @@ class LayeringTest {
                             "postgres",
                             "client")),
             entry("backup", List.of("runtime", "data", "replication", "membership", "catalog", "store", "client")),
-            entry("cli", List.of("backup", "runtime", "data", "transport", "membership", "ingest", "client", "server")),
+            entry(
+                    "cli",
+                    List.of(
+                            "backup",
+                            "runtime",
+                            "data",
+                            "transport",
+                            "membership",
+                            "ingest",
+                            "query",
+                            "client",
+                            "server")),
             entry(
                     "bench",
                     List.of(

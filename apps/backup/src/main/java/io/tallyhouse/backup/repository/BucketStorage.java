@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 
 /** Backups under a prefix of an S3 bucket. The SDK finds the keys, in its usual places. */
@@ -58,6 +59,33 @@ public final class BucketStorage implements FileStorage {
                 return Optional.empty();
             }
         });
+    }
+
+    /** @param tag changes when the object is replaced */
+    public record Version(long sizeBytes, String tag) {}
+
+    public Optional<Version> find(String name) {
+        return call("read", name, () -> {
+            try {
+                HeadObjectResponse head =
+                        s3.headObject(request -> request.bucket(bucket).key(prefix + name));
+                return Optional.of(new Version(head.contentLength(), head.eTag()));
+            } catch (NoSuchKeyException absent) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    /** Fails if the object is no longer that version. */
+    public byte[] read(String name, Version version, long offset, int length) {
+        return call(
+                "read",
+                name,
+                () -> s3.getObjectAsBytes(request -> request.bucket(bucket)
+                                .key(prefix + name)
+                                .ifMatch(version.tag())
+                                .range("bytes=" + offset + "-" + (offset + length - 1)))
+                        .asByteArrayUnsafe());
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.tallyhouse.cli.ingest;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
@@ -106,6 +108,8 @@ public final class IngestCommand extends ClientCommand {
         }
         EventOptions reading = EventOptions.parse(name -> Optional.ofNullable(given.get(name)));
         TableIdentifier name = DottedNames.table(table);
+        checkArgument(
+                !Files.isDirectory(file), "%s is a folder; load a folder of Parquet with `tallyhouse import`", file);
         IngestProgress progress = new IngestProgress(skipped, key);
         Thread interrupted = new Thread(() -> spec.commandLine().getErr().println("Stopped. " + progress.stop()));
         Runtime.getRuntime().addShutdownHook(interrupted);

@@ -7,6 +7,7 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.parquet.schema.GroupType;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapLogicalTypeAnnotation;
@@ -17,15 +18,23 @@ import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Type.Repetition;
 
 /** The columns that hold what {@link ParquetValues} reads. Iceberg's own conversion has no UUID and no uint64. */
-final class ParquetTypes {
+public final class ParquetTypes {
     private static final int UINT64_DIGITS = 20;
 
+    private final boolean keepsUnknown;
     private int lastId;
 
-    private ParquetTypes() {}
+    private ParquetTypes(boolean keepsUnknown) {
+        this.keepsUnknown = keepsUnknown;
+    }
+
+    /** A column that the file gives no type, as pyarrow does to one of only nulls, is {@code unknown}. */
+    public static Types.StructType withUnknowns(MessageType file) {
+        return new ParquetTypes(true).struct(file);
+    }
 
     static Schema schema(MessageType file) {
-        return new Schema(new ParquetTypes().struct(file).fields());
+        return new Schema(new ParquetTypes(false).struct(file).fields());
     }
 
     private Types.StructType struct(GroupType group) {
@@ -42,7 +51,9 @@ final class ParquetTypes {
 
     private Type value(org.apache.parquet.schema.Type field) {
         if (field.isPrimitive()) {
-            return primitive(field.asPrimitiveType());
+            return keepsUnknown && LogicalTypeAnnotation.unknownType().equals(field.getLogicalTypeAnnotation())
+                    ? Types.UnknownType.get()
+                    : primitive(field.asPrimitiveType());
         }
         GroupType group = field.asGroupType();
         return switch (group.getLogicalTypeAnnotation()) {

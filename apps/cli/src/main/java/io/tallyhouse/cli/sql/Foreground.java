@@ -7,18 +7,18 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The query that the user is waiting for. It is cancelled if the program is told to stop. */
-final class Foreground implements AutoCloseable {
+public final class Foreground implements AutoCloseable {
 
     private final Thread onExit = new Thread(this::exit);
     private @Nullable Query current;
     private boolean exiting;
 
-    Foreground() {
+    public Foreground() {
         Runtime.getRuntime().addShutdownHook(onExit);
     }
 
     /** Holds the lock, so that a Ctrl-C during the submission still finds the query. */
-    synchronized Query submit(Supplier<Query> submission) {
+    public synchronized Query submit(Supplier<Query> submission) {
         if (exiting) {
             throw Failure.CONFLICT.because("interrupted");
         }

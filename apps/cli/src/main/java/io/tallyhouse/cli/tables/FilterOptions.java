@@ -17,7 +17,7 @@ import org.apache.iceberg.types.Type;
 import picocli.CommandLine.Option;
 
 /** Conditions on rows, all of which must hold. */
-final class FilterOptions {
+public final class FilterOptions {
     /** The operator takes every sign that follows, so that a misspelt one is not read as the start of the value. */
     private static final Pattern COMPARISON = Pattern.compile("(.+?) *((?:!=|[=<>])[=<>!]*) *(.*)", Pattern.DOTALL);
 
@@ -30,7 +30,11 @@ final class FilterOptions {
     @Option(names = "--filter", paramLabel = "JSON", description = "Any Iceberg expression.")
     String json = "true";
 
-    Expression over(Schema schema) {
+    public boolean isGiven() {
+        return !comparisons.isEmpty() || !json.equals("true");
+    }
+
+    public Expression over(Schema schema) {
         return comparisons.stream()
                 .map(text -> comparison(text, schema))
                 .reduce(ExpressionParser.fromJson(json), Expressions::and);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which snapshot a command means: the head, unless one of these says otherwise. */
-final class SnapshotOptions {
+public final class SnapshotOptions {
     @Option(names = "--snapshot", paramLabel = "ID", description = "A snapshot by its id.")
     @Nullable
     Long snapshotId;
@@ -24,12 +24,12 @@ final class SnapshotOptions {
     @Nullable
     Instant time;
 
-    boolean isGiven() {
+    public boolean isGiven() {
         return snapshotId != null || tag != null || time != null;
     }
 
     /** Pins the head in one step, since on a busy table it may expire between two. */
-    Pin pin(Table table) {
+    public Pin pin(Table table) {
         return isGiven() ? table.pin(id(table)) : table.pin();
     }
 

@@ -188,7 +188,8 @@ public final class Storage {
         return failure.because(location + ": " + (message.find() ? message.group(1) : "status " + reply.statusCode()));
     }
 
-    private record RemoteFile(String location, long getLength, RangedInputStream.Ranges ranges) implements InputFile {
+    /** A file that is fetched in ranges. */
+    public record RemoteFile(String location, long getLength, RangedInputStream.Ranges ranges) implements InputFile {
         @Override
         public SeekableInputStream newStream() {
             return new RangedInputStream(location, getLength, ranges);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
 import org.apache.parquet.schema.MessageType;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,25 @@ public final class TableColumns {
 
     public MessageType identify(MessageType columns, String file) {
         return ParquetColumns.withIds(columns, root -> identify(root, file));
+    }
+
+    /** For a file from elsewhere. A column that has the exact name of one of the schema's gets that one's id. */
+    public static MessageType identifyByName(MessageType columns, Schema schema) {
+        return ParquetColumns.withIds(columns, root -> byName(root, null, schema.asStruct()));
+    }
+
+    private static StoredColumn byName(StoredColumn column, @Nullable Integer id, Type type) {
+        List<StoredColumn> children = new ArrayList<>();
+        for (int position = 0;
+                type.isNestedType() && position < column.children().size();
+                position++) {
+            StoredColumn child = column.children().get(position);
+            String name = column.nameOfChild(position);
+            type.asNestedType().fields().stream()
+                    .filter(field -> field.name().equals(name))
+                    .forEach(field -> children.add(byName(child, field.fieldId(), field.type())));
+        }
+        return new StoredColumn(column.name(), id, column.type(), children, column.node());
     }
 
     /**

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.io.SeekableInputStream;
@@ -34,13 +36,25 @@ public final class RowReader implements AutoCloseable {
     private record Shape(List<SchemaElement> stored, Schema schema, int specId, Decoder decoder) {}
 
     private final Schema schema;
-    private final TableColumns columns;
+    private final BiFunction<MessageType, FileEntry, MessageType> identify;
     private final PageCodecs codecs = new PageCodecs();
     private final Queue<Shape> shapes = EvictingQueue.create(MAX_REMEMBERED);
 
     public RowReader(Schema schema, TableColumns columns) {
         this.schema = schema;
-        this.columns = columns;
+        this.identify = (stored, entry) ->
+                (entry.getKind() == FileKind.POSITION_DELETES ? POSITIONS : columns).identify(stored, entry.getPath());
+    }
+
+    /** For files from elsewhere. The function gives their columns the schema's field ids. */
+    public RowReader(Schema schema, UnaryOperator<MessageType> identify) {
+        this.schema = schema;
+        this.identify = (stored, _) -> identify.apply(stored);
+    }
+
+    /** Throws unless these columns, which have the schema's field ids, read as its types. */
+    public static void requireReadable(MessageType columns, Schema schema) {
+        var _ = new Decoder(columns, schema, PartitionSpec.unpartitioned());
     }
 
     /** Closing the file closes the stream. */
@@ -64,8 +78,7 @@ public final class RowReader implements AutoCloseable {
 
     /** The file's columns, with the table's field ids. */
     MessageType identify(FileMetaData footer, FileEntry entry) {
-        MessageType stored = columns(footer.schema);
-        return (entry.getKind() == FileKind.POSITION_DELETES ? POSITIONS : columns).identify(stored, entry.getPath());
+        return identify.apply(columns(footer.schema), entry);
     }
 
     @SuppressWarnings("ReferenceEquality") // Iceberg's schemas compare by identity.

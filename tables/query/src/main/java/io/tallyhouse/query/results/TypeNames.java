@@ -7,10 +7,10 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 
 /** Names a column's type as Iceberg does, as far as Iceberg has it. */
-final class TypeNames {
+public final class TypeNames {
     private TypeNames() {}
 
-    static String of(Field field) {
+    public static String of(Field field) {
         return switch (field.getType()) {
             case ArrowType.Bool _ -> "boolean";
             case ArrowType.Int whole ->

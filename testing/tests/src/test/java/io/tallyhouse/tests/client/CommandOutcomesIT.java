@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,32 @@ class CommandOutcomesIT {
         run("ingest app.t --part-chars=1 " + advice, events).lines();
 
         assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
+    }
+
+    @Test
+    void anImportWhoseReplyWasLostIsNotMadeTwice() {
+        table.append(Clicks.rows(1, 2));
+        CommandRun.of(
+                        "export app.t --to",
+                        files.resolve("out"),
+                        "--dir",
+                        CLUSTER.directory(),
+                        "--credentials",
+                        files.resolve("tenant.json"))
+                .lines();
+        Object[] places = {files.resolve("out"), "--progress-dir", files.resolve("progress")};
+
+        relay.at("/commits", relay::cutAndLoseReply);
+        run("import app.t", places).failsWith(5, "run the same command again");
+        table.updateSchema(schema -> schema.addColumn("meanwhile", Types.LongType.get()));
+        relay.at("", () -> {});
+        assertThat(run("import app.t", places).json().required("resumed-files").asInt())
+                .isOne();
+        run("import app.t", places).failsWith(1, "1 of the 1 files were already imported, in snapshot 2");
+        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L, 1L, 2L);
+
+        run("import app.t --again", places).lines();
+        assertThat(Clicks.readIds(table)).hasSize(6);
     }
 
     @Test

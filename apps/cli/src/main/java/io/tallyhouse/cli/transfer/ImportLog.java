@@ -1,0 +1,125 @@
+package io.tallyhouse.cli.transfer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import io.tallyhouse.client.http.RestJson;
+import io.tallyhouse.model.Failure;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What the imports of one source into one table have uploaded and committed. Each line is durable before it is used. */
+final class ImportLog implements AutoCloseable {
+    /**
+     * A commit that is about to be sent, or has been.
+     *
+     * @param pieces the ids of the source's files that it holds
+     * @param files as Iceberg's JSON, so that a resend has the same body
+     */
+    record Attempt(UUID key, List<String> pieces, int specId, List<String> files) {}
+
+    private final RandomAccessFile file;
+    private final Map<String, List<String>> uploaded = new HashMap<>();
+    private final Map<String, Long> snapshotsByPiece = new HashMap<>();
+    private @Nullable Attempt inDoubt;
+
+    ImportLog(Path directory, UUID table, String source) throws IOException {
+        Path path = Files.createDirectories(directory).resolve(digest(table + " " + source) + ".jsonl");
+        file = new RandomAccessFile(path.toFile(), "rwd");
+        try (FileChannel folder = FileChannel.open(directory)) {
+            checkArgument(file.getChannel().tryLock() != null, "the same import is running in another process");
+            folder.force(true);
+            byte[] content = new byte[Math.toIntExact(file.length())];
+            file.readFully(content);
+            // A crash may have cut the last line short.
+            int whole = Bytes.lastIndexOf(content, (byte) '\n') + 1;
+            file.setLength(whole);
+            for (String line : new String(content, 0, whole, UTF_8).lines().toList()) {
+                recall(RestJson.MAPPER.readTree(line));
+            }
+        } catch (IOException | RuntimeException problem) {
+            file.close();
+            throw Failure.INVALID.because("cannot use %s: %s".formatted(path, problem.getMessage()), problem);
+        }
+    }
+
+    static String digest(String text) {
+        return Hashing.murmur3_128().hashString(text, UTF_8).toString();
+    }
+
+    /** The files that a batch has become, if it has been uploaded since the last commit. */
+    synchronized Optional<List<String>> uploaded(String batch) {
+        return Optional.ofNullable(uploaded.get(batch));
+    }
+
+    synchronized Optional<Long> snapshotWith(String piece) {
+        return Optional.ofNullable(snapshotsByPiece.get(piece));
+    }
+
+    synchronized Optional<Attempt> inDoubt() {
+        return Optional.ofNullable(inDoubt);
+    }
+
+    void addUpload(String batch, List<String> files) {
+        append(Map.of("batch", batch, "files", files));
+    }
+
+    void addAttempt(Attempt attempt) {
+        append(Map.of("attempt", attempt));
+    }
+
+    void addSuccess(long snapshotId) {
+        append(Map.of("snapshot-id", snapshotId));
+    }
+
+    /** Gives up the attempt and its uploads, which may be too old to commit. */
+    void addFailure() {
+        append(Map.of("failed", true));
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
+    private synchronized void append(Map<String, Object> fields) {
+        JsonNode line = RestJson.MAPPER.valueToTree(fields);
+        try {
+            file.write((line + "\n").getBytes(UTF_8));
+        } catch (IOException problem) {
+            throw new UncheckedIOException("cannot save the import's progress: " + problem.getMessage(), problem);
+        }
+        recall(line);
+    }
+
+    private void recall(JsonNode line) {
+        if (line.has("batch")) {
+            uploaded.put(line.required("batch").asText(), List.of(RestJson.as(String[].class, line.required("files"))));
+        } else if (line.has("attempt")) {
+            inDoubt = RestJson.as(Attempt.class, line.required("attempt"));
+        } else {
+            if (line.has("snapshot-id")) {
+                requireNonNull(inDoubt)
+                        .pieces()
+                        .forEach(piece -> snapshotsByPiece.put(
+                                piece, line.required("snapshot-id").asLong()));
+            }
+            inDoubt = null;
+            uploaded.clear();
+        }
+    }
+}

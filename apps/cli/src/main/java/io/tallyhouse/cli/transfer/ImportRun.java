@@ -1,0 +1,198 @@
+package io.tallyhouse.cli.transfer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.RateLimiter;
+import io.tallyhouse.cli.UnfinishedException;
+import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.io.PrintWriter;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.iceberg.ContentFileParser;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.util.UUIDUtil;
+
+/** One run of an import. It uploads what earlier runs did not, and commits it all at most once. */
+final class ImportRun {
+    /** A commit is one request, which can have 32 MiB and 4 million JSON tokens. Such text has one in about 5 bytes. */
+    private static final long MAX_COMMIT_CHARS = 16 << 20;
+
+    private final ImportSource source;
+    private final Table table;
+    private final ImportLog log;
+    private final ThreadsOption threads;
+    private final PrintWriter progress;
+    private final List<String> pieces;
+    private int copied;
+    private int resumed;
+
+    ImportRun(ImportSource source, Table table, ImportLog log, ThreadsOption threads, PrintWriter progress) {
+        this.source = source;
+        this.table = table;
+        this.log = log;
+        this.threads = threads;
+        this.progress = progress;
+        this.pieces = source.pieces().stream().map(ImportSource.Piece::id).toList();
+        this.resumed = pieces.size();
+    }
+
+    /**
+     * Returns the totals to print.
+     *
+     * @param again whether to add files that an earlier run has added, or may have
+     */
+    Map<String, Number> finish(boolean again) {
+        Optional<ImportLog.Attempt> earlier = log.inDoubt();
+        if (earlier.isPresent()) {
+            Optional<Map<String, Number>> totals = settle(earlier.get(), again);
+            if (totals.isPresent()) {
+                checkArgument(
+                        earlier.get().pieces().equals(pieces),
+                        "the interrupted import is now snapshot %s, but its source has changed since it was read",
+                        totals.get().get("snapshot-id"));
+                return totals.get();
+            }
+        }
+        if (!again) {
+            requireNew();
+        }
+        ImportLog.Attempt attempt = upload();
+        if (attempt.files().isEmpty()) {
+            return totals(table.head().snapshotId(), 0);
+        }
+        log.addAttempt(attempt);
+        try {
+            return commit(attempt);
+        } catch (RequestException failed) {
+            if (Resend.WITH_KEY.isSettledBy(failed.failure())) {
+                log.addFailure();
+                throw failed;
+            }
+            throw failed.failure().because(failed.getMessage() + "; run the same command again to finish", failed);
+        }
+    }
+
+    /** Empty if the attempt has been given up. */
+    private Optional<Map<String, Number>> settle(ImportLog.Attempt earlier, boolean again) {
+        try {
+            return Optional.of(commit(earlier));
+        } catch (RequestException failed) {
+            if (failed.failure() == Failure.UNAVAILABLE || failed.failure() == Failure.UNKNOWN) {
+                throw Failure.UNKNOWN.because(failed.getMessage() + "; run the same command again to finish", failed);
+            }
+            if (!again) {
+                throw Failure.UNKNOWN.because(
+                        "cannot finish an earlier run's commit: %s; if the table lacks the rows, run the command with --again"
+                                .formatted(failed.getMessage()),
+                        failed);
+            }
+            log.addFailure();
+            return Optional.empty();
+        }
+    }
+
+    private void requireNew() {
+        List<Long> snapshots = pieces.stream()
+                .flatMap(piece -> log.snapshotWith(piece).stream())
+                .toList();
+        if (!snapshots.isEmpty()) {
+            throw Failure.INVALID.because(
+                    "%d of the %d files were already imported, in snapshot %d; to add all the files a second time, give --again"
+                            .formatted(snapshots.size(), pieces.size(), Collections.max(snapshots)));
+        }
+    }
+
+    private ImportLog.Attempt upload() {
+        PartitionSpec spec = table.spec();
+        Map<String, List<ImportSource.Piece>> batches = batchesByName();
+        List<String> left = batches.keySet().stream()
+                .filter(name -> log.uploaded(name).isEmpty())
+                .toList();
+        left.forEach(name -> resumed -= requireNonNull(batches.get(name)).size());
+        PieceUploads uploads = new PieceUploads(table, threads.count());
+        AtomicInteger done = new AtomicInteger(resumed);
+        AtomicLong commitChars = new AtomicLong();
+        RateLimiter reports = RateLimiter.create(1);
+        threads.forEach(List.copyOf(batches.entrySet()), batch -> {
+            List<String> files = log.uploaded(batch.getKey()).orElseGet(() -> {
+                List<String> fresh = upload(uploads, batch.getValue()).stream()
+                        .map(file -> ContentFileParser.toJson(file, spec))
+                        .toList();
+                log.addUpload(batch.getKey(), fresh);
+                int count = done.addAndGet(batch.getValue().size());
+                if (reports.tryAcquire()) {
+                    progress.printf("uploaded %d of %d files%n", count, pieces.size());
+                }
+                return fresh;
+            });
+            checkArgument(
+                    commitChars.addAndGet(
+                                    files.stream().mapToLong(String::length).sum())
+                            <= MAX_COMMIT_CHARS,
+                    "the source makes more files than one commit can hold; import parts of it, or use a table with fewer partitions");
+        });
+        copied = uploads.copied();
+        List<String> files = batches.keySet().stream()
+                .flatMap(name -> log.uploaded(name).orElseThrow().stream())
+                .toList();
+        return new ImportLog.Attempt(UUIDUtil.generateUuidV7(), pieces, spec.specId(), files);
+    }
+
+    private static List<DataFile> upload(PieceUploads uploads, List<ImportSource.Piece> batch) {
+        try {
+            return uploads.upload(batch);
+        } catch (RequestException failed) {
+            // Whatever became of an upload, the table is unchanged.
+            throw failed.failure() == Failure.UNKNOWN
+                    ? Failure.UNAVAILABLE.because(failed.getMessage(), failed)
+                    : failed;
+        }
+    }
+
+    /** A name changes with the batch's rows or the table's layout. It has the batch's place, as a table may list a file twice. */
+    private Map<String, List<ImportSource.Piece>> batchesByName() {
+        String layout = table.schema().asStruct() + " " + table.spec().specId();
+        Map<String, List<ImportSource.Piece>> named = new LinkedHashMap<>();
+        for (List<ImportSource.Piece> batch : source.batches()) {
+            named.put(
+                    ImportLog.digest(
+                            layout + Lists.transform(batch, piece -> piece.id() + piece.version()) + named.size()),
+                    batch);
+        }
+        return named;
+    }
+
+    private Map<String, Number> commit(ImportLog.Attempt attempt) {
+        Map<Integer, PartitionSpec> specs = Map.of(attempt.specId(), table.spec(attempt.specId()));
+        List<DataFile> files = attempt.files().stream()
+                .map(text -> JsonUtil.parse(text, json -> (DataFile) ContentFileParser.fromJson(json, specs)))
+                .toList();
+        long snapshotId = table.commit(Commit.append(files).withKey(attempt.key()));
+        UnfinishedException.guard("the rows were imported", () -> log.addSuccess(snapshotId));
+        return totals(
+                snapshotId, files.stream().mapToLong(DataFile::recordCount).sum());
+    }
+
+    private Map<String, Number> totals(long snapshotId, long rows) {
+        return ImmutableMap.of(
+                "snapshot-id", snapshotId,
+                "rows", rows,
+                "copied-files", copied,
+                "rewritten-files", pieces.size() - copied - resumed,
+                "resumed-files", resumed);
+    }
+}

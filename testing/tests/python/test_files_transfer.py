@@ -1,0 +1,170 @@
+"""The commands import and export, on what pyarrow and PyIceberg write and read."""
+
+import json
+import os
+import random
+import signal
+import subprocess
+from dataclasses import dataclass
+from datetime import UTC, date, datetime
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg.catalog.memory import InMemoryCatalog
+from pyiceberg.table import Table
+from pyiceberg.types import DoubleType, StringType
+
+from cluster import LAUNCHER, Cluster
+from storage import Storage
+from tenants import NAMESPACE, Tenant, ids_in
+from test_files import ROWS, SCHEMA
+
+NAME = f"{NAMESPACE}.moved"
+
+
+@dataclass(frozen=True)
+class Commands:
+    tenant: Tenant
+    environment: dict[str, str]
+
+    def start(self, *words: object) -> subprocess.Popen[str]:
+        arguments = [str(word) for word in (LAUNCHER, *words)]
+        return subprocess.Popen(
+            arguments, env=self.environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+        )
+
+    def run(self, *words: object) -> Any:
+        process = self.start(*words)
+        out, err = process.communicate()
+        assert process.returncode == 0, err
+        return json.loads(out)
+
+    def table(self) -> Table:
+        return self.tenant.pyiceberg().load_table(NAME)
+
+
+@pytest.fixture
+def commands(tenant: Tenant, storage: Storage, tmp_path: Path) -> Commands:
+    """Another table's location stands in for the caller's own bucket."""
+    return Commands(
+        tenant,
+        os.environ
+        | {
+            "TALLYHOUSE_JAVA_OPTS": f"-Xmx1g -XX:TieredStopAtLevel=1 -Duser.home={tmp_path}",
+            "TALLYHOUSE_URL": ",".join(node.url for node in tenant.cluster.nodes),
+            "TALLYHOUSE_TENANT": tenant.name,
+            "TALLYHOUSE_CLIENT_ID": tenant.client_id,
+            "TALLYHOUSE_CLIENT_SECRET": tenant.client_secret,
+            "AWS_ENDPOINT_URL_S3": storage.endpoint,
+            "AWS_REGION": storage.region,
+            "AWS_ACCESS_KEY_ID": storage.key_id,
+            "AWS_SECRET_ACCESS_KEY": storage.secret,
+            "AWS_SESSION_TOKEN": storage.token,
+        },
+    )
+
+
+def by_id(table: Any) -> list[dict[str, Any]]:
+    return sorted(table.to_pylist(), key=lambda row: row["id"])
+
+
+def test_hive_folders_go_in_from_s3_and_come_out_again(commands: Commands, storage: Storage) -> None:
+    regions = ["eu", "a/b=c", "50% + más", None, "NULL", "", "007"]
+    folders = pa.schema([("sales region", pa.string()), ("since", pa.date32())])
+    schema = pa.unify_schemas([SCHEMA, folders, pa.schema([("1st café.€", pa.struct([("a-b", pa.int64())]))])])
+    rows = [
+        ROWS[one % 2]
+        | {"id": one, "sales region": region, "since": date(2027, 1, one) if one else None, "1st café.€": {"a-b": one}}
+        for one, region in enumerate(regions)
+    ]
+    files = storage.pyarrow()
+    pq.write_to_dataset(
+        pa.Table.from_pylist(rows, schema), storage.path("data/in"), folders.names, filesystem=files, create_dir=False
+    )
+
+    assert commands.run("import", NAME, f"s3://{storage.path('data/in')}/")["rows"] == len(rows)
+    commands.run("export", NAME, "--to", f"s3://{storage.path('data/out')}")
+
+    assert [field.name for field in commands.table().spec().fields] == folders.names
+    assert by_id(commands.table().scan().to_arrow()) == rows
+    assert by_id(pq.read_table(storage.path("data/out"), filesystem=files)) == rows
+
+
+def test_files_with_differing_columns_and_times_in_nanoseconds(commands: Commands, tmp_path: Path) -> None:
+    folder = tmp_path / "in"
+    (folder / "_temporary").mkdir(parents=True)
+    for junk in ["_SUCCESS", ".a.parquet.crc", "_temporary/c.parquet"]:
+        (folder / junk).write_text("not Parquet")
+    first: dict[str, Any] = {"id": 1, "at": datetime(9999, 12, 31, tzinfo=UTC), "s": {"x": 1}, "note": None, "no": None}
+    second = {"note": "n", "s": {"y": ["z"]}, "at": datetime(1969, 1, 1, 0, 0, 0, 1, UTC), "id": 2**32 - 1}
+    schema = pa.Table.from_pylist([first]).schema.set(0, pa.field("id", pa.int8(), metadata={"PARQUET:field_id": "4"}))
+    pq.write_table(pa.Table.from_pylist([first], schema), folder / "a.parquet", flavor="spark")
+    schema = pa.Table.from_pylist([second]).schema
+    schema = schema.set(2, pa.field("at", pa.timestamp("ns", "Europe/Oslo"))).set(3, pa.field("id", pa.uint32()))
+    pq.write_table(pa.Table.from_pylist([second], schema), folder / "000000_0")
+    pq.write_table(pa.table({"at": pa.array([1], pa.timestamp("ns", "UTC"))}), folder / "finer.parquet")
+
+    with pytest.raises(AssertionError, match=r"finer\.parquet: column 'at' has a time that is finer"):
+        commands.run("import", NAME, folder)
+    (folder / "finer.parquet").unlink()
+    commands.run("import", NAME, folder)
+
+    assert by_id(commands.table().scan().to_arrow()) == [
+        first | {"s": {"x": 1, "y": None}},
+        second | {"s": {"x": None, "y": ["z"]}, "no": None},
+    ]
+
+
+def test_an_iceberg_table_whose_columns_and_partitioning_have_changed(commands: Commands, tmp_path: Path) -> None:
+    catalog = InMemoryCatalog("lake", warehouse=tmp_path.as_uri())
+    catalog.create_namespace("old")
+    source = catalog.create_table("old.wide", SCHEMA)
+    source.append(pa.Table.from_pylist([*ROWS, ROWS[0] | {"id": 3}], SCHEMA))
+    source.delete("id = 3")
+    pq.write_table(pa.Table.from_pylist([ROWS[0] | {"id": 4}], SCHEMA), tmp_path / "no-ids.parquet")
+    source.add_files([str(tmp_path / "no-ids.parquet")])
+    source.update_schema().rename_column("text", "title").update_column("ratio", DoubleType()).commit()
+    source.update_schema().delete_column("blob").add_column("kind", StringType()).commit()
+    source.update_spec().add_identity("kind").commit()
+    source.append(pa.Table.from_pylist([{"id": 5, "kind": "a b"}, {"id": 6}], source.schema().as_arrow()))
+    catalog.close()
+
+    assert commands.run("import", NAME, source.metadata_location)["rows"] == 5
+
+    assert [field.name for field in commands.table().spec().fields] == ["kind"]
+    assert by_id(commands.table().scan().to_arrow()) == by_id(source.scan().to_arrow())
+
+
+def test_no_row_comes_twice_when_the_command_and_a_node_are_killed(
+    commands: Commands, cluster: Cluster, tmp_path: Path
+) -> None:
+    files, rows = 16, 2500
+    folder = tmp_path / "in"
+    folder.mkdir()
+    noise = [random.Random(row).randbytes(1000) for row in range(rows)]
+    for file in range(files):
+        ids = range(file * rows, (file + 1) * rows)
+        pq.write_table(pa.table({"id": ids, "noise": noise}), folder / f"{file}.parquet")
+
+    with commands.start("import", NAME, folder, "--threads", 1) as killed:
+        assert killed.stderr
+        assert killed.stderr.readline().startswith("uploaded 1 of")
+        killed.kill()
+    assert commands.table().snapshots() == []
+    try:
+        with commands.start("import", NAME, folder, "--threads", 2) as resumed:
+            assert resumed.stderr
+            assert resumed.stderr.readline().startswith("uploaded")
+            os.kill(cluster.nodes[0].pid, signal.SIGKILL)
+            out, err = resumed.communicate()
+        assert resumed.returncode == 0, err
+        totals = json.loads(out)
+
+        assert 0 < totals["resumed-files"] == files - totals["copied-files"] < files
+        assert totals["snapshot-id"] == 1
+        assert ids_in(commands.table(), selected_fields=("id",)) == list(range(files * rows))
+    finally:
+        cluster.up()
