@@ -84,6 +84,23 @@ class FailoverTest {
     }
 
     @Test
+    void aCommandThatADeposedLeaderTookIsAppliedOnceByItsSuccessor() {
+        cluster.node("a").pause();
+        cluster.network.isolate("a");
+        ReplicaCluster.eventually().ignoreExceptions().until(() -> cluster.propose("b", "new"), _ -> true);
+        long before = cluster.awaitCount("b");
+        long entries = cluster.node("a").entriesMade();
+
+        CompletableFuture<ByteString> reply = cluster.node("a").groups().propose(ReplicaCluster.GROUP, COMMAND);
+        cluster.node("a").resume();
+        ReplicaCluster.eventually().until(() -> cluster.node("a").entriesMade() > entries);
+        cluster.network.heal();
+
+        assertThat(ReplicationTest.failureOf(reply)).isNull();
+        assertThat(cluster.countOn("a")).isEqualTo(before + 1);
+    }
+
+    @Test
     void aNodeWithoutAReplicaFindsThePausedLeadersSuccessor() {
         cluster.start("outsider");
         cluster.propose("outsider", "x");

@@ -13,6 +13,7 @@ import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Members;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -26,11 +27,17 @@ final class Applier implements io.microraft.statemachine.StateMachine, InternalC
 
     private final ApplyQueue queue;
     private final Supplier<RaftNodeImpl> node;
+    private final BiConsumer<Entry, CompletableFuture<List<ByteString>>> onCommitted;
     private Members members;
     private long bytesSinceTrim;
     private boolean removed;
 
-    Applier(ApplyQueue queue, Members members, Supplier<RaftNodeImpl> node) {
+    Applier(
+            ApplyQueue queue,
+            Members members,
+            Supplier<RaftNodeImpl> node,
+            BiConsumer<Entry, CompletableFuture<List<ByteString>>> onCommitted) {
+        this.onCommitted = onCommitted;
         this.queue = queue;
         this.members = members;
         this.node = node;
@@ -53,7 +60,9 @@ final class Applier implements io.microraft.statemachine.StateMachine, InternalC
         if (index % SNAPSHOT_INTERVAL == 0 || bytesSinceTrim > KEPT_BYTES) {
             trim(state.log(), entry);
         }
-        return queue.add(entry, state.role() == RaftRole.LEADER);
+        CompletableFuture<List<ByteString>> replies = queue.add(entry, state.role() == RaftRole.LEADER);
+        onCommitted.accept(entry, replies);
+        return replies;
     }
 
     @Override

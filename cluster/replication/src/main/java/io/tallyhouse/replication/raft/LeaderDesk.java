@@ -8,6 +8,7 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.LeaderRequest;
 import io.tallyhouse.replication.wire.Member;
 import io.tallyhouse.replication.wire.MemberChange;
@@ -109,6 +110,10 @@ final class LeaderDesk {
         }
         absences.toPutOut().ifPresent(this::putOut);
         work();
+    }
+
+    void committed(Entry entry, CompletableFuture<List<ByteString>> replies) {
+        proposals.committed(entry, replies);
     }
 
     void close() {

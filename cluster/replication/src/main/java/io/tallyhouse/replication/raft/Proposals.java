@@ -10,8 +10,10 @@ import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.platform.StepTimer;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Batch;
+import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Reply;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +33,7 @@ final class Proposals {
     /** A follower's log records a commit two entries later, and recovery must know that a change was committed. */
     private static final int ENTRIES_AFTER_CHANGE = 2;
 
-    private record Sent(List<RequestQueue.Request> requests, long atNanos) {
+    private record Sent(List<RequestQueue.Request> requests, long atNanos, long index, int term) {
         boolean isAnswered() {
             return requests.isEmpty() || requests.getLast().reply().isDone();
         }
@@ -52,6 +54,9 @@ final class Proposals {
     private final Runnable wake;
     /** Those that are in the log, oldest first. */
     private final Deque<Sent> unanswered = new ArrayDeque<>();
+
+    /** Those that a later term overtook. Its leader will commit either them or others in their place. */
+    private final List<Sent> overtaken = new ArrayList<>();
 
     private final AtomicInteger replicating = new AtomicInteger();
     private int termThatMovedIds;
@@ -128,14 +133,26 @@ final class Proposals {
         long sentNanos = requests.isEmpty()
                 ? context.platform().nanoTime()
                 : queuedTimes.finish(requests.getFirst().arrivalNanos());
-        unanswered.add(new Sent(requests, sentNanos));
+        Sent sent = new Sent(requests, sentNanos, state.log().lastLogOrSnapshotIndex() + 1, state.term());
+        unanswered.add(sent);
         var _ = node.<CompletableFuture<List<ByteString>>>replicate(batch.build())
                 .whenComplete((committed, _) -> {
                     if (afterBackup && committed != null) {
                         context.log().settleCopy();
                     }
-                    replicated(requests, sentNanos, committed);
+                    replicated(sent, committed);
                 });
+    }
+
+    /** The log's terms never fall, so an entry is lost for good once a later term is committed at or before its index. */
+    void committed(Entry entry, CompletableFuture<List<ByteString>> replies) {
+        for (Sent sent : List.copyOf(overtaken)) {
+            if (entry.getIndex() == sent.index() && entry.getTerm() == sent.term()) {
+                var _ = replies.thenAccept(results -> answer(sent, results));
+            } else if (entry.getIndex() <= sent.index() && entry.getTerm() > sent.term()) {
+                queue.answer(sent.requests(), LeaderReplies.NOT_LEADER);
+            }
+        }
     }
 
     /** An entry's time counts from its append. Behind a long queue, its commands have already used all of theirs. */
@@ -153,29 +170,34 @@ final class Proposals {
     }
 
     private void forgetAnswered() {
+        overtaken.removeIf(Sent::isAnswered);
         while (!unanswered.isEmpty() && unanswered.getFirst().isAnswered()) {
             unanswered.removeFirst();
         }
     }
 
-    private void replicated(
-            List<RequestQueue.Request> requests,
-            long sentNanos,
-            @Nullable Ordered<CompletableFuture<List<ByteString>>> committed) {
+    private void replicated(Sent sent, @Nullable Ordered<CompletableFuture<List<ByteString>>> committed) {
         replicating.decrementAndGet();
-        if (committed == null) {
-            queue.answer(requests, unknown);
+        // A leader that has heard of no later term is cut off, and would wait in vain to learn the outcome.
+        if (committed == null && node.state().term() > sent.term()) {
+            overtaken.add(sent);
+        } else if (committed == null) {
+            queue.answer(sent.requests(), unknown);
         } else {
-            long committedNanos = replicatingTimes.finish(sentNanos);
-            queue.replicatedIn(committedNanos - sentNanos);
+            long committedNanos = replicatingTimes.finish(sent.atNanos());
+            queue.replicatedIn(committedNanos - sent.atNanos());
             var _ = committed.getResult().thenAccept(replies -> {
                 applyingTimes.finish(committedNanos);
-                for (int i = 0; i < requests.size(); i++) {
-                    queue.answer(requests.get(i), LeaderReplies.applied(replies.get(i)));
-                }
+                answer(sent, replies);
                 wake.run();
             });
         }
         wake.run();
+    }
+
+    private void answer(Sent sent, List<ByteString> replies) {
+        for (int i = 0; i < sent.requests().size(); i++) {
+            queue.answer(sent.requests().get(i), LeaderReplies.applied(replies.get(i)));
+        }
     }
 }

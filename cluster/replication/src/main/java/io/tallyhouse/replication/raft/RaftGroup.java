@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.raft;
 
+import com.google.protobuf.ByteString;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
@@ -62,7 +63,7 @@ public final class RaftGroup {
         this.followers = new Followers(context, this::node);
         this.applying = new ApplyQueue(
                 context, rows, this::wake, problem -> context.loop().execute(() -> halt(problem)));
-        this.applier = new Applier(applying, rows.applied().getMembers(), this::node);
+        this.applier = new Applier(applying, rows.applied().getMembers(), this::node, this::committed);
         RaftOutbox outbox = new RaftOutbox(
                 context,
                 rows.applied().getGeneration(),
@@ -158,6 +159,10 @@ public final class RaftGroup {
 
     private RaftNodeImpl node() {
         return node;
+    }
+
+    private void committed(Entry entry, CompletableFuture<List<ByteString>> replies) {
+        desk.committed(entry, replies);
     }
 
     private void wake() {
