@@ -10,6 +10,7 @@ import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.KnownTable;
 import io.tallyhouse.model.catalog.Pin;
@@ -125,9 +126,19 @@ public record ShardPins(ShardClient shards, Duration longestLife, Duration holdD
     }
 
     private TableDescription holdUnless(TableReply already, TableRef table, HoldRequest.Builder hold) {
-        return already.hasDescription()
-                ? already.getDescription()
-                : shards.execute(command(target(table)).setHold(hold)).getDescription();
+        if (already.hasDescription()) {
+            return already.getDescription();
+        }
+        TableCommand.Builder take = command(target(table)).setHold(hold);
+        try {
+            return shards.execute(take).getDescription();
+        } catch (RequestException failed) {
+            if (failed.failure() != Failure.UNKNOWN) {
+                throw failed;
+            }
+            // Its caller only reads, and a hold that is taken twice is still one hold.
+            return shards.execute(take).getDescription();
+        }
     }
 
     private Pin take(TableRef table, TableCommand.TakePin.Builder take, Duration lease) {

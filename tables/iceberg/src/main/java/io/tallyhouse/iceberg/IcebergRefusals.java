@@ -7,6 +7,9 @@ import org.apache.iceberg.exceptions.CommitFailedException;
 
 /** Turns the complaints of Iceberg's library into refusals, and tells refusals apart. */
 public final class IcebergRefusals {
+    /** A busy shard can refuse one read, and a stock client would not resend the change. */
+    private static final int REPLY_TRIES = 2;
+
     private IcebergRefusals() {}
 
     /** Runs Iceberg's code on a caller's input. It must do no I/O, since every failure is blamed on that input. */
@@ -31,10 +34,15 @@ public final class IcebergRefusals {
 
     /** Reads the reply to a change that has been applied, where no failure may pass for a refusal of that change. */
     public static <T> T afterChange(Supplier<T> read) {
-        try {
-            return read.get();
-        } catch (RequestException failure) {
-            throw Failure.UNKNOWN.because("the change landed, but its result cannot be shown: " + failure.getMessage());
+        for (int tries = 1; ; tries++) {
+            try {
+                return read.get();
+            } catch (RequestException failure) {
+                if (tries == REPLY_TRIES || isFinal(failure)) {
+                    throw Failure.UNKNOWN.because(
+                            "the change landed, but its result cannot be shown: " + failure.getMessage());
+                }
+            }
         }
     }
 
