@@ -15,7 +15,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 
-/** The readers. Each query asks for the head, takes a pin or a load, lists three ranges of days, and releases its pin. */
+/** The readers. Each query asks for the head, may load the table, takes a pin, lists three ranges of days, and releases its pin. */
 record MixedReaders(Fleet fleet, Part part, Leaders leaders, Sightings sightings) {
     private static final int LEASE_SECONDS = 60;
     /** As the Java client asks. */
@@ -35,9 +35,9 @@ record MixedReaders(Fleet fleet, Part part, Leaders leaders, Sightings sightings
                 query.table(), snapshotId, json.required("total-records").asLong());
         if (query.loads()) {
             readLoaded(errand, query.table(), member);
-        } else {
-            readPinned(errand, query.table(), member);
         }
+        // A load's hold serves only Iceberg's routes, so a native listing needs a pin.
+        readPinned(errand, query.table(), member);
     }
 
     private void readLoaded(Errand errand, int table, Fleet.Member member) {
@@ -47,17 +47,14 @@ record MixedReaders(Fleet fleet, Part part, Leaders leaders, Sightings sightings
             default -> RequestKind.LOAD;
         };
         long askedNanos = errand.now();
-        long snapshotId;
         long bothNanos = Errand.MISS;
         try {
             Loaded loaded = Loaded.from(errand, kind, leaders.any(), member);
-            snapshotId = loaded.snapshotId();
-            sightings.sawHead(table, kind, askedNanos, snapshotId);
+            sightings.sawHead(table, kind, askedNanos, loaded.snapshotId());
             bothNanos = loaded.nanos() + loaded.readManifestList(errand);
         } finally {
             errand.record(RequestKind.LOAD_WITH_ITS_MANIFEST_LIST, bothNanos);
         }
-        list(errand, table, route(member).to("files").with("snapshot-id", snapshotId), snapshotId);
     }
 
     private void readPinned(Errand errand, int table, Fleet.Member member) {
