@@ -50,7 +50,7 @@ final class ChargedPass implements Pass {
 
     @Override
     public <T> CompletableFuture<T> submit(Supplier<T> job) {
-        WorkLine line = new WorkLine(caller, work.name());
+        WorkLine line = new WorkLine(caller, work == Work.RENDERING ? WorkLine.RENDERING : work.name());
         return length == Work.Length.LONG
                 ? node.scheduler().submit(line, job)
                 : node.scheduler().proceed(line, job);

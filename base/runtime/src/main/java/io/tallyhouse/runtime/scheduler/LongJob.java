@@ -20,6 +20,8 @@ final class LongJob {
     State state;
     /** When it came, and later when it last stopped running. */
     long sinceNanos;
+    /** It waited so long to begin that it will hardly notice a short rest. */
+    boolean beganLate;
     /** Its threads that are running or ready to. */
     int runnableThreads;
 

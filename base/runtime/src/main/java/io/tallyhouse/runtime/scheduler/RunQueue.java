@@ -1,5 +1,7 @@
 package io.tallyhouse.runtime.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tallyhouse.runtime.scheduler.LongJob.State;
@@ -25,6 +27,11 @@ final class RunQueue {
 
     /** More of one tenant's jobs of one kind than any honest burst brings to a node. */
     private static final int FLOOD_JOBS = 2000;
+
+    /** About as long as a burst of short work lasts. */
+    private static final long LATE_NANOS = 100_000_000;
+    /** A kind may always have this many open, even if a backlog of another kind holds all the width. */
+    private static final int LEAST_OPEN_OF_KIND = 4;
 
     private static final int TRICKLE_JOBS = 16;
     private static final long HELD_BACK_NANOS = 1_000_000_000;
@@ -61,6 +68,7 @@ final class RunQueue {
 
     private final Set<LongJob> open = new LinkedHashSet<>();
     private final Multiset<WorkLine> openLines = HashMultiset.create();
+    private final Multiset<String> openKinds = HashMultiset.create();
     private final int mostPlaces;
     private final int leastWidth;
     private final int mostWidth;
@@ -91,7 +99,8 @@ final class RunQueue {
         if (oldest != null && hasWaited(oldest, isFlood ? HELD_BACK_NANOS : PATIENCE_NANOS / 2, nowNanos)) {
             return false;
         }
-        if (oldest != null && hasWaited(oldest, HELD_BACK_NANOS, nowNanos)) {
+        if (waiting.hasBacklogFromBefore(first.job.line, nowNanos - HELD_BACK_NANOS)
+                || (oldest != null && hasWaited(oldest, HELD_BACK_NANOS, nowNanos))) {
             passBurstThatHasEnded(first.job, nowNanos);
         }
         first.job.sinceNanos = nowNanos;
@@ -112,12 +121,13 @@ final class RunQueue {
     /** A slice to run now, if there is a place for one. Report its end to {@link #ran}. */
     @Nullable
     TimeSlice next(long nowNanos) {
-        beginJobs();
+        beginJobs(nowNanos);
         boolean isFull = running.size() >= places();
         if (isFull && nowNanos - running.getLast().beganNanos < OVERRUN_NANOS) {
             return null;
         }
-        TimeSlice slice = urgent.isEmpty() ? ready.poll(false, line -> !isFull || !isRunning(line)) : urgent.remove();
+        TimeSlice slice =
+                urgent.isEmpty() ? ready.poll(false, _ -> true, line -> mayRun(line, isFull)) : urgent.remove();
         if (slice != null) {
             slice.beganNanos = nowNanos;
             running.add(slice);
@@ -205,19 +215,22 @@ final class RunQueue {
                 .limit(TRICKLE_JOBS)
                 .filter(other -> !hasWaited(other, HELD_BACK_NANOS, nowNanos))
                 .count();
-        if (recent + waiting.sizeOf(trickle) < TRICKLE_JOBS) {
+        if (recent + waiting.sizeOfKind(trickle) < TRICKLE_JOBS) {
             job.line = trickle;
         }
     }
 
     /** Light work may pass the width. So may a line with nothing open, if a few lines hold all of it. */
-    private void beginJobs() {
-        while (!waiting.isEmpty() && (openLines.elementSet().size() < width || open.size() < 2 * width)) {
+    private void beginJobs(long nowNanos) {
+        while (!waiting.isEmpty()) {
+            boolean hasRoom = openLines.elementSet().size() < width || open.size() < 2 * width;
             TimeSlice first = waiting.poll(
                     openLines.elementSet().size() >= width,
+                    kind -> hasRoom || openKinds.count(kind) < LEAST_OPEN_OF_KIND,
                     line -> open.size() < width
                             || !openLines.contains(line)
-                            || (open.size() < 2 * width && waiting.isOfLightKind(line)));
+                            || ((open.size() < 2 * width || openKinds.count(line.kind()) < LEAST_OPEN_OF_KIND)
+                                    && waiting.isOfLightKind(line)));
             if (first == null) {
                 return;
             }
@@ -227,6 +240,8 @@ final class RunQueue {
             first.job.state = State.OPEN;
             open.add(first.job);
             openLines.add(first.job.line);
+            openKinds.add(first.job.line.kind());
+            first.job.beganLate = hasWaited(first, LATE_NANOS, nowNanos);
             // Otherwise the line would stay first until its job had run, and take every opening meanwhile.
             waiting.charge(first.job.line, WAIT_COST_NANOS);
             // A member of a crowd begins a job so seldom that it would otherwise look light among those that run.
@@ -238,8 +253,15 @@ final class RunQueue {
     private void close(LongJob job, State next) {
         if (open.remove(job)) {
             openLines.remove(job.line);
+            openKinds.remove(job.line.kind());
         }
         job.state = next;
+    }
+
+    /** A backlog hardly notices a short rest, and its work in the shards and the store would crowd a burst of commits. */
+    private boolean mayRun(WorkLine line, boolean isFull) {
+        boolean rests = standsBack && requireNonNull(ready.oldestOf(line)).job.beganLate;
+        return !rests && !(isFull && isRunning(line));
     }
 
     private boolean isRunning(WorkLine line) {

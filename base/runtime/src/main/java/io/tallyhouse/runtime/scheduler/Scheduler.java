@@ -112,7 +112,7 @@ public final class Scheduler {
                 .forEach(this::start);
     }
 
-    /** While a burst of short work lasts, long work has one place. It must be brief. This takes no lock. */
+    /** While a burst of short work lasts, long work has one place, and a backlog rests. It must be brief. This takes no lock. */
     public void standBack(boolean isBurst) {
         queue.standBack(isBurst);
     }

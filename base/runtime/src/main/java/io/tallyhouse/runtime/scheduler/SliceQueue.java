@@ -1,9 +1,11 @@
 package io.tallyhouse.runtime.scheduler;
 
+import com.google.common.collect.EvictingQueue;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -17,10 +19,20 @@ import org.jspecify.annotations.Nullable;
 final class SliceQueue {
     /** Queries work for every other kind, so they have the share of all those together. */
     private static final int QUERY_SHARES = 8;
+    /** Each follows a load, and must keep up with the loads, or its reader would wait out a second backlog. */
+    private static final int RENDERING_SHARES = 3;
+    /** A kind that has used less than its share may then use this much at once, which is enough for a few large commits. */
+    private static final long KIND_CREDIT_NANOS = 200_000_000;
+    /** A kind with more waiting loses that credit, since it would spend it in every place at once. */
+    private static final int FEW_SLICES = 4;
+
+    /** So many of one kind in a second are a burst, and so many waiting are a backlog. */
+    private static final int BURST_JOBS = 128;
 
     private final class Kind {
         final FairQueue<WorkLine, TimeSlice> lines = new FairQueue<>(credit);
-        long used = level - credit;
+        final Queue<Long> arrivalsNanos = EvictingQueue.create(BURST_JOBS);
+        long used = level - KIND_CREDIT_NANOS;
     }
 
     private final Map<String, Kind> kinds = new LinkedHashMap<>();
@@ -43,22 +55,28 @@ final class SliceQueue {
     }
 
     void add(TimeSlice slice) {
-        kindOf(slice.job.line).lines.add(slice.job.line, slice);
+        Kind kind = kindOf(slice.job.line);
+        kind.lines.add(slice.job.line, slice);
+        kind.arrivalsNanos.add(slice.job.sinceNanos);
         size++;
     }
 
     /** @param onlyLight whether to pass over each kind whose next line has used as much as the busy ones */
     @Nullable
-    TimeSlice poll(boolean onlyLight, Predicate<WorkLine> mayGo) {
-        List<Kind> inTurn = kinds.values().stream()
-                .filter(kind -> !kind.lines.isEmpty())
-                .sorted(Comparator.comparingLong(kind -> kind.used))
+    TimeSlice poll(boolean onlyLight, Predicate<String> kindMayGo, Predicate<WorkLine> mayGo) {
+        List<Map.Entry<String, Kind>> inTurn = kinds.entrySet().stream()
+                .filter(named -> !named.getValue().lines.isEmpty())
+                .sorted(Comparator.comparingLong(named -> named.getValue().used))
                 .toList();
-        for (Kind kind : inTurn) {
+        for (Map.Entry<String, Kind> named : inTurn) {
+            if (!kindMayGo.test(named.getKey())) {
+                continue;
+            }
+            Kind kind = named.getValue();
             boolean isLight = isLight(kind) || kind.lines.leadOfNext() > 0;
             TimeSlice slice = isLight || !onlyLight ? kind.lines.poll(mayGo) : null;
             if (slice != null) {
-                level = Math.max(level, inTurn.getFirst().used);
+                level = Math.max(level, inTurn.getFirst().getValue().used);
                 size--;
                 return slice;
             }
@@ -68,7 +86,11 @@ final class SliceQueue {
 
     void charge(WorkLine line, long use) {
         Kind kind = kindOf(line);
-        kind.used += line.kind().equals(WorkLine.SHARD_QUERY) ? use / QUERY_SHARES : use;
+        kind.used += switch (line.kind()) {
+            case WorkLine.SHARD_QUERY -> use / QUERY_SHARES;
+            case WorkLine.RENDERING -> use / RENDERING_SHARES;
+            default -> use;
+        };
         kind.lines.charge(line, use);
     }
 
@@ -88,6 +110,16 @@ final class SliceQueue {
     @Nullable
     TimeSlice oldestOf(WorkLine line) {
         return kindOf(line).lines.oldestOf(line);
+    }
+
+    /** Whether the line's kind has a backlog, but no burst of it has come since that time. */
+    boolean hasBacklogFromBefore(WorkLine line, long nanos) {
+        Kind kind = kindOf(line);
+        return kind.lines.size() >= BURST_JOBS && kind.arrivalsNanos.element() - nanos < 0;
+    }
+
+    int sizeOfKind(WorkLine line) {
+        return kindOf(line).lines.size();
     }
 
     Stream<TimeSlice> newestOf(WorkLine line) {
@@ -123,7 +155,7 @@ final class SliceQueue {
 
     private Kind kindOf(WorkLine line) {
         Kind kind = kinds.computeIfAbsent(line.kind(), _ -> new Kind());
-        kind.used = Math.max(level - credit, kind.used);
+        kind.used = Math.max(level - (kind.lines.size() < FEW_SLICES ? KIND_CREDIT_NANOS : credit), kind.used);
         return kind;
     }
 }

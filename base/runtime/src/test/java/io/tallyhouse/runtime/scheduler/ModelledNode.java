@@ -19,6 +19,7 @@ final class ModelledNode {
         private int perSecond;
         private int callers;
         private int underWay;
+        private final List<Sender> followUps = new ArrayList<>();
         int done;
         int refused;
         /** Before a job began and between its slices, in all. */
@@ -38,6 +39,12 @@ final class ModelledNode {
 
         Sender at(int rate) {
             perSecond = rate;
+            return this;
+        }
+
+        /** Each answer leads to one request of the other's. */
+        Sender then(Sender next) {
+            followUps.add(next);
             return this;
         }
 
@@ -82,7 +89,7 @@ final class ModelledNode {
         }
     }
 
-    private final RunQueue queue = new RunQueue(CORES);
+    final RunQueue queue = new RunQueue(CORES);
     private final ListMultimap<Long, Job> wakingAtMs = ArrayListMultimap.create();
     private long nowMs;
     private int crowdedMs;
@@ -111,7 +118,8 @@ final class ModelledNode {
         return step(seconds * 1000, senders) / seconds / 1000 / CORES;
     }
 
-    private double step(int ms, List<Sender> senders) {
+    /** As {@link #run}, with no time to settle. */
+    double step(int ms, List<Sender> senders) {
         double usedMs = 0;
         for (long endMs = nowMs + ms; nowMs < endMs; nowMs++) {
             for (Sender sender : senders) {
@@ -169,6 +177,7 @@ final class ModelledNode {
             sender.refused++;
         } else {
             sender.done++;
+            sender.followUps.forEach(this::send);
             sender.longestWaitMs = Math.max(sender.longestWaitMs, nowMs - job.sentMs - sender.cpuMs - sender.diskMs);
         }
         slice.end = TimeSlice.End.FINISHED;
