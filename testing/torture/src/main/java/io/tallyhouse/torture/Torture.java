@@ -5,9 +5,12 @@ import com.google.common.io.MoreFiles;
 import io.tallyhouse.bench.faults.Network;
 import io.tallyhouse.cli.local.ClusterFile;
 import io.tallyhouse.cli.local.LocalCluster;
+import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.torture.check.Coverage;
 import io.tallyhouse.torture.check.Violation;
 import io.tallyhouse.torture.client.Address;
+import io.tallyhouse.torture.client.BackupDrill;
 import io.tallyhouse.torture.client.Clients;
 import io.tallyhouse.torture.client.OptionalLoad;
 import io.tallyhouse.torture.fault.Fault;
@@ -22,6 +25,7 @@ import io.tallyhouse.torture.history.HistoryEvent.Unexpected;
 import io.tallyhouse.torture.history.Span;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +47,7 @@ record Torture(
         Duration length,
         List<Fault> faults,
         Set<OptionalLoad> loads,
+        boolean backsUp,
         Map<String, String> overrides,
         PrintWriter out) {
     private static final Logger LOG = LoggerFactory.getLogger(Torture.class);
@@ -93,6 +98,10 @@ record Torture(
             try (Clients clients = new Clients(fronts, history, loads)) {
                 nemesis.takeOver();
                 clients.prepare(cluster.adminToken(), "", seed);
+                BackupDrill drill = new BackupDrill(directory.resolve("backups"), history);
+                if (backsUp) {
+                    clients.alsoBackUp(drill, cluster.adminToken());
+                }
                 clients.start();
                 strike(nemesis, new Progress(history, clients.busyTables()), history);
                 nemesis.awaitRecovery();
@@ -102,12 +111,28 @@ record Torture(
                         cluster.adminToken(),
                         history,
                         out);
+                if (backsUp) {
+                    restore(drill, clients.tenants(), settings, history);
+                }
             } catch (IOException | RuntimeException stuck) {
                 history.unexpected("the run could not go on: " + Throwables.getStackTraceAsString(stuck));
             }
         }
         noteLoggedErrors(directory, history);
         return history;
+    }
+
+    private void restore(
+            BackupDrill drill, List<TenantCredentials> tenants, Map<String, String> settings, History history)
+            throws IOException, InterruptedException {
+        try (LocalCluster cluster = LocalCluster.startTemporary(
+                Files.createDirectory(directory.resolve("restored")), 1, settings, JVM_OPTIONS)) {
+            List<URI> urls = List.of(cluster.nodes().getFirst().url());
+            try (Tallyhouse house = Tallyhouse.connect(urls)) {
+                drill.restore(house, cluster.adminToken(), tenants, out);
+            }
+            RecordedAudit.run(urls, cluster.adminToken(), history, out);
+        }
     }
 
     static void report(Struck fault, long commits, PrintWriter out) {

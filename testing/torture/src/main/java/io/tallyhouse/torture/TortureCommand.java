@@ -81,6 +81,9 @@ public final class TortureCommand implements Subcommand {
     @Option(names = "--all", description = "Every load, and every fault unless some are named.")
     boolean all;
 
+    @Option(names = "--backups", description = "Also make backups throughout, and judge a restore of one.")
+    boolean backsUp;
+
     @Option(names = "--set", paramLabel = "key=value", description = "A setting for all nodes.")
     Map<String, String> settings = new HashMap<>();
 
@@ -129,8 +132,9 @@ public final class TortureCommand implements Subcommand {
         if (seconds < 1) {
             throw new ParameterException(spec.commandLine(), "--seconds must be positive");
         }
-        if (given.isGiven() && !(faults.isEmpty() && settings.isEmpty())) {
-            throw new ParameterException(spec.commandLine(), "--faults and --set are only for torture's own cluster");
+        if (given.isGiven() && (backsUp || !faults.isEmpty() || !settings.isEmpty())) {
+            throw new ParameterException(
+                    spec.commandLine(), "--backups, --faults and --set are only for torture's own cluster");
         }
         Path directory = Files.createTempDirectory(Files.createDirectories(scratch), "torture-" + seed + "-");
         out.printf(Locale.ROOT, "Seed %d, in %s%n", seed, directory);
@@ -151,7 +155,15 @@ public final class TortureCommand implements Subcommand {
             return new Witness(given.urls(), given.adminToken(), seed, length, chosenLoads(), out).run();
         }
         List<Fault> unnamed = all ? List.of(Fault.values()) : Fault.basic();
-        return new Torture(directory, seed, length, faults.isEmpty() ? unnamed : faults, chosenLoads(), settings, out)
+        return new Torture(
+                        directory,
+                        seed,
+                        length,
+                        faults.isEmpty() ? unnamed : faults,
+                        chosenLoads(),
+                        backsUp,
+                        settings,
+                        out)
                 .run();
     }
 

@@ -31,8 +31,8 @@ public final class Clients implements AutoCloseable {
     public static final Duration HOLD = Duration.ofSeconds(60);
 
     static final Timeouts TIMEOUTS = new Timeouts(Duration.ofMillis(500), Duration.ofSeconds(6));
-    private static final String BUSY = "busy";
-    private static final String SHARED = "shared";
+    static final String BUSY = "busy";
+    static final String SHARED = "shared";
     private static final String EVENTS = "events";
     private static final String INSERTS = "inserts";
     private static final String TWINS = "twins";
@@ -60,6 +60,7 @@ public final class Clients implements AutoCloseable {
             .build();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Customer> customers = new ArrayList<>();
+    private final List<TenantCredentials> tenants = new ArrayList<>();
     private final List<IcebergEngine> engines = new ArrayList<>();
     private final List<Address> nodes;
     private final History history;
@@ -84,6 +85,7 @@ public final class Clients implements AutoCloseable {
                 Tallyhouse.connect(nodes.stream().map(Address::url).toList())) {
             for (String name : TENANTS) {
                 TenantCredentials credentials = patient.admin(adminToken).createTenant(name + tenantSuffix);
+                tenants.add(credentials);
                 Tenant owner = patient.tenant(credentials);
                 owner.createNamespace(TorturedTable.NAMESPACE);
                 Tenant tenant = house.tenant(credentials);
@@ -114,6 +116,14 @@ public final class Clients implements AutoCloseable {
     /** The UUIDs of the tables that clients of every node commit to without a rest. */
     public Set<String> busyTables() {
         return customers.stream().map(customer -> customer.table(BUSY).id()).collect(Collectors.toSet());
+    }
+
+    public List<TenantCredentials> tenants() {
+        return List.copyOf(tenants);
+    }
+
+    public void alsoBackUp(BackupDrill drill, String adminToken) {
+        repeat(customers.getFirst().caller(), 0, _ -> () -> drill.backUp(house.admin(adminToken)));
     }
 
     public void start() {
