@@ -3,6 +3,7 @@ package io.tallyhouse.torture.check;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.tallyhouse.torture.history.HistoryEvent.Listed;
 import io.tallyhouse.torture.history.History;
 import io.tallyhouse.torture.history.HistoryEvent;
 import io.tallyhouse.torture.history.HistoryEvent.Answered;
@@ -59,6 +60,7 @@ public final class Checker {
         Map<String, List<CommitFate>> commits =
                 all.stream().collect(groupingBy(commit -> commit.sent().table()));
         Map<String, List<HeadSeen>> heads = by(HeadSeen.class, HeadSeen::table);
+        Map<String, List<Listed>> listed = by(Listed.class, Listed::table);
         Map<String, List<RowsSeen>> reads = by(RowsSeen.class, RowsSeen::table);
         Map<String, List<Selected>> queries = by(Selected.class, Selected::table);
         Stream.of(commits.keySet(), heads.keySet(), reads.keySet())
@@ -66,7 +68,7 @@ public final class Checker {
                 .distinct()
                 .forEach(table -> {
                     List<CommitFate> own = commits.getOrDefault(table, List.of());
-                    HighWater known = new OrderCheck(own, heads.getOrDefault(table, List.of()), found::add).run();
+                    HighWater known = new OrderCheck(own, heads.getOrDefault(table, List.of()), listed.getOrDefault(table, List.of()), found::add).run();
                     ContentCheck contents = new ContentCheck(own, found::add);
                     reads.getOrDefault(table, List.of()).forEach(contents::check);
                     queries.getOrDefault(table, List.of())

@@ -55,6 +55,7 @@ public final class Coverage {
                         landed.stream(),
                         sent -> sent.client().equals("iceberg") && !isReplacement(sent),
                         1),
+                count("    over compaction", landed.stream(), sent -> sent.terms() == Terms.OVER_COMPACTION, 0),
                 count(
                         "  posts of events",
                         landed.stream(),

@@ -1,7 +1,13 @@
 package io.tallyhouse.torture.check;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 
+import java.util.Set;
+import io.tallyhouse.torture.history.HistoryEvent.Listed;
+import org.apache.iceberg.DataOperations;
 import io.tallyhouse.torture.history.HistoryEvent.HeadSeen;
 import io.tallyhouse.torture.history.HistoryEvent.Sent;
 import io.tallyhouse.torture.history.HistoryEvent.Terms;
@@ -11,7 +17,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** One table's snapshot ids, against real time and against the terms of its commits. */
-record OrderCheck(List<CommitFate> commits, List<HeadSeen> heads, Consumer<Violation> report) {
+record OrderCheck(List<CommitFate> commits, List<HeadSeen> heads, List<Listed> listed, Consumer<Violation> report) {
     /** Returns the highest id that was known at each time. */
     HighWater run() {
         List<CommitFate> landed = commits.stream()
@@ -42,20 +48,39 @@ record OrderCheck(List<CommitFate> commits, List<HeadSeen> heads, Consumer<Viola
         return known;
     }
 
+    /** No client sends a replace, so a snapshot with that operation is a compaction. */
+    private void checkGap(CommitFate commit, Map<Long, Set<String>> operations, Set<Long> clients) {
+        long base = commit.sent().snapshotId();
+        if (commit.snapshotId() <= base) {
+            report.accept(Promise.CONFLICTS.brokenBy("%s landed before its base", commit));
+        }
+        for (long id = base + 1; id < commit.snapshotId(); id++) {
+            if (clients.contains(id)) {
+                report.accept(Promise.CONFLICTS.brokenBy("%s landed over another client's commit, %d", commit, id));
+                return;
+            }
+            Set<String> seen = operations.getOrDefault(id, Set.of());
+            if (!seen.equals(Set.of(DataOperations.REPLACE))) {
+                report.accept(Promise.CONFLICTS.brokenBy(
+                        "%s landed over snapshot %d, which was %s",
+                        commit, id, seen.isEmpty() ? "never listed" : "listed as " + seen));
+                return;
+            }
+        }
+    }
+
     private void checkConflicts(List<CommitFate> landed) {
         boolean restoresAreKnown = commits.stream().noneMatch(commit -> commit.isRestore() && commit.isInDoubt());
+        Map<Long, Set<String>> operations = listed.stream().collect(groupingBy(Listed::snapshotId, mapping(Listed::operation, toSet())));
+        Set<Long> clients = landed.stream().map(CommitFate::snapshotId).collect(toSet());
         Map<String, CommitFate> removers = new HashMap<>();
         for (CommitFate commit : landed) {
             Sent sent = commit.sent();
             if (sent.terms() == Terms.BASE && commit.snapshotId() != sent.snapshotId() + 1) {
                 report.accept(Promise.CONFLICTS.brokenBy("%s landed on another base", commit));
             }
-            if (sent.terms() == Terms.OVER_COMPACTION
-                    && (commit.snapshotId() <= sent.snapshotId()
-                            || landed.stream()
-                                    .anyMatch(other -> other.snapshotId() > sent.snapshotId()
-                                            && other.snapshotId() < commit.snapshotId()))) {
-                report.accept(Promise.CONFLICTS.brokenBy("%s landed over another client's commit", commit));
+            if (sent.terms() == Terms.OVER_COMPACTION) {
+                checkGap(commit, operations, clients);
             }
             if (commit.isRestore()) {
                 removers.clear();

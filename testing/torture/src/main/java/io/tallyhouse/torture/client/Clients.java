@@ -205,10 +205,10 @@ public final class Clients implements AutoCloseable {
 
     /** Iceberg's commits are strict, and would hardly ever land on a busy table. */
     private void startShared(Caller parent, TorturedTable table) {
-        repeat(parent, 2_000, caller -> new TortureWriter(caller, table)::append);
-        repeat(parent, 3_000, caller -> new TortureWriter(caller, table)::rewrite);
+        repeatAndList(parent, table, 2_000, caller -> new TortureWriter(caller, table)::append);
+        repeatAndList(parent, table, 3_000, caller -> new TortureWriter(caller, table)::rewrite);
         repeat(parent, 500, caller -> () -> new Watcher(caller, table).readPinned(3_000));
-        repeat(parent, 8_000, caller -> new Watcher(caller, table)::tagAndRestore);
+        repeatAndList(parent, table, 8_000, caller -> new Watcher(caller, table)::tagAndRestore);
         for (Address node : nodes) {
             repeat(parent, 1_000, caller -> {
                 IcebergEngine engine = engine(caller, table, node);
@@ -236,7 +236,7 @@ public final class Clients implements AutoCloseable {
     }
 
     private void startReplacements(Caller parent, TorturedTable table) {
-        repeat(parent, 3_000, caller -> new TortureWriter(caller, table)::append);
+        repeatAndList(parent, table, 3_000, caller -> new TortureWriter(caller, table)::append);
         repeat(parent, 1_000, caller -> () -> new Watcher(caller, table).readPinned(1_000));
         for (Address node : nodes) {
             repeat(parent, 6_000, caller -> engine(caller, table, node)::replace);
@@ -258,6 +258,17 @@ public final class Clients implements AutoCloseable {
         repeat(parent, 100, caller -> new Poster(caller, events)::post);
         repeat(parent, 200, caller -> new Watcher(caller, events)::readHead);
         repeat(parent, 500, caller -> () -> new Watcher(caller, events).readPinned(3_000));
+    }
+
+    /** For the other writers of a table that engines write. See {@link SnapshotLog}. */
+    private void repeatAndList(Caller parent, TorturedTable table, int restAtMostMs, Function<Caller, Runnable> client) {
+        repeat(parent, restAtMostMs, caller -> {
+            Runnable job = client.apply(caller);
+            return () -> {
+                job.run();
+                table.snapshots().update(caller, table);
+            };
+        });
     }
 
     /** A client that meets what it cannot account for stops there, and the run fails. */

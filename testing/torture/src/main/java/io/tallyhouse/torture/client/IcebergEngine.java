@@ -1,5 +1,7 @@
 package io.tallyhouse.torture.client;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.tallyhouse.client.http.Nodes;
@@ -84,7 +86,7 @@ final class IcebergEngine implements AutoCloseable {
         List<DataFile> files = List.of(table.uploadRow(), table.uploadRow());
         unlessDown(() -> {
                     Transaction transaction = load().newTransaction();
-                    AppendFiles append = transaction.newFastAppend();
+                    AppendFiles append = keyedAppend(transaction);
                     files.forEach(append::appendFile);
                     append.commit();
                     return transaction;
@@ -109,7 +111,7 @@ final class IcebergEngine implements AutoCloseable {
                             .withPartitionSpec(TorturedTable.SPEC)
                             .withProperties(TorturedTable.UNCOMPACTED)
                             .replaceTransaction();
-                    transaction.newFastAppend().appendFile(file).commit();
+                    keyedAppend(transaction).appendFile(file).commit();
                     return transaction;
                 })
                 .filter(transaction -> head.last().isSuccess()
@@ -164,6 +166,10 @@ final class IcebergEngine implements AutoCloseable {
         catalog.close();
     }
 
+    private static AppendFiles keyedAppend(Transaction transaction) {
+        return transaction.newFastAppend().set(SnapshotLog.KEY, UUID.randomUUID().toString());
+    }
+
     /** A transaction moves to a newer base when it commits, so it is recorded afterwards, with the snapshot that it built. */
     private void commit(Transaction transaction, Terms ifOvertaken, RowIds added, RowIds removed) {
         History history = caller.history();
@@ -178,16 +184,29 @@ final class IcebergEngine implements AutoCloseable {
         }
         Span span = history.since(beginUs);
         Snapshot built = transaction.table().currentSnapshot();
-        // Only the server's reply says where it landed.
-        Snapshot replied = status == 200
-                ? ((BaseTransaction) transaction).underlyingOps().current().snapshot(built.snapshotId())
-                : null;
-        long snapshotId = (replied == null ? built : replied).sequenceNumber();
+        String key = Objects.requireNonNull(built.summary().get(SnapshotLog.KEY));
+        table.snapshots().update(caller, table);
+        long snapshotId = status == 200
+                ? whereItLanded(key, ((BaseTransaction) transaction).underlyingOps().current().snapshot(built.snapshotId()))
+                : built.sequenceNumber();
         Terms terms = snapshotId == built.sequenceNumber() ? Terms.BASE : ifOvertaken;
-        String key = UUID.randomUUID().toString();
         history.add(new Sent(
                 span, table.id(), key, "iceberg", terms, built.sequenceNumber() - 1, added, removed, List.of()));
         history.add(new Answered(span, node, key, status, status == 200 ? snapshotId : 0, complaint));
+    }
+
+    /** The reply may lack a snapshot that has expired already, but some list of the table's snapshots must have had it. */
+    private long whereItLanded(String key, @Nullable Snapshot replied) {
+        long listed = table.snapshots()
+                .idOf(key)
+                .orElseThrow(() -> new IllegalStateException(
+                        "the commit %s of %s was acknowledged, but never listed".formatted(key, table.id())));
+        if (replied != null && replied.sequenceNumber() != listed) {
+            caller.history()
+                    .unexpected("the commit %s of %s was acknowledged as %d, but listed as %d"
+                            .formatted(key, table.id(), replied.sequenceNumber(), listed));
+        }
+        return listed;
     }
 
     /** The credentials that came with a load, never renewed: they are promised to last as long as its hold. */

@@ -45,6 +45,7 @@ final class TorturedTable {
     private final String route;
     private final AtomicInteger nextRow = new AtomicInteger();
     private final Map<String, FileContents> contents = new ConcurrentHashMap<>();
+    private final SnapshotLog snapshots = new SnapshotLog();
 
     TorturedTable(Tenant tenant, Table handle) {
         this.handle = handle;
@@ -78,6 +79,10 @@ final class TorturedTable {
     /** By location: what was written here, and what readers have found in the files that compaction wrote. */
     Map<String, FileContents> contents() {
         return contents;
+    }
+
+    SnapshotLog snapshots() {
+        return snapshots;
     }
 
     RowIds rowsIn(Stream<String> locations) {

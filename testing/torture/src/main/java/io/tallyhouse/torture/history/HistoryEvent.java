@@ -48,6 +48,9 @@ public sealed interface HistoryEvent {
 
     record HeadSeen(Span span, String node, String table, long snapshotId) implements HistoryEvent {}
 
+    /** A snapshot was in a list of its table's snapshots, with this operation. */
+    record Listed(Span span, String table, long snapshotId, String operation) implements HistoryEvent {}
+
     /** All the rows of a snapshot. The count includes any repeats. */
     record RowsSeen(Span span, String table, String client, long snapshotId, RowIds rows, int count)
             implements HistoryEvent {}

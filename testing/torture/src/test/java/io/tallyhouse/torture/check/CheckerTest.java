@@ -2,6 +2,7 @@ package io.tallyhouse.torture.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.torture.history.HistoryEvent.Listed;
 import io.tallyhouse.torture.client.OptionalLoad;
 import io.tallyhouse.torture.history.History;
 import io.tallyhouse.torture.history.HistoryEvent;
@@ -275,6 +276,24 @@ class CheckerTest {
     }
 
     @Test
+    void anEnginesAppendMayLandOverCompactions() {
+        appendOver("replace", "replace");
+        breaks();
+    }
+
+    @Test
+    void anEnginesAppendLandsOverACommitThatWasNeverAcknowledged() {
+        appendOver("append", "replace");
+        breaks(Promise.CONFLICTS);
+    }
+
+    @Test
+    void anEnginesAppendLandsOverASnapshotThatWasNeverListed() {
+        appendOver("replace");
+        breaks(Promise.CONFLICTS);
+    }
+
+    @Test
     void twoCommitsRemoveOneFile() {
         commit(9, "rival", Terms.READ, 1, "7", "0", "file0");
         answer(10, "rival", 200, 4);
@@ -393,6 +412,15 @@ class CheckerTest {
                 RowIds.parse(added),
                 RowIds.parse(removed),
                 List.of(paths)));
+    }
+
+    /** It is built on snapshot 2 and lands as 5. The operations are those of the snapshots from 3 on. */
+    private void appendOver(String... operations) {
+        commit(9, "engine", Terms.OVER_COMPACTION, 2, "7", "");
+        answer(10, "engine", 200, 5);
+        for (int index = 0; index < operations.length; index++) {
+            history.add(new Listed(at(11), TABLE, 3 + index, operations[index]));
+        }
     }
 
     private void answer(int step, String key, int status, long snapshotId) {
