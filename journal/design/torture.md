@@ -229,7 +229,7 @@ that read 96 found the append's file there, and the later snapshots followed a r
 The record now takes the number from the server's reply. Such an append breaks the promise on conflicts if any client's acknowledged commit lies between its base and itself.
 An independent reviewer (a model) agreed that nothing was lost, and found one gap: an append over a commit that landed unacknowledged now passes. It also noted that the client went back to its own number, in silence, if the reply lacked its snapshot.
 
-Both are now closed. Every writer of a table that engines share lists the table's snapshots after each of its commits. There are six such writers and the table keeps 20 snapshots, so none expires unlisted.
+Both are now closed. Every writer of a table that engines share lists the table's snapshots after each of its commits. There are at most seven such writers and the table keeps 20 snapshots, so none expires unlisted.
 Each snapshot between an append and its base must have been listed as a `replace`, which no client sends, and one that was never listed fails the run.
 An engine finds its own snapshot in those lists by a property, and the run fails if it is absent or the reply gave another number.
 We did not rely on the reply's list alone, because a node that is paused between a commit and its reply can rightly answer with a list from which all of these have expired.

@@ -1,5 +1,8 @@
 package io.tallyhouse.torture;
 
+import java.util.Optional;
+import io.tallyhouse.torture.fault.BucketOutages;
+import io.tallyhouse.torture.history.HistoryEvent.BucketCut;
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import io.tallyhouse.bench.faults.Network;
@@ -48,6 +51,7 @@ record Torture(
         List<Fault> faults,
         Set<OptionalLoad> loads,
         boolean backsUp,
+        Optional<URI> bucket,
         Map<String, String> overrides,
         PrintWriter out) {
     private static final Logger LOG = LoggerFactory.getLogger(Torture.class);
@@ -59,80 +63,103 @@ record Torture(
     private static final List<String> JVM_OPTIONS = List.of("-Xms256m", "-Xmx2g");
 
     /** Short times and small buffers, so that all background work, flushes and copies of rows happen throughout. */
-    static final Map<String, String> SETTINGS = Map.of(
-            "cluster.shards",
-            "6",
-            "orphan.grace-seconds",
-            Long.toString(Clients.ORPHAN_GRACE.toSeconds()),
-            "iceberg.hold-seconds",
-            Long.toString(Clients.HOLD.toSeconds()),
-            "token.seconds",
-            "86400",
-            "compaction.quiet-seconds",
-            "5",
-            "compaction.threads",
-            "2",
-            "maintenance.lease-seconds",
-            "10",
-            "maintenance.poll-ms",
-            "300",
-            "replication.log-retained-bytes",
-            Integer.toString(4 << 20),
-            "replication.write-buffer-bytes",
-            Integer.toString(16 << 20));
+    static final Map<String, String> SETTINGS = Map.ofEntries(
+            Map.entry("cluster.shards", "6"),
+            Map.entry("orphan.grace-seconds", Long.toString(Clients.ORPHAN_GRACE.toSeconds())),
+            Map.entry("iceberg.hold-seconds", Long.toString(Clients.HOLD.toSeconds())),
+            Map.entry("token.seconds", "86400"),
+            Map.entry("compaction.quiet-seconds", "5"),
+            Map.entry("compaction.threads", "2"),
+            Map.entry("maintenance.lease-seconds", "10"),
+            Map.entry("maintenance.poll-ms", "300"),
+            Map.entry("buffer.pack-seconds", "3"),
+            Map.entry("buffer.repack-seconds", "2"),
+            Map.entry("buffer.shard-bytes", Integer.toString(2 << 20)),
+            Map.entry("replication.log-retained-bytes", Integer.toString(4 << 20)),
+            Map.entry("replication.write-buffer-bytes", Integer.toString(16 << 20)));
 
     /** Leaves the nodes' logs in the directory, and returns the record. */
     History run() throws IOException, InterruptedException {
-        Map<String, String> settings = new HashMap<>(SETTINGS);
-        settings.putAll(overrides);
         History history = new History();
-        LOG.debug("Starting a run with {}", settings);
-        try (LocalCluster cluster = LocalCluster.startTemporary(directory, 3, settings, JVM_OPTIONS);
+        try (BucketOutages outages = new BucketOutages(history, seed)) {
+            Map<String, String> settings = new HashMap<>(SETTINGS);
+            if (bucket.isPresent()) {
+                settings.putAll(outages.settingsFor(bucket.get()));
+            }
+            settings.putAll(overrides);
+            LOG.debug("Starting a run with {}", settings);
+            run(settings, outages, history);
+        }
+        noteLoggedErrors(directory, history);
+        return history;
+    }
+
+    private void run(Map<String, String> settings, BucketOutages outages, History history)
+            throws IOException, InterruptedException {
+        BackupDrill drill = new BackupDrill(directory.resolve("backups"), history, length);
+        try (LocalCluster cluster = LocalCluster.startTemporary(directory, 3, settings, jvmOptions());
                 Network network = new Network();
                 Nemesis nemesis = new Nemesis(cluster, network, history, faults, seed)) {
-            List<Address> fronts = new ArrayList<>();
-            for (ClusterFile.Entry node : cluster.nodes()) {
-                fronts.add(new Address(
-                        node.id(), network.front(node.id(), node.url()), network.front(node.id(), node.s3Url())));
-            }
-            try (Clients clients = new Clients(fronts, history, loads)) {
+            try (LoadRounds rounds = rounds(cluster, network, drill, history)) {
                 nemesis.takeOver();
-                clients.prepare(cluster.adminToken(), "", seed);
-                BackupDrill drill = new BackupDrill(directory.resolve("backups"), history);
-                if (backsUp) {
-                    clients.alsoBackUp(drill, cluster.adminToken());
-                }
-                clients.start();
-                strike(nemesis, new Progress(history, clients.busyTables()), history);
+                rounds.startNext(out);
+                bucket.ifPresent(_ -> outages.start());
+                strike(nemesis, rounds, drill, history);
+                outages.stop();
                 nemesis.awaitRecovery();
-                clients.finish();
+                rounds.finish();
                 RecordedAudit.run(
                         cluster.nodes().stream().map(ClusterFile.Entry::url).toList(),
                         cluster.adminToken(),
                         history,
                         out);
                 if (backsUp) {
-                    restore(drill, clients.tenants(), settings, history);
+                    restore(drill, settings, history);
                 }
             } catch (IOException | RuntimeException stuck) {
                 history.unexpected("the run could not go on: " + Throwables.getStackTraceAsString(stuck));
             }
         }
-        noteLoggedErrors(directory, history);
-        return history;
     }
 
-    private void restore(
-            BackupDrill drill, List<TenantCredentials> tenants, Map<String, String> settings, History history)
+    private LoadRounds rounds(LocalCluster cluster, Network network, BackupDrill drill, History history)
+            throws IOException {
+        List<Address> fronts = new ArrayList<>();
+        for (ClusterFile.Entry node : cluster.nodes()) {
+            fronts.add(new Address(
+                    node.id(), network.front(node.id(), node.url()), network.front(node.id(), node.s3Url())));
+        }
+        return new LoadRounds(history, () -> new Clients(fronts, history, loads), (clients, round) -> {
+            clients.prepare(cluster.adminToken(), round == 0 ? "" : "-" + round, seed + round);
+            if (backsUp) {
+                clients.alsoBackUp(drill, cluster.adminToken());
+            }
+        });
+    }
+
+    /** Nodes inherit the bucket's keys if those are in the environment, but not if they are in system properties. */
+    private static List<String> jvmOptions() {
+        List<String> options = new ArrayList<>(JVM_OPTIONS);
+        System.getProperties().stringPropertyNames().stream()
+                .filter(name -> name.startsWith("aws."))
+                .forEach(name -> options.add("-D" + name + "=" + System.getProperty(name)));
+        return options;
+    }
+
+    private void restore(BackupDrill drill, Map<String, String> settings, History history)
             throws IOException, InterruptedException {
-        try (LocalCluster cluster = LocalCluster.startTemporary(
-                Files.createDirectory(directory.resolve("restored")), 1, settings, JVM_OPTIONS)) {
+        Path restored = Files.createDirectory(directory.resolve("restored"));
+        try (LocalCluster cluster = LocalCluster.startTemporary(restored, 1, settings, jvmOptions())) {
             List<URI> urls = List.of(cluster.nodes().getFirst().url());
             try (Tallyhouse house = Tallyhouse.connect(urls)) {
-                drill.restore(house, cluster.adminToken(), tenants, out);
+                drill.restore(house, cluster.adminToken(), out);
             }
             RecordedAudit.run(urls, cluster.adminToken(), history, out);
         }
+        // No fault excuses an error there.
+        History unstruck = history.another();
+        noteLoggedErrors(restored, unstruck);
+        unstruck.all(Unexpected.class).forEach(error -> history.unexpected("the restored " + error.detail()));
     }
 
     static void report(Struck fault, long commits, PrintWriter out) {
@@ -145,21 +172,31 @@ record Torture(
                 commits);
     }
 
-    private void strike(Nemesis nemesis, Progress progress, History history) throws IOException, InterruptedException {
+    private void strike(Nemesis nemesis, LoadRounds rounds, BackupDrill drill, History history) throws IOException, InterruptedException {
         long endUs = history.nowUs() + TimeUnit.MICROSECONDS.convert(length);
         long latestUs = endUs + TimeUnit.MICROSECONDS.convert(OVERTIME);
-        while (history.nowUs() < endUs || (history.nowUs() < latestUs && needsMore(history))) {
-            Struck fault = nemesis.strike(progress);
+        while (history.nowUs() < endUs || (history.nowUs() < latestUs && needsMore(history, drill))) {
+            if (rounds.isNextDue()) {
+                nemesis.awaitRecovery();
+                rounds.startNext(out);
+            }
+            Struck fault = nemesis.strike(new Progress(history, rounds.current().busyTables()));
             report(fault, history.all(Sent.class).count(), out);
             awaitAcknowledgement(history, fault.span());
+            nemesis.recordMetrics();
         }
     }
 
     /** A run that has failed already needs no more. */
-    private boolean needsMore(History history) {
-        List<String> lacking = Coverage.shortfalls(history, loads).stream()
-                .map(Violation::evidence)
-                .toList();
+    private boolean needsMore(History history, BackupDrill drill) {
+        List<String> lacking = new ArrayList<>();
+        Coverage.shortfalls(history, loads).forEach(shortfall -> lacking.add(shortfall.evidence()));
+        if (backsUp && !drill.hasBackup()) {
+            lacking.add("a backup");
+        }
+        if (bucket.isPresent() && history.all(BucketCut.class).findAny().isEmpty()) {
+            lacking.add("an outage of the bucket");
+        }
         boolean more =
                 !lacking.isEmpty() && history.all(Unexpected.class).findAny().isEmpty();
         if (more) {

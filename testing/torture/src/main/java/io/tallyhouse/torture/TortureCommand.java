@@ -1,5 +1,6 @@
 package io.tallyhouse.torture;
 
+import java.util.Optional;
 import com.google.common.base.Ascii;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -84,6 +85,13 @@ public final class TortureCommand implements Subcommand {
     @Option(names = "--backups", description = "Also make backups throughout, and judge a restore of one.")
     boolean backsUp;
 
+    @Option(
+            names = "--bucket",
+            paramLabel = "URL",
+            description = "Move large files to this bucket, http://127.0.0.1:PORT/NAME, and cut the nodes off from it at times.")
+    @Nullable
+    URI bucket;
+
     @Option(names = "--set", paramLabel = "key=value", description = "A setting for all nodes.")
     Map<String, String> settings = new HashMap<>();
 
@@ -132,9 +140,12 @@ public final class TortureCommand implements Subcommand {
         if (seconds < 1) {
             throw new ParameterException(spec.commandLine(), "--seconds must be positive");
         }
-        if (given.isGiven() && (backsUp || !faults.isEmpty() || !settings.isEmpty())) {
+        if (given.isGiven() && (backsUp || bucket != null || !faults.isEmpty() || !settings.isEmpty())) {
             throw new ParameterException(
-                    spec.commandLine(), "--backups, --faults and --set are only for torture's own cluster");
+                    spec.commandLine(), "--backups, --bucket, --faults and --set are only for torture's own cluster");
+        }
+        if (bucket != null && !bucket.toString().matches("http://127\\.0\\.0\\.1:\\d+/.+")) {
+            throw new ParameterException(spec.commandLine(), "--bucket must have the form http://127.0.0.1:PORT/NAME");
         }
         Path directory = Files.createTempDirectory(Files.createDirectories(scratch), "torture-" + seed + "-");
         out.printf(Locale.ROOT, "Seed %d, in %s%n", seed, directory);
@@ -162,6 +173,7 @@ public final class TortureCommand implements Subcommand {
                         faults.isEmpty() ? unnamed : faults,
                         chosenLoads(),
                         backsUp,
+Optional.ofNullable(bucket),
                         settings,
                         out)
                 .run();
@@ -175,7 +187,7 @@ public final class TortureCommand implements Subcommand {
         PrintWriter out = spec.commandLine().getOut();
         out.println();
         Coverage.of(history, chosenLoads())
-                .forEach(count -> out.printf(Locale.ROOT, "%,9d  %s%n", count.done(), count.what()));
+                .forEach(count -> out.printf(Locale.ROOT, "%,11d  %s%n", count.done(), count.what()));
         out.println();
         List<Violation> violations = new ArrayList<>(Checker.violations(history));
         violations.addAll(Coverage.shortfalls(history, chosenLoads()));

@@ -27,18 +27,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One run on a cluster that someone else strikes. It goes in rounds, each with tenants of its own, because a table's
- * record grows with the square of its age. Every round's tables are read again at the very end.
+ * One run on a cluster that someone else strikes. It goes in {@linkplain LoadRounds rounds} too, but prepares them all at
+ * the start, since the cluster may never be well again before the end.
  */
 record Witness(
         List<URI> urls, String adminToken, long seed, Duration length, Set<OptionalLoad> loads, PrintWriter out) {
-    private static final Duration ROUND = Duration.ofMinutes(5);
     private static final Duration POLL = Duration.ofMillis(250);
     /** Under load alone, a follower can lag for a moment. */
     private static final long SHORTEST_FAULT_US = 3_000_000;
-
-    private static final int SHOWN_VIOLATIONS = 5;
-    private static final int SHOWN_CHARACTERS = 600;
 
     private record Round(History history, Clients clients) {}
 
@@ -70,7 +66,7 @@ record Witness(
     private void prepare(List<Round> rounds, History history) {
         List<Address> nodes = addresses();
         String run = UUID.randomUUID().toString().substring(0, 8);
-        for (int number = 0; number < Math.ceilDiv(length.toSeconds(), ROUND.toSeconds()); number++) {
+        for (int number = 0; number < Math.ceilDiv(length.toSeconds(), LoadRounds.LENGTH.toSeconds()); number++) {
             History own = history.another();
             Clients clients = new Clients(nodes, own, loads);
             rounds.add(new Round(own, clients));
@@ -125,18 +121,8 @@ record Witness(
         }
     }
 
-    /** An early word; the verdict is on the whole record. */
     private void judge(Round round) {
         round.clients().retire();
-        List<Violation> violations = Checker.violations(round.history());
-        out.printf(
-                Locale.ROOT,
-                "A round of %,d commits has ended with %,d violations%n",
-                round.history().all(Sent.class).count(),
-                violations.size());
-        violations.stream()
-                .limit(SHOWN_VIOLATIONS)
-                .forEach(violation ->
-                        out.println("    " + Ascii.truncate(violation.toString(), SHOWN_CHARACTERS, "...")));
+        LoadRounds.report(round.history(), out);
     }
 }

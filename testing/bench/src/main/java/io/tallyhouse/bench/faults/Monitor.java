@@ -66,11 +66,16 @@ public final class Monitor implements AutoCloseable {
     }
 
     public boolean hasHaltedReplica(URI node) throws InterruptedException {
+        return metric(node, "replication_halts") > 0;
+    }
+
+    /** Zero if the node is down, or has no such metric. */
+    public double metric(URI node, String name) throws InterruptedException {
         try {
             String metrics = get(node, "/metrics");
-            return metrics.contains("replication_halts") && highest(metrics, "replication_halts") > 0;
+            return metrics.contains(name) ? highest(metrics, name) : 0;
         } catch (IOException down) {
-            return false;
+            return 0;
         }
     }
 

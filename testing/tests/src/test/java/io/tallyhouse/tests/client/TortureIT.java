@@ -2,6 +2,7 @@ package io.tallyhouse.tests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.store.bucket.LoopbackBucket;
 import io.tallyhouse.torture.check.Promise;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -31,8 +32,11 @@ class TortureIT {
 
     @Test
     @Timeout(value = 30, unit = TimeUnit.MINUTES)
-    void norDoSlowNodesAndCutLinks() {
-        assertAllKept("--seconds 30 --seed 4 --faults slow_node,bridge");
+    void norDoSlowNodesAndCutLinksUnderPostedFilesBackupsAndAFailingBucket() {
+        try (LoopbackBucket bucket = new LoopbackBucket()) {
+            assertAllKept("--seconds 30 --seed 4 --faults slow_node,bridge --with files --backups --bucket %s/%s"
+                    .formatted(bucket.endpoint(), LoopbackBucket.NAME));
+        }
     }
 
     @Test

@@ -1,5 +1,8 @@
 package io.tallyhouse.torture.client;
 
+import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.backup.ClusterBackup;
@@ -44,28 +47,48 @@ import org.apache.iceberg.io.CloseableIterable;
  */
 public final class BackupDrill {
     private static final Duration LEASE = Duration.ofSeconds(20);
-    private static final Duration REST = Duration.ofSeconds(5);
+    private static final Duration LEAST_REST = Duration.ofSeconds(10);
+    private static final int MOST_BACKUPS = 60;
     private static final long BYTES_PER_SECOND = 100L << 20;
 
-    private record Made(String name, Span span) {}
+    private record Expected(TenantCredentials tenant, String table) {}
+
+    private record Made(String name, Span span, List<Expected> tables) {}
 
     private final Path directory;
     private final History history;
     private final Queue<Made> made = new ConcurrentLinkedQueue<>();
     private final CopyProgress progress = new CopyProgress(BYTES_PER_SECOND, _ -> {});
+    private final List<Expected> tables = new ArrayList<>();
+    private final long restUs;
+    private long dueUs;
 
-    public BackupDrill(Path directory, History history) {
+    /** Nothing is collected during a backup, and each takes room, so a long run rests longer between them. */
+    public BackupDrill(Path directory, History history, Duration runLength) {
+        this.restUs = TimeUnit.MICROSECONDS.convert(Comparators.max(LEAST_REST, runLength.dividedBy(MOST_BACKUPS)));
         this.directory = directory;
         this.history = history;
     }
 
+    public boolean hasBackup() {
+        return !made.isEmpty();
+    }
+
+    /** Every backup from now on must have this table. Call it while none is running. */
+    void expect(TenantCredentials tenant, String table) {
+        tables.add(new Expected(tenant, table));
+        dueUs = history.nowUs() + restUs;
+    }
+
     /** A backup may fail while the cluster is unwell. One that ends must be whole. */
-    void backUp(Admin admin) {
-        Uninterruptibles.sleepUninterruptibly(REST);
+    void backUpIfDue(Admin admin) {
         long beginUs = history.nowUs();
+        if (beginUs < dueUs) {
+            return;
+        }
         try (FileStorage files = new DirectoryStorage(directory)) {
             ClusterBackup.Result result = new ClusterBackup(new ClusterSteps(admin), files, LEASE, progress).run();
-            made.add(new Made(result.backup(), history.since(beginUs)));
+            made.add(new Made(result.backup(), history.since(beginUs), List.copyOf(tables)));
             if (!result.lostObjects().isEmpty()) {
                 history.unexpected("a backup found objects lost: " + result);
             }
@@ -73,11 +96,13 @@ public final class BackupDrill {
             if (!Set.of(Failure.UNAVAILABLE, Failure.UNKNOWN, Failure.EXPIRED).contains(failed.failure())) {
                 throw failed;
             }
+        } finally {
+            dueUs = history.nowUs() + restUs;
         }
     }
 
     /** @param house a new cluster */
-    public void restore(Tallyhouse house, String adminToken, List<TenantCredentials> tenants, PrintWriter out)
+    public void restore(Tallyhouse house, String adminToken, PrintWriter out)
             throws IOException {
         Made chosen = made.stream()
                 .max(Comparator.comparingLong(
@@ -89,12 +114,10 @@ public final class BackupDrill {
             var _ = new ClusterRestore(new ClusterSteps(house.admin(adminToken)), repository, backup, progress)
                     .run(false);
         }
-        for (TenantCredentials credentials : tenants) {
-            for (String name : List.of(Clients.BUSY, Clients.SHARED)) {
-                read(house.tenant(credentials).table(TableIdentifier.of(TorturedTable.NAMESPACE, name)), chosen.span());
-            }
+        for (Expected expected : chosen.tables()) {
+            read(house.tenant(expected.tenant()).table(TableIdentifier.of(TorturedTable.NAMESPACE, expected.table())), chosen.span());
         }
-        out.printf(Locale.ROOT, "Restored the slowest of %d backups, made at %s%n", made.size(), chosen.span());
+        out.printf(Locale.ROOT, "Restored the slowest of %d backups, made from %.1f to %.1f s%n", made.size(), chosen.span().beginUs() / 1e6, chosen.span().endUs() / 1e6);
     }
 
     private void read(Table table, Span backup) throws IOException {
@@ -104,9 +127,14 @@ public final class BackupDrill {
                     .mapToInt(row -> ((Number) row.getField(EventFile.ID_COLUMN)).intValue())
                     .toArray();
             String uuid = table.uuid().toString();
+            RowIds found = RowIds.of(IntStream.of(ids));
+            if (table.name().name().equals(Clients.INSERTS)) {
+                history.add(new HistoryEvent.Selected(backup, uuid, found, ids.length));
+                return;
+            }
             history.add(new HistoryEvent.HeadSeen(backup, "restored", uuid, pin.snapshotId()));
             history.add(new HistoryEvent.RowsSeen(
-                    backup, uuid, "restore", pin.snapshotId(), RowIds.of(IntStream.of(ids)), ids.length));
+                    backup, uuid, "restore", pin.snapshotId(), found, ids.length));
         }
     }
 }

@@ -84,13 +84,19 @@ final class Caller {
         return send("GET", path, null, null);
     }
 
+    /** @param body is sent as JSON, unless it is bytes */
     AttemptReply send(String method, String path, @Nullable Object body, @Nullable UUID key) {
+        byte[] content = switch (body) {
+            case null -> new byte[0];
+            case byte[] bytes -> bytes;
+            default -> RestJson.write(body);
+        };
         HttpRequest.Builder request = HttpRequest.newBuilder(nextNode().url().resolve(path))
                 .method(
                         method,
-                        HttpRequest.BodyPublishers.ofByteArray(body == null ? new byte[0] : RestJson.write(body)))
+                        HttpRequest.BodyPublishers.ofByteArray(content))
                 .header("Authorization", "Bearer " + token.get())
-                .header("Content-Type", "application/json");
+                .header("Content-Type", body instanceof byte[] ? "application/octet-stream" : "application/json");
         if (key != null) {
             request.header("Idempotency-Key", key.toString());
         }

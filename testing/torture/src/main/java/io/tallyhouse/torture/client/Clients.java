@@ -31,12 +31,13 @@ public final class Clients implements AutoCloseable {
     public static final Duration HOLD = Duration.ofSeconds(60);
 
     static final Timeouts TIMEOUTS = new Timeouts(Duration.ofMillis(500), Duration.ofSeconds(6));
-    static final String BUSY = "busy";
-    static final String SHARED = "shared";
+    private static final String BUSY = "busy";
+    private static final String SHARED = "shared";
     private static final String EVENTS = "events";
-    private static final String INSERTS = "inserts";
+    static final String INSERTS = "inserts";
     private static final String TWINS = "twins";
     private static final String REPLACED = "replaced";
+    private static final String POSTED = "posted";
     private static final Map<OptionalLoad, String> OWN_TABLES = Map.of(
             OptionalLoad.INGEST,
             EVENTS,
@@ -45,7 +46,7 @@ public final class Clients implements AutoCloseable {
             OptionalLoad.TWINS,
             TWINS,
             OptionalLoad.REPLACEMENTS,
-            REPLACED);
+            REPLACED, OptionalLoad.FILES, POSTED);
     private static final List<String> TENANTS = List.of("acme", "globex", "initech");
 
     private record Customer(Caller caller, Map<String, TorturedTable> tables) {
@@ -118,12 +119,9 @@ public final class Clients implements AutoCloseable {
         return customers.stream().map(customer -> customer.table(BUSY).id()).collect(Collectors.toSet());
     }
 
-    public List<TenantCredentials> tenants() {
-        return List.copyOf(tenants);
-    }
-
     public void alsoBackUp(BackupDrill drill, String adminToken) {
-        repeat(customers.getFirst().caller(), 0, _ -> () -> drill.backUp(house.admin(adminToken)));
+        tenants.forEach(tenant -> tableNames().forEach(table -> drill.expect(tenant, table)));
+        repeat(customers.getFirst().caller(), 1_000, _ -> () -> drill.backUpIfDue(house.admin(adminToken)));
     }
 
     public void start() {
@@ -178,7 +176,7 @@ public final class Clients implements AutoCloseable {
                 table,
                 TorturedTable.SCHEMA,
                 TorturedTable.SPEC,
-                name.equals(REPLACED) ? TorturedTable.UNCOMPACTED : TorturedTable.PROPERTIES);
+                Set.of(REPLACED, POSTED).contains(name) ? TorturedTable.UNCOMPACTED : TorturedTable.PROPERTIES);
         return TorturedTable.named(tenant, name);
     }
 
@@ -232,6 +230,26 @@ public final class Clients implements AutoCloseable {
             case TWINS -> repeat(parent, 500, caller -> new Twin(caller, customer.table(TWINS))::run);
             case SUCCESSIONS -> repeat(parent, 1_000, caller -> new Succession(caller)::reign);
             case REPLACEMENTS -> startReplacements(parent, customer.table(REPLACED));
+            case FILES -> startFiles(parent, customer);
+        }
+    }
+
+    /** Compaction soon replaces the files that are posted to the other tables, so their packs hardly last. */
+    private void startFiles(Caller parent, Customer customer) {
+        TorturedTable shared = customer.table(SHARED);
+        TorturedTable posted = customer.table(POSTED);
+        repeat(parent, 400, caller -> new FilePoster(caller, customer.table(BUSY))::post);
+        repeatAndList(parent, shared, 8_000, caller -> new FilePoster(caller, shared)::post);
+        for (Caller loyal : parent.oneForEachNode()) {
+            repeat(loyal, 600, caller -> new FilePoster(caller, posted)::post);
+        }
+        repeat(parent, 300, caller -> new FilePoster(caller, posted)::post);
+        repeat(parent, 1_000, caller -> new FilePoster(caller, posted)::thin);
+        repeat(parent, 500, caller -> () -> new Watcher(caller, posted).readPinned(1_000));
+        repeat(parent, 10_000, caller -> () -> new Watcher(caller, posted).readPinned(15_000));
+        repeat(parent, 20_000, caller -> new Watcher(caller, posted)::tagAndRestore);
+        if (loads.contains(OptionalLoad.SQL)) {
+            repeat(parent, 12_000, caller -> new Analyst(caller, posted)::select);
         }
     }
 

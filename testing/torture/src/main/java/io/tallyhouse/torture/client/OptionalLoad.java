@@ -7,5 +7,6 @@ public enum OptionalLoad {
     REVOCATION,
     TWINS,
     SUCCESSIONS,
-    REPLACEMENTS
+    REPLACEMENTS,
+    FILES
 }

@@ -51,6 +51,13 @@ record SentChange(String route, Object body, UUID key, String recordedKey) {
         return new SentChange(table.route("/events"), events, key, recordedKey);
     }
 
+    static SentChange postFile(Caller caller, TorturedTable table, int row, byte[] parquet) {
+        UUID key = UUIDUtil.generateUuidV7();
+        new Effect(Terms.ANY_HEAD, 0, RowIds.of(IntStream.of(row)), RowIds.NONE, List.of())
+                .record(caller.history(), table, key.toString(), "file");
+        return new SentChange(table.route("/files"), parquet, key);
+    }
+
     AttemptReply attempt(Caller caller) {
         AttemptReply reply = caller.send("POST", route, body, key);
         caller.history()

@@ -100,6 +100,10 @@ final class TorturedTable {
         return Duration.ofDays(row % PARTITIONS);
     }
 
+    static byte[] parquetOf(int row) {
+        return new EventFile(row, TimeUnit.MICROSECONDS.convert(timeOf(row)), 2, 1).parquet();
+    }
+
     DataFile uploadRow() {
         return uploadFileOf(newRow());
     }
@@ -144,7 +148,7 @@ final class TorturedTable {
     }
 
     private byte[] make(String location, int row) {
-        byte[] parquet = new EventFile(row, TimeUnit.MICROSECONDS.convert(timeOf(row)), 2, 1).parquet();
+        byte[] parquet = parquetOf(row);
         contents.put(location, new FileContents(FileContents.digest(parquet), List.of(row), List.of()));
         return parquet;
     }

@@ -84,6 +84,10 @@ public final class Nemesis implements AutoCloseable {
         operator.awaitRedundancy();
     }
 
+    public void recordMetrics() throws InterruptedException {
+        operator.recordMetrics();
+    }
+
     /** Every kind comes once before any comes again. A hung disk comes last, so that old seeds begin as they did. */
     public Struck strike(Progress progress) throws IOException, InterruptedException {
         if (deck.isEmpty()) {

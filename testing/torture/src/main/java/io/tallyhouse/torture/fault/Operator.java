@@ -1,5 +1,8 @@
 package io.tallyhouse.torture.fault;
 
+import java.util.Locale;
+import io.tallyhouse.torture.history.HistoryEvent.Measured;
+import io.tallyhouse.torture.history.HistoryEvent.Metric;
 import io.tallyhouse.bench.faults.Machine;
 import io.tallyhouse.bench.faults.Monitor;
 import io.tallyhouse.torture.history.History;
@@ -18,6 +21,16 @@ record Operator(List<Machine> machines, Machine damageable, Monitor monitor, His
             }
             return machines.stream().map(Machine::url).toList();
         });
+    }
+
+    void recordMetrics() throws InterruptedException {
+        for (Machine machine : machines) {
+            for (Metric metric : Metric.values()) {
+                long beginUs = history.nowUs();
+                double value = monitor.metric(machine.url(), metric.name().toLowerCase(Locale.ROOT));
+                history.add(new Measured(history.since(beginUs), machine.id(), metric, (long) value));
+            }
+        }
     }
 
     /** Call only when every node should be up. */

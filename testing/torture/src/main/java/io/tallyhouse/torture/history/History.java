@@ -42,6 +42,13 @@ public final class History {
         return new History(began, beganNanos);
     }
 
+    /** A copy of the events that began at that time or later. */
+    public History from(long beginUs) {
+        History part = another();
+        events.stream().filter(event -> event.span().beginUs() >= beginUs).forEach(part::add);
+        return part;
+    }
+
     public static History read(Path file) throws IOException {
         List<String> lines = Files.readAllLines(file);
         if (lines.isEmpty() || JSON.readTree(lines.getFirst()).path("format").asInt() != FORMAT) {

@@ -93,6 +93,17 @@ public sealed interface HistoryEvent {
     /** A request with a credential's token, or with the storage keys that it was given. */
     record Used(Span span, String node, String credential, int status) implements HistoryEvent {}
 
+    /** A node's metric, for work that no client can see. A counter starts again when its node does. */
+    record Measured(Span span, String node, Metric metric, long value) implements HistoryEvent {}
+
+    enum Metric {
+        CATALOG_REPACKS_TOTAL,
+        STORE_BUCKET_BYTES,
+        STORE_BUCKET_FAILURES_TOTAL
+    }
+
+    record BucketCut(Span span, String how) implements HistoryEvent {}
+
     record Struck(Span span, String fault) implements HistoryEvent {}
 
     /** Some or all disks of a cluster that had been whole were full for all this time. */
