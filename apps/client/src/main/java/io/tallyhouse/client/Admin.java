@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -242,8 +243,17 @@ public final class Admin {
 
     /** Audits the catalog against the store while it serves, reporting each problem when it is found. */
     public CheckTotals check(Consumer<CheckTotals.Problem> problems) {
+        return check(problems, (_, _) -> {});
+    }
+
+    /**
+     * The same, for a caller that wants to know why the audit is held up, which can last for ten minutes.
+     *
+     * @param refusals is given each refusal, and how long the audit has been refused. It may throw to end the audit
+     */
+    public CheckTotals check(Consumer<CheckTotals.Problem> problems, BiConsumer<RequestException, Duration> refusals) {
         CheckTotals totals = new CheckTotals(0, 0, 0, 0, 0);
-        for (JsonNode page : rest.allowing(AUDIT_PAGE_TIME).pages(ADMIN.to("check"))) {
+        for (JsonNode page : rest.allowing(AUDIT_PAGE_TIME).watchedBy(refusals).pages(ADMIN.to("check"))) {
             page.required("problems")
                     .forEach(problem -> problems.accept(RestJson.as(CheckTotals.Problem.class, problem)));
             totals = totals.plus(RestJson.as(CheckTotals.class, page));

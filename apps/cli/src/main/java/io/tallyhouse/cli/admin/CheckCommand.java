@@ -9,9 +9,13 @@ import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "check",
@@ -22,6 +26,14 @@ import picocli.CommandLine.Mixin;
 public final class CheckCommand extends ClientCommand {
     @Mixin
     ClusterConnection connection;
+
+    @Option(
+            names = "--wait-seconds",
+            paramLabel = "N",
+            description = "How long to wait for a node or a bucket that cannot answer (default: ${DEFAULT-VALUE}).")
+    int waitSeconds = 60;
+
+    private final Set<String> shownReasons = new HashSet<>();
 
     @Override
     public Integer call() throws IOException {
@@ -38,9 +50,18 @@ public final class CheckCommand extends ClientCommand {
         }
     }
 
+    private void heldUp(RequestException refusal, Duration waited) {
+        if (waited.toSeconds() >= waitSeconds) {
+            throw refusal;
+        }
+        if (refusal.failure() == Failure.UNAVAILABLE && shownReasons.add(refusal.getMessage())) {
+            spec.commandLine().getErr().println("The check is waiting: " + refusal.getMessage());
+        }
+    }
+
     private CheckTotals check(Admin admin) {
         try {
-            return admin.check(this::print);
+            return admin.check(this::print, this::heldUp);
         } catch (RequestException failed) {
             throw Failure.UNAVAILABLE.because("the check could not finish: " + failed.getMessage(), failed);
         }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -19,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.rest.RESTUtil;
@@ -43,9 +46,20 @@ public final class Rest {
     private final List<URI> urls;
     private final Renewing<Token> tokens;
     private final Duration work;
+    private final BiConsumer<RequestException, Duration> watcher;
     private volatile @Nullable URI leader;
 
     private Rest(Nodes nodes, List<URI> urls, Renewing<Token> tokens, Duration work) {
+        this(nodes, urls, tokens, work, (_, _) -> {});
+    }
+
+    private Rest(
+            Nodes nodes,
+            List<URI> urls,
+            Renewing<Token> tokens,
+            Duration work,
+            BiConsumer<RequestException, Duration> watcher) {
+        this.watcher = watcher;
         this.work = work;
         this.nodes = nodes;
         this.urls = urls;
@@ -77,7 +91,12 @@ public final class Rest {
 
     /** The same caller, for routes that take this long when all is well. */
     public Rest allowing(Duration longWork) {
-        return new Rest(nodes, urls, tokens, longWork);
+        return new Rest(nodes, urls, tokens, longWork, watcher);
+    }
+
+    /** The watcher is given each refusal of a call, with the time since the first. It may throw, which ends the call. */
+    public Rest watchedBy(BiConsumer<RequestException, Duration> refusals) {
+        return new Rest(nodes, urls, tokens, work, refusals);
     }
 
     public Nodes nodes() {
@@ -192,6 +211,7 @@ public final class Rest {
     private HttpResponse<byte[]> send(
             HttpRequest.Builder request, RoutePath route, Resend resend, int bodyBytes, Token token) {
         request.setHeader("Authorization", "Bearer " + token.value());
+        Supplier<Stopwatch> sinceRefused = Suppliers.memoize(Stopwatch::createStarted);
         HttpResponse<byte[]> reply = nodes.send(
                 urls,
                 new Exchange(
@@ -199,7 +219,11 @@ public final class Rest {
                         work.plus(Exchange.timeToMove(bodyBytes)),
                         leader,
                         node -> request.uri(URI.create(node + route.toString())).build(),
-                        Rest::refusal));
+                        refused -> {
+                            RequestException refusal = refusal(refused);
+                            watcher.accept(refusal, sinceRefused.get().elapsed());
+                            return refusal;
+                        }));
         reply.headers().firstValue(LEADER_HEADER).ifPresent(url -> leader = URI.create(url));
         return reply;
     }

@@ -55,6 +55,13 @@ class BucketTierIT {
         }
         await().atMost(TestCluster.PATIENCE).until(BUCKET::copies, List.of(live)::equals);
 
+        BUCKET.stop();
+        CommandRun heldUp = CommandRun.of("check --wait-seconds 1 --dir", SOURCE.directory());
+        BUCKET.start();
+        heldUp.failsWith(4, "the check could not finish: the bucket");
+        assertThat(heldUp.err()).containsOnlyOnce("The check is waiting: the bucket");
+        assertThat(heldUp.out()).isEmpty();
+
         BUCKET.delete(live);
         assertThat(CommandRun.of("check --dir", SOURCE.directory()).toString())
                 .containsIgnoringCase("missing")
