@@ -2,6 +2,8 @@ package io.tallyhouse.server;
 
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.FunctionCounter;
+import java.util.concurrent.atomic.LongAdder;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tallyhouse.admission.Admission;
@@ -221,6 +223,8 @@ public final class Node implements AutoCloseable {
 
         MappedShards shardCount = new MappedShards(cluster);
         TableShards shards = new TableShards(groups, shardCount, store.objects(), settings, admission::othersAreActive);
+        FunctionCounter.builder("tallyhouse.catalog.repacks", shards.packer().repacks(), LongAdder::sum)
+                .register(metrics);
         ObjectStore objects = shards.files();
         Catalog catalog = shards.catalog();
         Home home = own(Home.start(

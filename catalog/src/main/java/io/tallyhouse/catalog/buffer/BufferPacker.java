@@ -23,12 +23,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A worker's turn of packing. The shard frees nothing until it is told of a pack that the store has confirmed. */
-public record BufferPacker(ShardClient shards, ObjectStore store, RandomGenerator random) {
+public record BufferPacker(ShardClient shards, ObjectStore store, RandomGenerator random, LongAdder repacks) {
     private static final Logger LOG = LoggerFactory.getLogger(BufferPacker.class);
 
     public boolean pack(TableId table, InstantSource clock) {
@@ -50,7 +51,11 @@ public record BufferPacker(ShardClient shards, ObjectStore store, RandomGenerato
             StoredObject stored = store.put(key, files.concat(index).newInput());
             turn.setPack(storedAs(pack.setIndexBytes(index.size()), stored));
         }
-        return shards.execute(command(target(table)).setPack(turn)).getUnfinishedCount() > 0;
+        TableReply reply = shards.execute(command(target(table)).setPack(turn));
+        if (turn.hasPack() && !turn.getSource().isEmpty()) {
+            repacks.increment();
+        }
+        return reply.getUnfinishedCount() > 0;
     }
 
     /** Tells the shard of the packs that it needs but has forgotten in a rebuild. */

@@ -23,6 +23,7 @@ import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.Settings;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -42,7 +43,7 @@ public final class TableShards {
     public TableShards(
             Groups groups, ShardCount shardCount, ObjectStore store, Settings settings, BooleanSupplier othersCommit) {
         this.shards = new ShardClient(groups, shardCount, settings);
-        this.packer = new BufferPacker(shards, store, new SecureRandom());
+        this.packer = new BufferPacker(shards, store, new SecureRandom(), new LongAdder());
         this.upkeep = new ShardUpkeep(
                 shards, packer, settings.get(TableSettings.STEP_ROWS), settings.get(TableSettings.PIN_MAX));
         this.files = new BufferedStore(shards, store);

@@ -1,26 +1,23 @@
 package io.tallyhouse.torture;
 
-import java.util.Optional;
-import io.tallyhouse.torture.fault.BucketOutages;
-import io.tallyhouse.torture.history.HistoryEvent.BucketCut;
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import io.tallyhouse.bench.faults.Network;
 import io.tallyhouse.cli.local.ClusterFile;
 import io.tallyhouse.cli.local.LocalCluster;
 import io.tallyhouse.client.Tallyhouse;
-import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.torture.check.Coverage;
-import io.tallyhouse.torture.check.Violation;
 import io.tallyhouse.torture.client.Address;
 import io.tallyhouse.torture.client.BackupDrill;
 import io.tallyhouse.torture.client.Clients;
 import io.tallyhouse.torture.client.OptionalLoad;
+import io.tallyhouse.torture.fault.BucketOutages;
 import io.tallyhouse.torture.fault.Fault;
 import io.tallyhouse.torture.fault.Nemesis;
 import io.tallyhouse.torture.fault.Progress;
 import io.tallyhouse.torture.history.History;
 import io.tallyhouse.torture.history.HistoryEvent.Answered;
+import io.tallyhouse.torture.history.HistoryEvent.BucketCut;
 import io.tallyhouse.torture.history.HistoryEvent.DisksFull;
 import io.tallyhouse.torture.history.HistoryEvent.Sent;
 import io.tallyhouse.torture.history.HistoryEvent.Struck;
@@ -38,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -172,7 +170,8 @@ record Torture(
                 commits);
     }
 
-    private void strike(Nemesis nemesis, LoadRounds rounds, BackupDrill drill, History history) throws IOException, InterruptedException {
+    private void strike(Nemesis nemesis, LoadRounds rounds, BackupDrill drill, History history)
+            throws IOException, InterruptedException {
         long endUs = history.nowUs() + TimeUnit.MICROSECONDS.convert(length);
         long latestUs = endUs + TimeUnit.MICROSECONDS.convert(OVERTIME);
         while (history.nowUs() < endUs || (history.nowUs() < latestUs && needsMore(history, drill))) {

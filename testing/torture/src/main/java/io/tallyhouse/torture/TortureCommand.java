@@ -1,6 +1,5 @@
 package io.tallyhouse.torture;
 
-import java.util.Optional;
 import com.google.common.base.Ascii;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -88,7 +88,8 @@ public final class TortureCommand implements Subcommand {
     @Option(
             names = "--bucket",
             paramLabel = "URL",
-            description = "Move large files to this bucket, http://127.0.0.1:PORT/NAME, and cut the nodes off from it at times.")
+            description =
+                    "Move large files to this bucket, http://127.0.0.1:PORT/NAME, and cut the nodes off from it at times.")
     @Nullable
     URI bucket;
 
@@ -173,7 +174,7 @@ public final class TortureCommand implements Subcommand {
                         faults.isEmpty() ? unnamed : faults,
                         chosenLoads(),
                         backsUp,
-Optional.ofNullable(bucket),
+                        Optional.ofNullable(bucket),
                         settings,
                         out)
                 .run();

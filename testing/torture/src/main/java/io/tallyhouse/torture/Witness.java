@@ -1,11 +1,8 @@
 package io.tallyhouse.torture;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import io.tallyhouse.bench.faults.Monitor;
 import io.tallyhouse.client.Tallyhouse;
-import io.tallyhouse.torture.check.Checker;
-import io.tallyhouse.torture.check.Violation;
 import io.tallyhouse.torture.client.Address;
 import io.tallyhouse.torture.client.Clients;
 import io.tallyhouse.torture.client.OptionalLoad;
@@ -19,7 +16,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;

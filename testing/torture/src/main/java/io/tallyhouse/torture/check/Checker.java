@@ -3,7 +3,6 @@ package io.tallyhouse.torture.check;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.tallyhouse.torture.history.HistoryEvent.Listed;
 import io.tallyhouse.torture.history.History;
 import io.tallyhouse.torture.history.HistoryEvent;
 import io.tallyhouse.torture.history.HistoryEvent.Answered;
@@ -12,6 +11,7 @@ import io.tallyhouse.torture.history.HistoryEvent.Got;
 import io.tallyhouse.torture.history.HistoryEvent.HeadSeen;
 import io.tallyhouse.torture.history.HistoryEvent.Inserted;
 import io.tallyhouse.torture.history.HistoryEvent.Kept;
+import io.tallyhouse.torture.history.HistoryEvent.Listed;
 import io.tallyhouse.torture.history.HistoryEvent.NameSeen;
 import io.tallyhouse.torture.history.HistoryEvent.Named;
 import io.tallyhouse.torture.history.HistoryEvent.Probed;
@@ -68,7 +68,12 @@ public final class Checker {
                 .distinct()
                 .forEach(table -> {
                     List<CommitFate> own = commits.getOrDefault(table, List.of());
-                    HighWater known = new OrderCheck(own, heads.getOrDefault(table, List.of()), listed.getOrDefault(table, List.of()), found::add).run();
+                    HighWater known = new OrderCheck(
+                                    own,
+                                    heads.getOrDefault(table, List.of()),
+                                    listed.getOrDefault(table, List.of()),
+                                    found::add)
+                            .run();
                     ContentCheck contents = new ContentCheck(own, found::add);
                     reads.getOrDefault(table, List.of()).forEach(contents::check);
                     queries.getOrDefault(table, List.of())

@@ -1,15 +1,15 @@
 package io.tallyhouse.torture.check;
 
-import io.tallyhouse.torture.history.HistoryEvent.Measured;
-import io.tallyhouse.torture.history.HistoryEvent.Metric;
-import io.tallyhouse.torture.history.HistoryEvent.BucketCut;
 import io.tallyhouse.torture.client.OptionalLoad;
 import io.tallyhouse.torture.history.History;
 import io.tallyhouse.torture.history.HistoryEvent;
+import io.tallyhouse.torture.history.HistoryEvent.BucketCut;
 import io.tallyhouse.torture.history.HistoryEvent.HeadSeen;
 import io.tallyhouse.torture.history.HistoryEvent.Inherited;
 import io.tallyhouse.torture.history.HistoryEvent.Inserted;
+import io.tallyhouse.torture.history.HistoryEvent.Measured;
 import io.tallyhouse.torture.history.HistoryEvent.Mended;
+import io.tallyhouse.torture.history.HistoryEvent.Metric;
 import io.tallyhouse.torture.history.HistoryEvent.NameSeen;
 import io.tallyhouse.torture.history.HistoryEvent.Named;
 import io.tallyhouse.torture.history.HistoryEvent.Probed;
@@ -37,7 +37,8 @@ public final class Coverage {
 
     /** @param loads those that the run was given, which must get work done even if none of theirs has ended yet */
     public static List<Count> of(History history, Set<OptionalLoad> loads) {
-        return Stream.concat(ofClients(history, loads).stream(), ofStorage(history, loads).stream()).toList();
+        return Stream.concat(ofClients(history, loads).stream(), ofStorage(history, loads).stream())
+                .toList();
     }
 
     /** Only a run on its own cluster records metrics. */
@@ -46,15 +47,30 @@ public final class Coverage {
         int bucket = shows(history, BucketCut.class) ? 1 : 0;
         History faulty = sinceTheFirstFault(history);
         return List.of(
-                count("files posted", CommitFate.allIn(faulty).stream(), post -> post.landed() && post.sent().client().equals("file"), files ? 100 : 0),
-                peak("repacks, at least", faulty, Metric.CATALOG_REPACKS_TOTAL, files && shows(history, Measured.class) ? 1 : 0),
+                count(
+                        "files posted",
+                        CommitFate.allIn(faulty).stream(),
+                        post -> post.landed() && post.sent().client().equals("file"),
+                        files ? 100 : 0),
+                peak(
+                        "repacks, at least",
+                        faulty,
+                        Metric.CATALOG_REPACKS_TOTAL,
+                        files && shows(history, Measured.class) ? 1 : 0),
                 count("outages of the bucket", history.all(BucketCut.class), _ -> true, 0),
                 peak("  requests that failed, at least", faulty, Metric.STORE_BUCKET_FAILURES_TOTAL, bucket),
                 peak("  bytes that only the bucket had, at one time", faulty, Metric.STORE_BUCKET_BYTES, bucket));
     }
 
     private static Count peak(String what, History history, Metric metric, long least) {
-        return new Count(what, history.all(Measured.class).filter(seen -> seen.metric() == metric).mapToLong(Measured::value).max().orElse(0), least);
+        return new Count(
+                what,
+                history.all(Measured.class)
+                        .filter(seen -> seen.metric() == metric)
+                        .mapToLong(Measured::value)
+                        .max()
+                        .orElse(0),
+                least);
     }
 
     private static List<Count> ofClients(History history, Set<OptionalLoad> loads) {

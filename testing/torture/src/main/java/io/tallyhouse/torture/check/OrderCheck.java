@@ -5,16 +5,16 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
-import java.util.Set;
-import io.tallyhouse.torture.history.HistoryEvent.Listed;
-import org.apache.iceberg.DataOperations;
 import io.tallyhouse.torture.history.HistoryEvent.HeadSeen;
+import io.tallyhouse.torture.history.HistoryEvent.Listed;
 import io.tallyhouse.torture.history.HistoryEvent.Sent;
 import io.tallyhouse.torture.history.HistoryEvent.Terms;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.iceberg.DataOperations;
 
 /** One table's snapshot ids, against real time and against the terms of its commits. */
 record OrderCheck(List<CommitFate> commits, List<HeadSeen> heads, List<Listed> listed, Consumer<Violation> report) {
@@ -71,7 +71,8 @@ record OrderCheck(List<CommitFate> commits, List<HeadSeen> heads, List<Listed> l
 
     private void checkConflicts(List<CommitFate> landed) {
         boolean restoresAreKnown = commits.stream().noneMatch(commit -> commit.isRestore() && commit.isInDoubt());
-        Map<Long, Set<String>> operations = listed.stream().collect(groupingBy(Listed::snapshotId, mapping(Listed::operation, toSet())));
+        Map<Long, Set<String>> operations =
+                listed.stream().collect(groupingBy(Listed::snapshotId, mapping(Listed::operation, toSet())));
         Set<Long> clients = landed.stream().map(CommitFate::snapshotId).collect(toSet());
         Map<String, CommitFate> removers = new HashMap<>();
         for (CommitFate commit : landed) {

@@ -1,10 +1,7 @@
 package io.tallyhouse.torture.client;
 
-import java.util.ArrayList;
-import java.util.concurrent.TimeUnit;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.backup.ClusterBackup;
 import io.tallyhouse.backup.ClusterRestore;
 import io.tallyhouse.backup.ClusterSteps;
@@ -29,6 +26,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +34,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.Record;
@@ -102,8 +101,7 @@ public final class BackupDrill {
     }
 
     /** @param house a new cluster */
-    public void restore(Tallyhouse house, String adminToken, PrintWriter out)
-            throws IOException {
+    public void restore(Tallyhouse house, String adminToken, PrintWriter out) throws IOException {
         Made chosen = made.stream()
                 .max(Comparator.comparingLong(
                         backup -> backup.span().endUs() - backup.span().beginUs()))
@@ -115,9 +113,17 @@ public final class BackupDrill {
                     .run(false);
         }
         for (Expected expected : chosen.tables()) {
-            read(house.tenant(expected.tenant()).table(TableIdentifier.of(TorturedTable.NAMESPACE, expected.table())), chosen.span());
+            read(
+                    house.tenant(expected.tenant())
+                            .table(TableIdentifier.of(TorturedTable.NAMESPACE, expected.table())),
+                    chosen.span());
         }
-        out.printf(Locale.ROOT, "Restored the slowest of %d backups, made from %.1f to %.1f s%n", made.size(), chosen.span().beginUs() / 1e6, chosen.span().endUs() / 1e6);
+        out.printf(
+                Locale.ROOT,
+                "Restored the slowest of %d backups, made from %.1f to %.1f s%n",
+                made.size(),
+                chosen.span().beginUs() / 1e6,
+                chosen.span().endUs() / 1e6);
     }
 
     private void read(Table table, Span backup) throws IOException {
@@ -133,8 +139,7 @@ public final class BackupDrill {
                 return;
             }
             history.add(new HistoryEvent.HeadSeen(backup, "restored", uuid, pin.snapshotId()));
-            history.add(new HistoryEvent.RowsSeen(
-                    backup, uuid, "restore", pin.snapshotId(), found, ids.length));
+            history.add(new HistoryEvent.RowsSeen(backup, uuid, "restore", pin.snapshotId(), found, ids.length));
         }
     }
 }

@@ -92,9 +92,7 @@ final class Caller {
             default -> RestJson.write(body);
         };
         HttpRequest.Builder request = HttpRequest.newBuilder(nextNode().url().resolve(path))
-                .method(
-                        method,
-                        HttpRequest.BodyPublishers.ofByteArray(content))
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(content))
                 .header("Authorization", "Bearer " + token.get())
                 .header("Content-Type", body instanceof byte[] ? "application/octet-stream" : "application/json");
         if (key != null) {

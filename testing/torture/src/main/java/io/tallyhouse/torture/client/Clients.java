@@ -46,7 +46,9 @@ public final class Clients implements AutoCloseable {
             OptionalLoad.TWINS,
             TWINS,
             OptionalLoad.REPLACEMENTS,
-            REPLACED, OptionalLoad.FILES, POSTED);
+            REPLACED,
+            OptionalLoad.FILES,
+            POSTED);
     private static final List<String> TENANTS = List.of("acme", "globex", "initech");
 
     private record Customer(Caller caller, Map<String, TorturedTable> tables) {
@@ -279,7 +281,8 @@ public final class Clients implements AutoCloseable {
     }
 
     /** For the other writers of a table that engines write. See {@link SnapshotLog}. */
-    private void repeatAndList(Caller parent, TorturedTable table, int restAtMostMs, Function<Caller, Runnable> client) {
+    private void repeatAndList(
+            Caller parent, TorturedTable table, int restAtMostMs, Function<Caller, Runnable> client) {
         repeat(parent, restAtMostMs, caller -> {
             Runnable job = client.apply(caller);
             return () -> {

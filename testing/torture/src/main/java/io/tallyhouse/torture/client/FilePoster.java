@@ -63,7 +63,8 @@ final class FilePoster {
         byte[] padding = new byte[paddingBytes];
         caller.random().nextBytes(padding);
         int tail = parquet.length - TAIL_BYTES;
-        int footer = tail - ByteBuffer.wrap(parquet).order(ByteOrder.LITTLE_ENDIAN).getInt(tail);
+        int footer =
+                tail - ByteBuffer.wrap(parquet).order(ByteOrder.LITTLE_ENDIAN).getInt(tail);
         return ByteBuffer.allocate(parquet.length + paddingBytes)
                 .put(parquet, 0, footer)
                 .put(padding)

@@ -1,7 +1,5 @@
 package io.tallyhouse.torture.client;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.tallyhouse.client.http.Nodes;
@@ -23,6 +21,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +38,7 @@ import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Iceberg's own REST client, on one node. */
@@ -167,7 +167,9 @@ final class IcebergEngine implements AutoCloseable {
     }
 
     private static AppendFiles keyedAppend(Transaction transaction) {
-        return transaction.newFastAppend().set(SnapshotLog.KEY, UUID.randomUUID().toString());
+        return transaction
+                .newFastAppend()
+                .set(SnapshotLog.KEY, UUID.randomUUID().toString());
     }
 
     /** A transaction moves to a newer base when it commits, so it is recorded afterwards, with the snapshot that it built. */
@@ -187,7 +189,12 @@ final class IcebergEngine implements AutoCloseable {
         String key = Objects.requireNonNull(built.summary().get(SnapshotLog.KEY));
         table.snapshots().update(caller, table);
         long snapshotId = status == 200
-                ? whereItLanded(key, ((BaseTransaction) transaction).underlyingOps().current().snapshot(built.snapshotId()))
+                ? whereItLanded(
+                        key,
+                        ((BaseTransaction) transaction)
+                                .underlyingOps()
+                                .current()
+                                .snapshot(built.snapshotId()))
                 : built.sequenceNumber();
         Terms terms = snapshotId == built.sequenceNumber() ? Terms.BASE : ifOvertaken;
         history.add(new Sent(

@@ -33,9 +33,12 @@ public final class BucketOutages implements AutoCloseable {
     /** The settings with which nodes reach this bucket on loopback through a relay, and move files there at once. */
     public Map<String, String> settingsFor(URI bucket) throws IOException {
         return Map.of(
-                "store.bucket.url", "s3:/" + bucket.getPath(),
-                "store.bucket.endpoint", network.front(BUCKET, bucket).toString(),
-                "store.bucket.after-seconds", "0");
+                "store.bucket.url",
+                "s3:/" + bucket.getPath(),
+                "store.bucket.endpoint",
+                network.front(BUCKET, bucket).toString(),
+                "store.bucket.after-seconds",
+                "0");
     }
 
     public void start() {

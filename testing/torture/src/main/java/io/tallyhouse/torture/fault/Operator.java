@@ -1,13 +1,13 @@
 package io.tallyhouse.torture.fault;
 
-import java.util.Locale;
-import io.tallyhouse.torture.history.HistoryEvent.Measured;
-import io.tallyhouse.torture.history.HistoryEvent.Metric;
 import io.tallyhouse.bench.faults.Machine;
 import io.tallyhouse.bench.faults.Monitor;
 import io.tallyhouse.torture.history.History;
+import io.tallyhouse.torture.history.HistoryEvent.Measured;
+import io.tallyhouse.torture.history.HistoryEvent.Metric;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 
 /** Looks after the cluster as its operator would, and does only what the manual tells one to. */
 record Operator(List<Machine> machines, Machine damageable, Monitor monitor, History history) implements AutoCloseable {

@@ -2,7 +2,6 @@ package io.tallyhouse.torture.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.torture.history.HistoryEvent.Listed;
 import io.tallyhouse.torture.client.OptionalLoad;
 import io.tallyhouse.torture.history.History;
 import io.tallyhouse.torture.history.HistoryEvent;
@@ -12,6 +11,7 @@ import io.tallyhouse.torture.history.HistoryEvent.Got;
 import io.tallyhouse.torture.history.HistoryEvent.HeadSeen;
 import io.tallyhouse.torture.history.HistoryEvent.Inserted;
 import io.tallyhouse.torture.history.HistoryEvent.Kept;
+import io.tallyhouse.torture.history.HistoryEvent.Listed;
 import io.tallyhouse.torture.history.HistoryEvent.NameSeen;
 import io.tallyhouse.torture.history.HistoryEvent.Named;
 import io.tallyhouse.torture.history.HistoryEvent.Probed;
