@@ -62,7 +62,7 @@ public final class BackupDrill {
     private final long restUs;
     private long dueUs;
 
-    /** Nothing is collected during a backup, and each takes room, so a long run rests longer between them. */
+    /** Nothing is collected during a backup, and each takes room, so it rests longer after a slow one, and in a long run. */
     public BackupDrill(Path directory, History history, Duration runLength) {
         this.restUs = TimeUnit.MICROSECONDS.convert(Comparators.max(LEAST_REST, runLength.dividedBy(MOST_BACKUPS)));
         this.directory = directory;
@@ -96,7 +96,8 @@ public final class BackupDrill {
                 throw failed;
             }
         } finally {
-            dueUs = history.nowUs() + restUs;
+            long endUs = history.nowUs();
+            dueUs = endUs + Math.max(restUs, endUs - beginUs);
         }
     }
 

@@ -176,6 +176,8 @@ final class IcebergEngine implements AutoCloseable {
     private void commit(Transaction transaction, Terms ifOvertaken, RowIds added, RowIds removed) {
         History history = caller.history();
         long beginUs = history.nowUs();
+        String key = Objects.requireNonNull(
+                transaction.table().currentSnapshot().summary().get(SnapshotLog.KEY));
         int status = 200;
         String complaint = "";
         try {
@@ -186,7 +188,6 @@ final class IcebergEngine implements AutoCloseable {
         }
         Span span = history.since(beginUs);
         Snapshot built = transaction.table().currentSnapshot();
-        String key = Objects.requireNonNull(built.summary().get(SnapshotLog.KEY));
         table.snapshots().update(caller, table);
         long snapshotId = status == 200
                 ? whereItLanded(

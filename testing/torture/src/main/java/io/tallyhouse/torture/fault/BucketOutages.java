@@ -60,7 +60,7 @@ public final class BucketOutages implements AutoCloseable {
     private void strike(History history, SplittableRandom random) {
         try {
             for (int turn = 0; ; turn++) {
-                Thread.sleep(random.nextInt(15_000, 45_000));
+                Thread.sleep(turn == 0 ? 10_000 : random.nextInt(15_000, 45_000));
                 Cut cut = CUTS.get(turn % CUTS.size());
                 long beginUs = history.nowUs();
                 network.set(cut.from(), cut.to(), cut.setting());
