@@ -1,5 +1,6 @@
 package io.tallyhouse.torture.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import io.tallyhouse.backup.ClusterBackup;
@@ -15,6 +16,7 @@ import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -114,10 +116,7 @@ public final class BackupDrill {
                     .run(false);
         }
         for (Expected expected : chosen.tables()) {
-            read(
-                    house.tenant(expected.tenant())
-                            .table(TableIdentifier.of(TorturedTable.NAMESPACE, expected.table())),
-                    chosen.span());
+            read(house.tenant(expected.tenant()), expected.table(), chosen.span());
         }
         out.printf(
                 Locale.ROOT,
@@ -127,7 +126,8 @@ public final class BackupDrill {
                 chosen.span().endUs() / 1e6);
     }
 
-    private void read(Table table, Span backup) throws IOException {
+    private void read(Tenant tenant, String name, Span backup) throws IOException {
+        Table table = tenant.table(TableIdentifier.of(TorturedTable.NAMESPACE, name));
         try (Pin pin = table.pin();
                 CloseableIterable<Record> rows = pin.rows()) {
             int[] ids = Streams.stream(rows)
@@ -135,12 +135,20 @@ public final class BackupDrill {
                     .toArray();
             String uuid = table.uuid().toString();
             RowIds found = RowIds.of(IntStream.of(ids));
-            if (table.name().name().equals(Clients.INSERTS)) {
+            if (name.equals(Clients.INSERTS)) {
                 history.add(new HistoryEvent.Selected(backup, uuid, found, ids.length));
                 return;
             }
-            history.add(new HistoryEvent.HeadSeen(backup, "restored", uuid, pin.snapshotId()));
-            history.add(new HistoryEvent.RowsSeen(backup, uuid, "restore", pin.snapshotId(), found, ids.length));
+            long snapshotId = idInTheOldCluster(tenant, table, pin.snapshotId());
+            history.add(new HistoryEvent.HeadSeen(backup, "restored", uuid, snapshotId));
+            history.add(new HistoryEvent.RowsSeen(backup, uuid, "restore", snapshotId, found, ids.length));
         }
+    }
+
+    /** The new cluster may have compacted the table already, which changes no row but skips many ids. */
+    private static long idInTheOldCluster(Tenant tenant, Table table, long snapshotId) {
+        JsonNode firstSkipped =
+                tenant.rest().get(tenant.route(table.name()).to("head")).at("/skipped-snapshot-ids/0/0");
+        return firstSkipped.isMissingNode() ? snapshotId : Math.min(snapshotId, firstSkipped.asLong() - 1);
     }
 }

@@ -142,16 +142,20 @@ public final class Clients implements AutoCloseable {
     public void finish() {
         running = false;
         threads.close();
-        for (Customer customer : customers) {
-            customer.tables().forEach((name, table) -> {
-                for (Caller caller : customer.caller().oneForEachNode()) {
-                    if (name.equals(INSERTS)) {
-                        new Analyst(caller, table).select();
-                    } else {
-                        new Watcher(caller, table).readEverything();
-                    }
-                }
-            });
+        var _ = Patient.together(customers.getFirst().caller(), customers.size(), (_, number) -> {
+            Customer customer = customers.get(number);
+            customer.tables().forEach((name, table) -> readEverything(customer.caller(), name, table));
+            return number;
+        });
+    }
+
+    private static void readEverything(Caller parent, String name, TorturedTable table) {
+        for (Caller caller : parent.oneForEachNode()) {
+            if (name.equals(INSERTS)) {
+                new Analyst(caller, table).select();
+            } else {
+                new Watcher(caller, table).readEverything();
+            }
         }
     }
 
