@@ -52,8 +52,10 @@ final class LoadRounds implements AutoCloseable {
         return rounds.getLast();
     }
 
-    boolean isNextDue() {
-        return history.nowUs() - beginUs > TimeUnit.MICROSECONDS.convert(LENGTH);
+    /** A round that would be under half as long as the others is not begun. */
+    boolean isNextDue(long endOfRunUs) {
+        long lengthUs = TimeUnit.MICROSECONDS.convert(LENGTH);
+        return history.nowUs() - beginUs > lengthUs && endOfRunUs - history.nowUs() > lengthUs / 2;
     }
 
     /** Ends the load, and reads every round's tables again. */

@@ -175,7 +175,7 @@ record Torture(
         long endUs = history.nowUs() + TimeUnit.MICROSECONDS.convert(length);
         long latestUs = endUs + TimeUnit.MICROSECONDS.convert(OVERTIME);
         while (history.nowUs() < endUs || (history.nowUs() < latestUs && needsMore(history, drill))) {
-            if (rounds.isNextDue()) {
+            if (rounds.isNextDue(endUs)) {
                 nemesis.awaitRecovery();
                 rounds.startNext(out);
             }
