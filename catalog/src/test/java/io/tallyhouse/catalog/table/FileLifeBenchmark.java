@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.AttachedFiles;
 import io.tallyhouse.model.catalog.BoundOrder;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.ChangeScan;
@@ -25,6 +26,7 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.MemoryObjectStore;
+import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +34,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,12 +53,14 @@ import org.apache.iceberg.types.Types;
  * Each table gets a file every 3 s of a clock that runs as fast as the shard can. Arguments: an empty directory, the
  * number of tables, the snapshots to keep, the seconds to keep snapshots and keys, and the files a table to warm up with
  * and then to count, and the files of an idle table beside each. The properties {@code columns}, {@code appends} and
- * {@code files} set the tables' width, the appends that each gets at once, and the files of an append.
+ * {@code files} set the tables' width, the appends that each gets at once, and the files of an append. With
+ * {@code attached}, each appended file comes in its commit, and has that many bytes.
  */
 public final class FileLifeBenchmark {
     private static final int COLUMNS = Integer.getInteger("columns", 10);
     private static final int APPENDS = Integer.getInteger("appends", 1);
     private static final int FILES = Integer.getInteger("files", 1);
+    private static final int ATTACHED_BYTES = Integer.getInteger("attached", 0);
     private static final int FILES_A_MERGE = 255;
     private static final Duration LEASE = Duration.ofMinutes(1);
 
@@ -65,6 +70,7 @@ public final class FileLifeBenchmark {
             "replication.write-buffer-bytes", Long.toString(64 << 20));
 
     private final Random random = new Random(1);
+    private final MemoryObjectStore store = new MemoryObjectStore(InstantSource.system());
     private final MeteredShard shard;
     private final TableShards shards;
     private final Catalog catalog;
@@ -76,7 +82,7 @@ public final class FileLifeBenchmark {
 
     private FileLifeBenchmark(MeteredShard shard, Settings settings) {
         this.shard = shard;
-        this.shards = new TableShards(shard, () -> 1, new MemoryObjectStore(InstantSource.system()), settings);
+        this.shards = new TableShards(shard, () -> 1, store, settings);
         this.catalog = shards.catalog();
     }
 
@@ -144,6 +150,10 @@ public final class FileLifeBenchmark {
             shard.enter("2 compact");
             claim(Upkeep.Chore.COMPACT).forEach(this::compact);
             claim(Upkeep.Chore.COMPACT_CROWDED).forEach(this::compact);
+            shard.enter("2 pack");
+            claim(Upkeep.Chore.PACK).forEach(table -> catalog.upkeep().pack(table, InstantSource.system()));
+            // Nothing reads the packs, and they would fill the heap.
+            store.deleteAll(Lists.transform(store.list("", "", Integer.MAX_VALUE), StoredObject::version));
             shard.enter("3 expire and doom");
             for (boolean due = true; due; ) {
                 due = shards.tidy(1);
@@ -213,6 +223,13 @@ public final class FileLifeBenchmark {
 
     private void commit(TableRef table, Commit.Builder commit, SnapshotDraft.Builder draft) {
         for (FileEntry file : draft.getAddList()) {
+            if (ATTACHED_BYTES > 0 && seconds > 0 && draft.getRemoveCount() == 0) {
+                // Small Parquet files are mostly footer, of which about two thirds are the same in each.
+                byte[] varied = new byte[ATTACHED_BYTES / 3];
+                random.nextBytes(varied);
+                checkState(AttachedFiles.offer(commit, file.getPath(), Arrays.copyOf(varied, ATTACHED_BYTES)));
+                continue;
+            }
             commit.addKnownUploadsBuilder()
                     .setPath(file.getPath())
                     .setWriteId(random.nextLong())

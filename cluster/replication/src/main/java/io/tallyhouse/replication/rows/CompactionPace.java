@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.AbstractEventListener;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.ConcurrentTaskLimiter;
 import org.rocksdb.ConcurrentTaskLimiterImpl;
 import org.rocksdb.FileOperationInfo;
@@ -46,7 +47,8 @@ final class CompactionPace extends AbstractEventListener {
                 EnabledEventCallback.ON_FILE_WRITE_FINISH);
     }
 
-    void govern(Options options) {
+    void govern(Options options, ColumnFamilyOptions otherFamily) {
+        otherFamily.setCompactionThreadLimiter(threads);
         options.setListeners(List.of(this)).setCompactionThreadLimiter(threads);
     }
 

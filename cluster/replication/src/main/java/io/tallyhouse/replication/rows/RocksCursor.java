@@ -11,22 +11,29 @@ import org.rocksdb.Slice;
 /** A cursor whose end is known to RocksDB, which therefore never walks the tombstones beyond it. */
 final class RocksCursor implements Rows.Cursor {
     private static final byte[] RESERVED = {(byte) 0xFF};
+    private static final byte[] BULKY = {Rows.BULKY};
     private static final byte[] NOTHING = {};
 
     private final byte[] end;
     private final Slice bound;
     private final ReadOptions options;
-    private final RocksIterator iterator;
+
     private final RocksView view;
+    private RocksIterator iterator;
+
+    /** The range goes on in the second family. */
+    private boolean bulkyAhead;
+
     private boolean valid;
     private byte[] key = NOTHING;
     private byte[] value = NOTHING;
 
-    RocksCursor(byte[] to, ReadOptions base, RocksView view) {
+    RocksCursor(byte[] from, byte[] to, ReadOptions base, RocksView view) {
         this.end = isReserved(to) ? RESERVED : to.clone();
         this.bound = new Slice(end);
         this.options = new ReadOptions(base).setIterateUpperBound(bound);
-        this.iterator = view.iterate(options);
+        this.iterator = view.iterate(from, options);
+        this.bulkyAhead = Arrays.compareUnsigned(from, BULKY) < 0 && Arrays.compareUnsigned(end, BULKY) > 0;
         this.view = view;
     }
 
@@ -37,6 +44,7 @@ final class RocksCursor implements Rows.Cursor {
     void start(byte[] from) {
         iterator.seek(from);
         load();
+        enterBulkyIfDue(from);
     }
 
     @Override
@@ -62,6 +70,7 @@ final class RocksCursor implements Rows.Cursor {
         Scheduler.giveWay();
         iterator.next();
         load();
+        enterBulkyIfDue(BULKY);
     }
 
     @Override
@@ -78,6 +87,15 @@ final class RocksCursor implements Rows.Cursor {
         options.close();
         bound.close();
         view.closed(this);
+    }
+
+    private void enterBulkyIfDue(byte[] from) {
+        if (!valid && bulkyAhead) {
+            bulkyAhead = false;
+            iterator.close();
+            iterator = view.iterate(BULKY, options);
+            start(from);
+        }
     }
 
     /** Copies the row at once, because a write to the batch under the iterator may move it. */

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
@@ -32,6 +34,7 @@ final class RocksDatabase implements Database {
     private static final long CACHED_BYTES =
             Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 256);
 
+    private final RocksFamilies families;
     private final RocksDB database;
     private final ReadOptions readOptions;
     private final RocksView storedRows;
@@ -47,14 +50,11 @@ final class RocksDatabase implements Database {
 
     private boolean closed;
 
-    RocksDatabase(Path directory, Options options) {
-        try {
-            database = RocksDB.open(options, directory.toString());
-        } catch (RocksDBException problem) {
-            throw RocksErrors.unchecked(problem);
-        }
+    RocksDatabase(Path directory, Options options, ColumnFamilyOptions bulky) {
+        families = RocksFamilies.open(directory, options, bulky);
+        database = families.database();
         readOptions = new ReadOptions();
-        storedRows = new RocksView(database, readOptions);
+        storedRows = new RocksView(families, readOptions);
         rows = new RowBuffer(storedRows, CACHED_BYTES);
     }
 
@@ -84,7 +84,7 @@ final class RocksDatabase implements Database {
     @Override
     public byte @Nullable [] stored(byte[] key) {
         try {
-            return database.get(key);
+            return database.get(families.of(key), key);
         } catch (RocksDBException problem) {
             throw RocksErrors.unchecked(problem);
         }
@@ -92,14 +92,14 @@ final class RocksDatabase implements Database {
 
     @Override
     public RowSnapshot snapshot(Runnable onClose) {
-        return new RocksSnapshot(database, onClose);
+        return new RocksSnapshot(families, onClose);
     }
 
     @Override
     public long sizeBytes() {
         try {
-            return database.getLongProperty("rocksdb.live-sst-files-size")
-                    + database.getLongProperty("rocksdb.size-all-mem-tables");
+            return database.getAggregatedLongProperty("rocksdb.live-sst-files-size")
+                    + database.getAggregatedLongProperty("rocksdb.size-all-mem-tables");
         } catch (RocksDBException problem) {
             throw RocksErrors.unchecked(problem);
         }
@@ -108,7 +108,7 @@ final class RocksDatabase implements Database {
     @Override
     public void flush() {
         try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
-            database.flush(options);
+            database.flush(options, families.both());
         } catch (RocksDBException problem) {
             throw RocksErrors.unchecked(problem);
         }
@@ -118,7 +118,9 @@ final class RocksDatabase implements Database {
     @Override
     public void purge() {
         try {
-            database.compactRange(database.getDefaultColumnFamily(), null, null, purging);
+            for (ColumnFamilyHandle family : families.both()) {
+                database.compactRange(family, null, null, purging);
+            }
         } catch (RocksDBException problem) {
             if (!purging.canceled()) {
                 throw RocksErrors.unchecked(problem);
@@ -163,7 +165,7 @@ final class RocksDatabase implements Database {
     /** Flushes that no compaction has merged yet. From any thread, also after closing. */
     synchronized int uncompactedFiles() {
         try {
-            return closed ? 0 : Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
+            return closed ? 0 : Math.max(level0Files(families.usual()), level0Files(families.bulky()));
         } catch (RocksDBException problem) {
             throw RocksErrors.unchecked(problem);
         }
@@ -172,7 +174,9 @@ final class RocksDatabase implements Database {
     /** From any thread, also after closing. */
     synchronized boolean flushIsStuck(long nowNanos) {
         try {
-            return !closed && flushes.isStuck(database.getLongProperty("rocksdb.num-entries-imm-mem-tables"), nowNanos);
+            return !closed
+                    && flushes.isStuck(
+                            database.getAggregatedLongProperty("rocksdb.num-entries-imm-mem-tables"), nowNanos);
         } catch (RocksDBException problem) {
             throw RocksErrors.unchecked(problem);
         }
@@ -197,13 +201,17 @@ final class RocksDatabase implements Database {
     private void addToBatch(byte[] key, byte @Nullable [] value) {
         try {
             if (value == null) {
-                batch.delete(key);
+                batch.delete(families.of(key), key);
             } else {
-                batch.put(key, value);
+                batch.put(families.of(key), key, value);
             }
         } catch (RocksDBException problem) {
             throw RocksErrors.unchecked(problem);
         }
+    }
+
+    private int level0Files(ColumnFamilyHandle family) throws RocksDBException {
+        return Integer.parseInt(database.getProperty(family, "rocksdb.num-files-at-level0"));
     }
 
     private List<String> liveFiles() {

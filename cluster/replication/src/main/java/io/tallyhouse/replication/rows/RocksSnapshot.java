@@ -4,33 +4,32 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.replication.Rows;
 import java.util.function.Function;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.Snapshot;
 
 /** One of RocksDB's snapshots. */
 final class RocksSnapshot implements RowSnapshot {
-    private final RocksDB database;
+    private final RocksFamilies families;
     private final Snapshot snapshot;
     private final ReadOptions options;
     private final Runnable onClose;
 
-    RocksSnapshot(RocksDB database, Runnable onClose) {
-        this.database = database;
-        this.snapshot = database.getSnapshot();
+    RocksSnapshot(RocksFamilies families, Runnable onClose) {
+        this.families = families;
+        this.snapshot = families.database().getSnapshot();
         this.options = new ReadOptions().setSnapshot(snapshot);
         this.onClose = onClose;
     }
 
     @Override
     public ByteString read(Function<Rows, ByteString> query) {
-        RocksView view = new RocksView(database, options);
+        RocksView view = new RocksView(families, options);
         return view.run(() -> query.apply(view));
     }
 
     @Override
     public void close() {
         options.close();
-        database.releaseSnapshot(snapshot);
+        families.database().releaseSnapshot(snapshot);
         onClose.run();
     }
 }

@@ -53,6 +53,17 @@ public final class RocksTuning implements Databases {
     private final Set<RocksDatabase> databases = ConcurrentHashMap.newKeySet();
     private final Options options;
 
+    /** These rows are read about once and soon deleted, so neither compressing nor caching them would pay. */
+    private final ColumnFamilyOptions bulky = new ColumnFamilyOptions()
+            .setTableFormatConfig(new BlockBasedTableConfig()
+                    .setNoBlockCache(true)
+                    .setBlockSize(16 << 10)
+                    .setFilterPolicy(filter))
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setWriteBufferSize(64 << 20)
+            .setArenaBlockSize(256 << 10)
+            .setMaxWriteBufferNumber(4);
+
     public RocksTuning(Settings settings, MeterRegistry metrics) {
         startThreads();
         long writeBufferBytes = settings.get(ReplicationSettings.WRITE_BUFFER_BYTES);
@@ -61,6 +72,9 @@ public final class RocksTuning implements Databases {
         writeBuffers = new WriteBufferManager(writeBufferBytes, cache);
         options = withFreshManifests()
                 .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                // There is no log to bring the families to the same entry after a crash.
+                .setAtomicFlush(true)
                 .setTableFormatConfig(tableFormat())
                 .setWriteBufferManager(writeBuffers)
                 .setWriteBufferSize(32 << 20)
@@ -87,7 +101,7 @@ public final class RocksTuning implements Databases {
                 .setStatsPersistPeriodSec(0)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(2);
-        pace.govern(options);
+        pace.govern(options, bulky);
         // A scan would step over a long run of tombstones. Shorter runs are in every flush, and pushing each of those
         // to the bottom would rewrite all the idle tables' rows.
         options.setTablePropertiesCollectorFactory(
@@ -102,7 +116,7 @@ public final class RocksTuning implements Databases {
 
     @Override
     public Database create(Path directory) {
-        RocksDatabase database = new RocksDatabase(directory, options);
+        RocksDatabase database = new RocksDatabase(directory, options, bulky);
         databases.add(database);
         return database;
     }
@@ -127,6 +141,7 @@ public final class RocksTuning implements Databases {
     @Override
     public void close() {
         options.close();
+        bulky.close();
         fastCompression.close();
         pace.close();
         filter.close();

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
@@ -18,23 +17,23 @@ import org.rocksdb.RocksIterator;
  */
 final class RocksView implements Rows {
     private final Set<RocksCursor> cursors = new HashSet<>();
-    private final RocksDB database;
+    private final RocksFamilies families;
     private final ReadOptions options;
     private @Nullable RuntimeException failure;
 
-    RocksView(RocksDB database, ReadOptions options) {
-        this.database = database;
+    RocksView(RocksFamilies families, ReadOptions options) {
+        this.families = families;
         this.options = options;
     }
 
-    RocksIterator iterate(ReadOptions bounded) {
-        return database.newIterator(bounded);
+    RocksIterator iterate(byte[] from, ReadOptions bounded) {
+        return families.database().newIterator(families.of(from), bounded);
     }
 
     @Override
     public byte @Nullable [] get(byte[] key) {
         try {
-            return database.get(options, key);
+            return families.database().get(families.of(key), options, key);
         } catch (RocksDBException problem) {
             throw failed(problem);
         }
@@ -42,7 +41,7 @@ final class RocksView implements Rows {
 
     @Override
     public Cursor scan(byte[] from, byte[] to) {
-        RocksCursor cursor = new RocksCursor(to, options, this);
+        RocksCursor cursor = new RocksCursor(from, to, options, this);
         cursors.add(cursor);
         cursor.start(from);
         return cursor;

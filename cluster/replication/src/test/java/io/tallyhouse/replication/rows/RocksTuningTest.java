@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -13,22 +14,29 @@ import io.micrometer.core.instrument.MockClock;
 import io.micrometer.core.instrument.simple.SimpleConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.model.RawDisk;
+import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
 import io.tallyhouse.runtime.FlushWatch;
 import io.tallyhouse.runtime.Settings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.Env;
 import org.rocksdb.Priority;
 
@@ -43,9 +51,11 @@ class RocksTuningTest {
     private final Random random = new Random(1);
     private final RocksTuning tuning = new RocksTuning(Settings.DEFAULTS, metrics);
     private RocksDatabase database;
+    private Path directory;
 
     @BeforeEach
     void open(@TempDir Path directory) {
+        this.directory = directory;
         database = (RocksDatabase) tuning.create(directory);
     }
 
@@ -93,13 +103,13 @@ class RocksTuningTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aPurgeLeavesNoTraceOfADeletedKeyOrValue(boolean inBlobFiles, @TempDir Path directory) {
+    @CsvSource({"false, 0", "true, 0", "false, " + Rows.BULKY})
+    void aPurgeLeavesNoTraceOfADeletedKeyOrValue(boolean inBlobFiles, byte keyStart, @TempDir Path directory) {
         database.close();
         tuning.options().setEnableBlobFiles(inBlobFiles);
         database = (RocksDatabase) tuning.create(directory);
         // The first key of its file, which the manifest therefore names.
-        byte[] key = Bytes.concat(new byte[4], RawDisk.marker(1));
+        byte[] key = Bytes.concat(new byte[] {keyStart, 0, 0, 0}, RawDisk.marker(1));
         byte[] value = RawDisk.marker(2);
         flushWith(rows -> rows.put(key, value));
         database.purge();
@@ -126,6 +136,40 @@ class RocksTuningTest {
 
         assertThatThrownBy(database::purge).hasMessage("the replica has stopped");
         assertThat(database.uncompactedFiles()).isEqualTo(3);
+    }
+
+    @Test
+    void scansCrossIntoTheBulkyRowsWhichAreFlushedWithTheOthers(@TempDir Path copy) throws IOException {
+        List<Integer> keys = List.of(0x0100, 0x7F00, 0xFE00, 0xFE05);
+        flushWith(rows -> keys.forEach(key -> rows.put(key(key), key(key))));
+        try (Stream<Path> files = Files.list(directory)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.resolve(file.getFileName()));
+            }
+        }
+        database.close();
+        database = (RocksDatabase) tuning.open(copy);
+
+        List<Integer> points = List.of(0, 0x0100, 0x8000, 0xFE00, 0xFE03, 0xFE09, 0xFF01);
+        for (List<Integer> scan : Lists.cartesianProduct(points, points, points)) {
+            List<Integer> seen = new ArrayList<>();
+            database.run(rows -> {
+                Rows.Cursor cursor = rows.scan(key(scan.get(0)), key(scan.get(2)));
+                for (cursor.seek(key(scan.get(1))); cursor.valid(); cursor.next()) {
+                    seen.add((int) ByteBuffer.wrap(rows.get(cursor.key())).getChar());
+                }
+                return ByteString.EMPTY;
+            });
+            assertThat(seen)
+                    .as("from, seeking and to %s", scan)
+                    .isEqualTo(keys.stream()
+                            .filter(key -> key >= Math.max(scan.get(0), scan.get(1)) && key < scan.get(2))
+                            .toList());
+        }
+    }
+
+    private static byte[] key(int twoBytes) {
+        return new byte[] {(byte) (twoBytes >> 8), (byte) twoBytes};
     }
 
     private void flushWith(Consumer<WritableRows> change) {
