@@ -141,7 +141,12 @@ class RocksTuningTest {
     @Test
     void scansCrossIntoTheBulkyRowsWhichAreFlushedWithTheOthers(@TempDir Path copy) throws IOException {
         List<Integer> keys = List.of(0x0100, 0x7F00, 0xFE00, 0xFE05);
-        flushWith(rows -> keys.forEach(key -> rows.put(key(key), key(key))));
+        database.run(rows -> {
+            keys.forEach(key -> rows.put(key(key), key(key)));
+            return ByteString.EMPTY;
+        });
+        write(0);
+        database.flush();
         try (Stream<Path> files = Files.list(directory)) {
             for (Path file : files.toList()) {
                 Files.copy(file, copy.resolve(file.getFileName()));
