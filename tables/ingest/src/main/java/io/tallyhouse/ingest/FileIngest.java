@@ -117,6 +117,10 @@ public final class FileIngest implements FileSink, AutoCloseable {
             if (stored != null && stored.suits(layout)) {
                 return commit(layout, stored);
             }
+            Optional<NewObject> tiny = posted.prepareIfTiny(table.id(), layout, parquet, trustFooter);
+            if (tiny.isPresent()) {
+                return store(layout, List.of(tiny.get())).thenCompose(files -> commit(layout, files));
+            }
             return steps.begin(() -> store(layout, posted.prepare(table.id(), layout, parquet, trustFooter)))
                     .thenComposeAsync(files -> commit(layout, files), steps.resuming());
         }

@@ -23,6 +23,7 @@ import org.apache.parquet.format.SchemaElement;
 
 /** Checks posted Parquet against its table, and gives the files to store: the same bytes, if the footer allows. */
 final class PostedFiles implements AutoCloseable {
+    private static final int TINY_FILE_BYTES = 16 << 10;
     private static final int CHECKING_THREADS = 8;
 
     /** Each may have a process that decodes for it. */
@@ -32,6 +33,10 @@ final class PostedFiles implements AutoCloseable {
     private static final int SHAPE_BYTES_PER_COLUMN = 450;
 
     private record Columns(TableId table, long definitionVersion, List<SchemaElement> stored) {
+        static Columns of(TableId table, TableLayout layout, PostedFooter footer) {
+            return new Columns(table, layout.definition().getVersion(), footer.schema());
+        }
+
         int estimatedBytes() {
             return stored.stream()
                     .mapToInt(column -> SHAPE_BYTES_PER_COLUMN + column.name.length())
@@ -60,6 +65,26 @@ final class PostedFiles implements AutoCloseable {
         this.homeGroups = homeGroups;
         kept = metrics.counter("tallyhouse.ingest.files.kept");
         rewritten = metrics.counter("tallyhouse.ingest.files.rewritten");
+    }
+
+    /**
+     * For a network thread, since handing a file of a few rows to another thread costs about as much as checking it. Empty
+     * unless the file is that small, has columns that this node has seen before, and can be kept.
+     */
+    Optional<NewObject> prepareIfTiny(TableId table, TableLayout layout, byte[] content, boolean trustFooter) {
+        if (content.length > TINY_FILE_BYTES) {
+            return Optional.empty();
+        }
+        PostedFooter footer = PostedFooter.of(content);
+        Optional<NewObject> whole = Optional.ofNullable(shapes.getIfPresent(Columns.of(table, layout, footer)))
+                .filter(shape -> shape.isTiny(footer))
+                // It will be attached to its commit, so its name need not suit the store.
+                .flatMap(shape ->
+                        describe(layout, shape, footer, NewObject.newLocation(table, HomeGroups.ALL), trustFooter))
+                .filter(Described::isSettled)
+                .map(described -> new NewObject(FileEntries.of(table, layout, described.file()), content));
+        whole.ifPresent(_ -> kept.increment());
+        return whole;
     }
 
     List<NewObject> prepare(TableId table, TableLayout layout, byte[] content, boolean trustFooter) {
@@ -145,8 +170,6 @@ final class PostedFiles implements AutoCloseable {
     }
 
     private FileShape shape(TableId table, TableLayout layout, PostedFooter footer) {
-        return shapes.get(
-                new Columns(table, layout.definition().getVersion(), footer.schema()),
-                _ -> new FileShape(footer, layout));
+        return shapes.get(Columns.of(table, layout, footer), _ -> new FileShape(footer, layout));
     }
 }

@@ -40,6 +40,9 @@ public final class FileShape {
     private static final Set<Encoding> ENCODINGS = Set.of(
             Encoding.PLAIN, Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY, Encoding.RLE, Encoding.BIT_PACKED);
 
+    private static final int TINY_VALUES = 1_024;
+    private static final int TINY_UNPACKED_BYTES = 32 << 10;
+
     private final boolean isStandard;
     private final boolean hasNarrowColumn;
     private final List<Leaf> leaves;
@@ -92,6 +95,19 @@ public final class FileShape {
     /** The file's rows, if it is safe and quick to decode them here. Otherwise only a reader process may, and can say what is wrong. */
     public Optional<List<StructLike>> rowsIfSmall(PostedFooter footer) {
         return smallFiles.read(footer);
+    }
+
+    /** Whether decoding and checking the file takes a fraction of a millisecond, unless {@link #describe} rejects it first. */
+    public boolean isTiny(PostedFooter footer) {
+        long unpackedBytes = 0;
+        long mostValues = 0;
+        for (ColumnChunk chunk : footer.groups().getFirst().columns) {
+            unpackedBytes += chunk.meta_data.total_uncompressed_size;
+            mostValues = Math.max(mostValues, chunk.meta_data.num_values);
+        }
+        return footer.groups().size() == 1
+                && unpackedBytes <= TINY_UNPACKED_BYTES
+                && mostValues <= TINY_VALUES / schema.idToName().size();
     }
 
     /** By the footer alone. Empty if the file's rows must be written anew. */
