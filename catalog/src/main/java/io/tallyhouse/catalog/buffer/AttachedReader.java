@@ -45,7 +45,7 @@ public record AttachedReader(ShardClient shards, TableId table) {
     /** In order; {@code NOT_FOUND} if any has been collected. */
     public List<ByteString> contents(List<AttachedName> names, PackSource source) {
         return Lists.partition(names, FILES_A_QUERY).stream()
-                .flatMap(some -> read(some, source).stream())
+                .flatMap(some -> read(some, locate(some, true), source).stream())
                 .toList();
     }
 
@@ -119,8 +119,8 @@ public record AttachedReader(ShardClient shards, TableId table) {
         return (int) crc.getValue();
     }
 
-    private List<ByteString> read(List<AttachedName> names, PackSource source) {
-        for (List<PackRow> places = locate(names, true); ; ) {
+    List<ByteString> read(List<AttachedName> names, List<PackRow> located, PackSource source) {
+        for (List<PackRow> places = located; ; ) {
             Set<AttachedName> known = places.stream()
                     .flatMap(place -> place.getFilesList().stream())
                     .map(WriteBuffer::name)

@@ -10,6 +10,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.AttachedName;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
@@ -67,6 +68,21 @@ public record BufferedStore(ShardClient shards, ObjectStore store) implements Ob
     @Override
     public List<Optional<StoredObject>> findAll(List<String> keys) {
         return divide(keys, key -> key, store::findAll, BufferedStore::describe);
+    }
+
+    @Override
+    public Optional<FoundObject> findToRead(String key) {
+        List<AttachedName> name = AttachedName.ofKey(key).stream().toList();
+        if (name.isEmpty()) {
+            return store.findToRead(key);
+        }
+        AttachedReader reader =
+                new AttachedReader(shards, TableId.owningKey(key).orElseThrow());
+        List<PackRow> places = reader.locate(name, true);
+        return describe(reader, List.of(key), places)
+                .getFirst()
+                .map(file -> new FoundObject(
+                        file, reader.read(name, places, new StoredPacks(store)).getFirst()));
     }
 
     @Override

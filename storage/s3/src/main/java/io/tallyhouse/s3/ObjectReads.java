@@ -27,7 +27,7 @@ record ObjectReads(ObjectStore store, RenderedObjects rendered) {
             .withZone(ZoneOffset.UTC);
 
     void get(Call call, boolean withContent) throws IOException {
-        FoundObject found = find(call).orElseThrow(S3Exception::noSuchKey);
+        FoundObject found = find(call, withContent).orElseThrow(S3Exception::noSuchKey);
         StoredObject object = found.object();
         S3Exchange exchange = call.exchange();
         String ifMatch = exchange.header(HttpHeaderNames.IF_MATCH);
@@ -58,16 +58,19 @@ record ObjectReads(ObjectStore store, RenderedObjects rendered) {
         }
     }
 
-    private Optional<FoundObject> find(Call call) {
+    private Optional<FoundObject> find(Call call, boolean withContent) {
         String path = call.grant().readablePath(call.key());
         if (path.isEmpty() || ObjectKeys.isDirectoryMarker(path)) {
             return Optional.empty();
         }
-        return path.startsWith(RenderedObjects.DIRECTORY)
-                ? rendered.resolve(
-                        call.grant().table(),
-                        path,
-                        Objects.requireNonNullElse(call.exchange().header(HttpHeaderNames.USER_AGENT), ""))
+        if (path.startsWith(RenderedObjects.DIRECTORY)) {
+            return rendered.resolve(
+                    call.grant().table(),
+                    path,
+                    Objects.requireNonNullElse(call.exchange().header(HttpHeaderNames.USER_AGENT), ""));
+        }
+        return withContent
+                ? store.findToRead(call.key())
                 : store.find(call.key()).map(FoundObject::stored);
     }
 

@@ -81,7 +81,12 @@ public interface ObjectStore {
         return findAll(List.of(key)).getFirst();
     }
 
-    /** The same for an audit, which gets nothing for an object whose copies are all known to be damaged or gone. */
+    /** For a reader that wants the bytes next, which may come with the answer. */
+    default Optional<FoundObject> findToRead(String key) {
+        return find(key).map(FoundObject::stored);
+    }
+
+    /** As {@link #findAll} for an audit, which gets nothing for an object whose copies are all known to be damaged or gone. */
     default List<Optional<StoredObject>> findIntact(List<String> keys) {
         return findAll(keys);
     }
