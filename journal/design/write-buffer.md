@@ -24,7 +24,7 @@ with the writes. Each run had 45 s of warm-up and 30 timed seconds, and found ev
 
 The host disturbed two of the old build's runs, so the medians flatter the buffer. Against the one quiet run, it saves 14 to 19% of the CPU, half of the median wait and 42 to 45% of the p99.
 **It is kept for its p99. It missed the bar for CPU, and both targets.** The figures include the second column family and the check on the network thread, which are described below.
-Neither is in the product yet: a loss after a rebuild was found meanwhile, and its fix comes first. The buffer was not timed without them.
+The buffer was not timed without them.
 We did not time uneven traffic, a full catalog, or reads of buffered files.
 
 This is where the CPU went in the last two runs, in microseconds a write. The compiler's figure includes the load generator's.
@@ -54,7 +54,7 @@ because a rebuild can issue a number twice, and a part of the table's id, so tha
 **A full buffer refuses nothing.** The commit stores its files and is sent again. So a bound for each table and one for the shard are enough, and there is no share for each tenant.
 A write that overflows sends its bytes through the log for nothing, which we accept because it means that packing has stalled.
 
-**A column family of their own would halve the rows' background work.** `FileLifeBenchmark` with `-Dattached=5000` counted one replica's CPU for a file's whole life, with 150 busy tables beside 750,000 idle files.
+**A column family of their own halves the rows' background work.** `FileLifeBenchmark` with `-Dattached=5000` counted one replica's CPU for a file's whole life, with 150 busy tables beside 750,000 idle files.
 These are single runs, made side by side on a loaded machine.
 
 | where the bytes are | RocksDB's threads | in all |
@@ -65,7 +65,10 @@ These are single runs, made side by side on a loaded machine.
 
 The rows' keys begin with 0xFE, so the second family is one range, and a scan that crosses into it simply goes on there. Blob files were not tried: the scrubber would have had to learn to verify them.
 
-**A tiny file can be checked on the network thread.** That saves two hand-overs for a file of up to 1,024 values. Its gain was not measured by itself.
+The families are flushed atomically, since RocksDB's own log is off. The replication tests' state machine puts every other row in the second family,
+so their copies, rebuilds, exports, damaged files and erasures all cover it.
+
+**A tiny file is checked on the network thread.** That saves two hand-overs for a file of up to 1,024 values. Its gain was not measured by itself.
 
 **The log keeps 512 MiB, as before.** The plan was to keep 4 GiB, since 4,000 files a second fill 512 MiB in about 25 s, and a node that is away for longer must copy rows.
 But a node reads its whole log when it starts, so every restart would have paid. Neither side of that was measured.

@@ -71,8 +71,12 @@ final class LedgerMachine implements StateMachine {
         return count == null ? 0 : Longs.fromByteArray(count);
     }
 
+    /** Every other row is bulky, so that whatever copies, saves or erases rows is tried on both kinds. */
     static byte[] key(long number) {
-        return ByteBuffer.allocate(9).put((byte) 'r').putLong(number).array();
+        return ByteBuffer.allocate(9)
+                .put(number % 2 == 0 ? Rows.BULKY : (byte) 'r')
+                .putLong(number)
+                .array();
     }
 
     private static ByteString receipt(long number, LogPosition position) {

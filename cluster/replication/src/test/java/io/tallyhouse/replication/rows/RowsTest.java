@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The rows on RocksDB must behave as the ones in memory do, on which other modules' tests rely. */
 class RowsTest {
     private static final byte[] END = {(byte) 0xFF, 1};
+    private static final byte[] KEY_BYTES = {0, 0x50, (byte) 0xA0, Rows.BULKY};
 
     @TempDir
     Path directory;
@@ -168,7 +169,7 @@ class RowsTest {
     private static byte[] key(Random random) {
         byte[] key = new byte[random.nextInt(4)];
         for (int i = 0; i < key.length; i++) {
-            key[i] = (byte) (random.nextInt(4) * 0x50);
+            key[i] = KEY_BYTES[random.nextInt(KEY_BYTES.length)];
         }
         return key;
     }
