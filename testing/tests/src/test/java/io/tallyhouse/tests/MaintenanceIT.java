@@ -67,7 +67,9 @@ class MaintenanceIT {
 
     @Test
     void aPinKeepsItsFilesThroughFailoverRestartRenameAndDrop() throws Exception {
-        LongStream.range(0, 3).forEach(id -> table.append(Clicks.rows(id)));
+        // Two files are in the store, and one is in the shard's buffer.
+        LongStream.range(0, 2).forEach(id -> Clicks.uploadAndCommit(table, Clicks.rows(id)));
+        table.append(Clicks.rows(2));
         try (Pin pin = table.pin(Duration.ofMinutes(10))) {
             table.commit(
                     Commit.overwrite(table.write(Clicks.rows(3)), table.files().paths())
@@ -96,6 +98,7 @@ class MaintenanceIT {
 
     @Test
     void sweepsOrphansAndAbandonedUploadsAndDeletingTheTenantEndsItsPins() throws Exception {
+        Clicks.uploadAndCommit(table, Clicks.rows(0));
         table.append(Clicks.rows(1));
         List<DataFile> orphan = table.write(Clicks.rows(2));
         String upload = objectPath("data/abandoned.parquet");
@@ -110,7 +113,7 @@ class MaintenanceIT {
         await().atMost(PATIENCE).until(() -> check().unsweptObjects() == 0);
         assertThatThrownBy(() -> table.commit(Commit.append(orphan)))
                 .hasFieldOrPropertyWithValue("failure", Failure.INVALID);
-        assertThat(Clicks.readIds(table)).containsExactly(1L);
+        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(0L, 1L);
 
         // It is never released, so the tenant's deletion must end it.
         table.pin(Duration.ofHours(24));

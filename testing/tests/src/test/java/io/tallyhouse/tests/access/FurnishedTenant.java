@@ -75,7 +75,9 @@ final class FurnishedTenant {
                 Clicks.SCHEMA,
                 PartitionSpec.unpartitioned(),
                 Map.of("owner", mark, "compaction.enabled", "false"));
-        table.append(List.of(GenericRecord.create(Clicks.SCHEMA).copy("id", 1L, "name", mark)));
+        // The first file is in the store, and the second in the shard's buffer.
+        Clicks.uploadAndCommit(
+                table, List.of(GenericRecord.create(Clicks.SCHEMA).copy("id", 1L, "name", mark)));
         table.append(Clicks.rows(2));
         call("PUT", TABLE + "/tags/kept", "{}").json();
         call("POST", "/namespaces/app/properties", "{\"updates\": {\"owner\": \"%s\"}}".formatted(mark))

@@ -13,6 +13,7 @@ import com.google.common.primitives.Bytes;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.model.RawDisk;
 import java.io.ByteArrayInputStream;
@@ -24,10 +25,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.io.CloseableIterable;
 import org.junit.jupiter.api.Test;
@@ -49,6 +53,8 @@ class ErasureIT {
             .with("query.result-seconds", 10)
             .with("sql.cache-seconds", 10)
             .with("store.erase-seconds", 2)
+            .with("buffer.pack-seconds", 2)
+            .with("buffer.repack-seconds", 1)
             .with("iceberg.hold-seconds", 2)
             .with("maintenance.poll-ms", 50);
 
@@ -93,6 +99,30 @@ class ErasureIT {
         assertThatThrownBy(seen::rows).hasMessageContaining("expired");
         assertThat(sql.rows("SELECT count(*), max(email) FROM t")).containsExactly("[5993,\"cy@example\"]");
         awaitErasureFromTheCatalog(MARKER);
+    }
+
+    @Test
+    void norInTheWriteBufferOrInAPackWhoseOtherFilesStay() {
+        String marker = "event 987654321";
+        Table table = sql.tenant()
+                .createTable(
+                        TableIdentifier.of("app", "posted"),
+                        Clicks.SCHEMA,
+                        PartitionSpec.builderFor(Clicks.SCHEMA).identity("id").build(),
+                        Map.of());
+        // One post makes a file for each partition, so the two are sure to share a pack.
+        table.appendFile(Clicks.parquet(1, 987654321), UUID.randomUUID());
+        assertThat(table.files().paths()).hasSize(2).allMatch(path -> path.contains("/posted-"));
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> !filesWith(marker, "store").isEmpty());
+
+        sql.queries().run("DELETE FROM app.posted WHERE id > 1");
+        table.updateProperties(change -> change.set("history.expire.max-snapshots-to-keep", "1"));
+
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> filesWith(marker, "store").isEmpty());
+        awaitErasureFromTheCatalog(marker);
+        assertThat(Clicks.readIds(table)).containsExactly(1L);
     }
 
     /** A partition's value is in the keys of rows, too. */
