@@ -63,3 +63,17 @@ One run against MinIO 2025.01.20 on loopback, with files of 128 MiB. Three new n
 That is 0.2 to 0.4 of the direct rate, and misses our aim of 0.8. We have not profiled it or run it warm. A read fetches, checks and sends in turn, and does not read ahead.
 
 The run also killed all three nodes during four moves. Afterwards all 13 files read back right, and the bucket had exactly 13 copies. Meanwhile the sweep reported the abandoned copies as possibly forgotten while the objects were being moved again. It now counts only those from before a rebuild or vouch.
+
+## Five times the disks
+
+One run gave each of three nodes a disk of 640 MiB, by means of torture's library that makes a disk run out. An empty node took 129 MiB of that. `store.reserved-bytes` was 128 MiB, and the age at which files move was left at an hour,
+so only the lack of room made them move. One client posted files of 16 MiB, one after another, to a table with compaction off. The bucket was MinIO on loopback, and everything shared four cores.
+
+| | |
+|---|---|
+| written | 3,329 MiB in 208 files, which is 5.2 times a disk, in 82 s |
+| posts refused | none |
+| the most that a node's directory held, sampled twice a second | 437 MiB |
+| read back | a query of all 436 million rows gave the right count and XOR in 31 s, and `check` found nothing |
+
+The run does not show what happens when writers are faster than the bucket, or how much room compaction needs beside them.

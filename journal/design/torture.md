@@ -233,3 +233,18 @@ Both are now closed. Every writer of a table that engines share lists the table'
 Each snapshot between an append and its base must have been listed as a `replace`, which no client sends, and one that was never listed fails the run.
 An engine finds its own snapshot in those lists by a property, and the run fails if it is absent or the reply gave another number.
 We did not rely on the reply's list alone, because a node that is paused between a commit and its reply can rightly answer with a list from which all of these have expired.
+
+## The write buffer, backups and the bucket
+
+Torture's writers uploaded every file, so a run never touched the write buffer. It made no backup either, and its tables' files were far too small for a bucket.
+
+**Posted files.** Posting to the busy table is not enough, because compaction replaces all of a pack's files at once and the pack is simply deleted. So there is also a table without compaction, from which a client removes files at random.
+Some files are padded before their footer, to 60 KB so that their packs move to the bucket, or to 300 KB so that they go there themselves. No client can see a repack, so the nodes now count them, and a run without one does not pass.
+
+**The bucket's outages have their own schedule.** As one more kind of fault, an outage would never have met another fault, would have come once in 28 strikes, and would have changed what every old seed draws.
+Torture does not start the S3 server, because that would have put one on the class path of every build.
+
+**The first whole run of the backup drill reported lost rows, and was wrong.** The restored cluster had compacted two tables before they were read, and a restored table's next id is far above all old ones. The checker took that id for the old cluster's newest snapshot.
+The drill now asks the table which ids it skipped, and holds its rows to the snapshot just before them.
+
+**Rounds.** A run on torture's own cluster kept the same tables throughout. Each commit's record holds a bit for every earlier row, so by our estimate an hour would have needed tens of gigabytes. It now moves to new tenants every five minutes, as a run on separate machines always did.
