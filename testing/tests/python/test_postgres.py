@@ -123,6 +123,37 @@ def test_pandas_writes_and_reads_a_table_that_sqlalchemy_reflects(url: str) -> N
     engine.dispose()
 
 
+@pytest.mark.parametrize("kind", ["tables", "views"])
+def test_a_resend_tells_nothing_of_what_has_left_the_grants(url: str, tenant: Tenant, kind: str) -> None:
+    psql(url, "CREATE SCHEMA payroll")
+    schema = {"type": "struct", "schema-id": 0, "fields": [{"id": 1, "name": "id", "type": "int", "required": False}]}
+    creation: dict[str, object] = {"name": "k", "schema": schema}
+    if kind == "views":
+        text = {"type": "sql", "sql": "SELECT 1 AS id", "dialect": "duckdb"}
+        version = {"version-id": 1, "schema-id": 0, "timestamp-ms": 1, "summary": {}, "default-namespace": []}
+        creation["view-version"] = version | {"representations": [text]}
+    route = f"namespaces/{NAMESPACE}/{kind}"
+    made = tenant.call("POST", route, json=creation, headers={"Idempotency-Key": "create"})["metadata"]
+    update = {
+        "requirements": [{"type": f"assert-{kind[:-1]}-uuid", "uuid": made[f"{kind[:-1]}-uuid"]}],
+        "updates": [{"action": "set-properties", "updates": {"a": "b"}}],
+    }
+    tenant.call("POST", f"{route}/k", json=update, headers={"Idempotency-Key": "update"})
+    move = {"source": {"namespace": [NAMESPACE], "name": "k"}, "destination": {"namespace": ["payroll"], "name": "k"}}
+    tenant.call("POST", f"{kind}/rename", json=move)
+
+    writer = tenant.narrowed(f"write:{NAMESPACE}")
+    for path, body, key in [(route, creation, "create"), (f"{route}/k", update, "update")]:
+        with pytest.raises(AssertionError, match="404"):
+            writer.call("POST", path, json=body, headers={"Idempotency-Key": key})
+
+
+@pytest.mark.parametrize("nothing", [[], None])
+def test_a_credential_with_nothing_granted_is_refused(tenant: Tenant, nothing: object) -> None:
+    with pytest.raises(AssertionError, match="grants is empty"):
+        tenant.call("POST", "credentials", json={"credential": "none", "role": "read", "grants": nothing})
+
+
 def test_grants_hold_in_sql_in_iceberg_and_in_storage(url: str, tenant: Tenant, table: NativeTable) -> None:
     psql(url, "CREATE SCHEMA marts; CREATE SCHEMA payroll; CREATE TABLE secret AS SELECT 1 AS id")
     psql(url, "CREATE VIEW marts.leak AS FROM secret")

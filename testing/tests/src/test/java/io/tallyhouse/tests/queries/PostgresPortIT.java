@@ -430,6 +430,63 @@ class PostgresPortIT {
         assertThat(String.join("", replies)).contains("C08P01", "C22021", "D\0\1\0\0\0\3UTC");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | DROP TABLE IF EXISTS absent
+            true  | ALTER TABLE t ADD COLUMN extra INTEGER
+            true  | CREATE OR REPLACE TABLE t AS FROM t
+            false | DROP TABLE IF EXISTS absent
+            false | CREATE OR REPLACE TABLE t AS FROM t
+            false | CREATE OR REPLACE TABLE t AS SELECT 1 AS id, 2 AS extra
+            """)
+    void whatATransactionReadBeforeItsDdlStillCounts(boolean isEditedMeanwhile, String ddl) throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 100 AS id");
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            assertThat(ids(connection)).containsExactly("100");
+            if (isEditedMeanwhile) {
+                sql.queries().run("UPDATE t SET id = 150");
+            }
+            statement.execute(ddl);
+            statement.execute("UPDATE t SET id = 101");
+
+            if (isEditedMeanwhile) {
+                assertState("25000", connection::commit);
+            } else {
+                connection.commit();
+            }
+        }
+        assertThat(sql.rows("SELECT id FROM t")).containsExactly(isEditedMeanwhile ? "[150]" : "[101]");
+    }
+
+    @Test
+    void soDoesWhatItReadUnderTheTablesFormerName() throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 100 AS id");
+        try (Connection connection = connect()) {
+            connection.setAutoCommit(false);
+            assertThat(ids(connection)).containsExactly("100");
+            sql.queries().run("UPDATE t SET id = 150");
+            sql.queries().run("ALTER TABLE t RENAME TO u");
+            connection.createStatement().execute("UPDATE u SET id = 101");
+
+            assertState("40001", connection::commit);
+        }
+        assertThat(sql.rows("FROM u")).containsExactly("[150]");
+    }
+
+    @Test
+    void aHeldCursorOutlastsOnlyATransactionThatCommits() throws Exception {
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; DECLARE kept CURSOR WITH HOLD FOR SELECT 1 AS id; COMMIT");
+            statement.execute("BEGIN; DECLARE undone CURSOR WITH HOLD FOR SELECT 2 AS id; ROLLBACK");
+
+            assertThat(rows(statement.executeQuery("FETCH kept"), "id")).containsExactly("1");
+            assertState("34000", () -> statement.executeQuery("FETCH undone"));
+        }
+    }
+
     @Test
     void oneTenantsPreparedStatementsLeaveMemoryForOthers() throws Exception {
         try (RawPostgres hoarder = new RawPostgres(url(), CLUSTER.newTenant());

@@ -73,6 +73,17 @@ class QueriesIT {
     }
 
     @Test
+    void aStatementThatIsOnlyDescribedPassesItsTransactionOn() {
+        sql.queries().run("CREATE TABLE t (id INTEGER)");
+        var insert = sql.queries().inTransaction("new").run("INSERT INTO t VALUES (1)");
+        String token = insert.status().result().transaction();
+
+        Query described = sql.queries().inTransaction(token).describe("FROM t", List.of());
+
+        assertThat(described.await().transaction()).isEqualTo(token);
+    }
+
+    @Test
     void ofACommitAndARollbackThatRaceExactlyOneSucceeds() {
         sql.queries().run("CREATE TABLE t (id INTEGER)");
         for (int round = 0; round < 5; round++) {
