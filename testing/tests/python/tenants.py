@@ -51,6 +51,7 @@ def stored(table: Table) -> list[bytes]:
 
 def _call(method: str, url: str, token: str | None, **options: Any) -> Any:
     headers = {"Authorization": f"Bearer {token}"} if token else {}
+    headers |= options.pop("headers", {})
     reply = requests.request(method, url, headers=headers, timeout=60, **options)
     assert reply.ok, f"{method} {url}: {reply.status_code} {reply.text}"
     return reply.json() if reply.content else None

@@ -48,7 +48,7 @@ public record KeyringRoutes(Home home, ClientSecrets secrets, TenantPermits perm
         Fields body = new Fields(request.json()).allowing(Set.of("credential", "role", "grants"));
         Grants grants = Grants.parse(body.texts("grants"));
         // A program that works out a list, and finds nothing to grant, must not get everything.
-        if (body.has("grants") && !grants.isNarrowed()) {
+        if (request.json().has("grants") && !grants.isNarrowed()) {
             throw Failure.INVALID.because("the field grants is empty; leave it out to cover the whole tenant");
         }
         return issued(

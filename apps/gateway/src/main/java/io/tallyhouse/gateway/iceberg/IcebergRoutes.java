@@ -27,7 +27,7 @@ public record IcebergRoutes(Backend backend, IcebergService iceberg) implements 
         routes.standard(TenantRole.READ, POST, Routes.TABLE + "/plan", plans::plan);
         routes.standard(TenantRole.READ, POST, Routes.TABLE + "/tasks", plans::tasks);
 
-        ViewHandlers views = new ViewHandlers(backend.home().names(), iceberg.views());
+        ViewHandlers views = new ViewHandlers(backend, backend.home().names(), iceberg.views());
         routes.standard(POST, Routes.NAMESPACE + "/views", views::create);
         routes.standard(GET, Routes.VIEW, views::load);
         routes.standard(

@@ -60,6 +60,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         TableId table = staged
                 ? names().stage(request.tenant(), name, definition, request.requestKey())
                 : names().create(request.tenant(), Kind.TABLE, name, definition, request.requestKey());
+        authorizeReply(backend, request, table);
         TableListing listing = iceberg.loader().afterCreate(table).with(guards);
         return MetadataReply.to(request, listing::writeMetadata, access(request, listing, !staged, now));
     }
@@ -120,10 +121,16 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         Optional<TableId> meant = commit.tableUuid().flatMap(request.tenant()::tableWithUuid);
         Applied applied =
                 commit.createsTable() ? completeStaged(request, commit, meant) : auditedChange(request, commit, meant);
+        authorizeReply(backend, request, applied.table());
         TableListing listing =
                 iceberg.loader().afterCommit(applied, commit.keys()).with(guards(request));
         return MetadataReply.to(
                 request, listing::writeMetadata, Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
+    }
+
+    /** A resend finds its table or view by its key, also if that has since been moved out of the sender's grants. */
+    static void authorizeReply(Backend backend, Request request, TableId changed) {
+        var _ = IcebergRefusals.afterChange(() -> backend.authorize(request.client(), Privilege.WRITE, changed));
     }
 
     private Applied auditedChange(Request request, CommitRequest commit, Optional<TableId> meant) {

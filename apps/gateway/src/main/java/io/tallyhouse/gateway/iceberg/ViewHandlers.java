@@ -3,6 +3,7 @@ package io.tallyhouse.gateway.iceberg;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhouse.catalog.names.Names;
 import io.tallyhouse.catalog.names.Names.Kind;
+import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.iceberg.IcebergRefusals;
@@ -19,13 +20,14 @@ import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewMetadataParser;
 
 /** Creates, loads and replaces views. */
-record ViewHandlers(Names names, Views views) {
+record ViewHandlers(Backend backend, Names names, Views views) {
     Response create(Request request) {
         ObjectNode body = Bodies.creation(request);
         CreateViewRequest view = Request.validated("view", () -> CreateViewRequestParser.fromJson(body));
         TableName name = Bodies.newName(request, body);
         try {
             return afterChange(
+                    request,
                     names.create(request.tenant(), Kind.VIEW, name, id -> Views.first(id, view), request.requestKey()));
         } catch (RequestException refusal) {
             // Java's view builder leaves its checks to the server, and its callers expect the builder's exception.
@@ -43,11 +45,13 @@ record ViewHandlers(Names names, Views views) {
     Response commit(Request request) {
         UpdateTableRequest update = Bodies.update(request);
         try {
-            return afterChange(names.onTable(
-                    request.tenant(),
-                    Kind.VIEW,
-                    request.tableName(),
-                    view -> views.commit(view, update, request.requestKey())));
+            return afterChange(
+                    request,
+                    names.onTable(
+                            request.tenant(),
+                            Kind.VIEW,
+                            request.tableName(),
+                            view -> views.commit(view, update, request.requestKey())));
         } catch (RequestException refusal) {
             // The view may have lost the name since an earlier copy of this request landed.
             TableId view = Views.uuidIn(update)
@@ -55,11 +59,12 @@ record ViewHandlers(Names names, Views views) {
                     .filter(_ -> refusal.failure() == Failure.NO_SUCH_VIEW)
                     .orElseThrow(() -> refusal);
             views.refuseUnlessApplied(new TableRef(view, request.tableName()), request.requestKey(), refusal);
-            return afterChange(view);
+            return afterChange(request, view);
         }
     }
 
-    private Response afterChange(TableId view) {
+    private Response afterChange(Request request, TableId view) {
+        TableHandlers.authorizeReply(backend, request, view);
         return reply(IcebergRefusals.afterChange(() -> views.load(TableRef.byId(view))));
     }
 

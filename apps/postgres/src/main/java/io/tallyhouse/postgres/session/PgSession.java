@@ -29,7 +29,10 @@ record PgSession(
         SessionObjects<Portal> portals = new SessionObjects<>(
                 "cursor", SqlState.INVALID_CURSOR_NAME, SqlState.DUPLICATE_CURSOR, reserve, Portal::close);
         TransactionBlock transaction = new TransactionBlock(
-                new TransactionHandle(tenant), settings, out, () -> portals.closeAll(portal -> !portal.isHeld));
+                new TransactionHandle(tenant),
+                settings,
+                out,
+                hasCommitted -> portals.closeAll(portal -> portal.endsWith(hasCommitted)));
         return new PgSession(
                 settings,
                 transaction,

@@ -18,8 +18,10 @@ final class Portal {
     final FormatCodes formats;
     Optional<Product> product = Optional.empty();
     boolean isDescribed;
-    /** It outlasts its transaction. */
+    /** It outlasts its transaction, if that commits. */
     boolean isHeld;
+
+    private boolean isCommitted;
 
     Portal(PreparedQuery prepared, List<Object> parameters, FormatCodes formats) {
         this.prepared = prepared;
@@ -41,5 +43,11 @@ final class Portal {
         if (product.orElse(null) instanceof Rows rows) {
             rows.cursor().close();
         }
+    }
+
+    /** Notes that a transaction has ended, and says whether this ends with it. */
+    boolean endsWith(boolean hasCommitted) {
+        isCommitted |= hasCommitted;
+        return !isHeld || !isCommitted;
     }
 }

@@ -10,6 +10,7 @@ import io.tallyhouse.query.engine.transaction.WrittenTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * What lies between BEGIN and its end. Changes of rows wait for COMMIT. Any other write commits at once, so this counts
@@ -24,7 +25,8 @@ final class TransactionBlock {
     private final TransactionHandle handle;
     private final SessionSettings settings;
     private final BackendWriter out;
-    private final Runnable onEnd;
+    /** It is told whether the block committed. */
+    private final Consumer<Boolean> onEnd;
     /** The block's start, and then its savepoints. It is empty outside a block. */
     private final List<Mark> marks = new ArrayList<>();
     /** They cannot be undone. Outside a block, they are those of one script or pipeline, which PostgreSQL would undo together too. */
@@ -32,7 +34,7 @@ final class TransactionBlock {
 
     private boolean hasFailed;
 
-    TransactionBlock(TransactionHandle handle, SessionSettings settings, BackendWriter out, Runnable onEnd) {
+    TransactionBlock(TransactionHandle handle, SessionSettings settings, BackendWriter out, Consumer<Boolean> onEnd) {
         this.handle = handle;
         this.settings = settings;
         this.out = out;
@@ -61,7 +63,7 @@ final class TransactionBlock {
     /** Call it when the client's script or pipeline has ended. It returns the status to send. */
     char pause() {
         if (!isOpen()) {
-            end();
+            end(true);
         }
         return hasFailed ? 'E' : isOpen() ? 'T' : 'I';
     }
@@ -91,7 +93,7 @@ final class TransactionBlock {
             abandon();
             throw error;
         }
-        end();
+        end(true);
         return true;
     }
 
@@ -105,7 +107,7 @@ final class TransactionBlock {
     /** Ends the block, and undoes all that can be undone. */
     void abandon() {
         marks.stream().findFirst().ifPresent(start -> settings.restore(start.settings()));
-        end();
+        end(false);
     }
 
     void savepoint(String name) {
@@ -130,8 +132,8 @@ final class TransactionBlock {
     }
 
     /** A write has landed, or may have. The block's snapshots would not show it, so later statements take new ones. */
-    void wrote() {
-        handle.reset();
+    void wrote(String queryId) {
+        handle.renewSnapshotsAfter(queryId);
         if (committedWrites++ == 0 && isOpen()) {
             out.warning("this statement is committed already, and ROLLBACK cannot undo it");
         }
@@ -159,13 +161,13 @@ final class TransactionBlock {
         }
     }
 
-    private void end() {
+    private void end(boolean hasCommitted) {
         marks.clear();
         handle.reset();
         committedWrites = 0;
         hasFailed = false;
         settings.endTransaction();
-        onEnd.run();
+        onEnd.accept(hasCommitted);
     }
 
     private int indexOf(String savepoint) {

@@ -63,15 +63,18 @@ record WorkerStatements(
                     "%s cannot be undone, so it is refused in a transaction that has changed rows; commit first"
                             .formatted(statement.verb()));
         }
+        String queryId = "unknown";
         try {
-            long rows = rowsChanged(queries().submit(statement.sql(), parameters));
+            Query write = queries().submit(statement.sql(), parameters);
+            queryId = write.id();
+            long rows = rowsChanged(write);
             if (rows > 0 || !statement.changesRows()) {
-                transaction.wrote();
+                transaction.wrote(queryId);
             }
             return rows;
         } catch (RequestException failed) {
             if (failed.failure() == Failure.UNKNOWN) {
-                transaction.wrote();
+                transaction.wrote(queryId);
             }
             throw failed;
         }

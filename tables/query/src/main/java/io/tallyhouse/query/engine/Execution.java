@@ -116,9 +116,10 @@ final class Execution {
                     case StatementPlan.Write _ when statement.describeOnly() -> new StatementOutcome(false, 0, 0, 0);
                     case StatementPlan.Write write -> count(land(write), sandbox, scans);
                 };
-                return statement.describeOnly()
-                        ? outcome
-                        : outcome.continuing(transaction.next(sources.lasting(), scans));
+                return outcome.continuing(
+                        statement.describeOnly()
+                                ? statement.transaction()
+                                : transaction.next(sources.lasting(), scans));
             } catch (RequestException failure) {
                 if (failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN) {
                     sources.renewInBackground();

@@ -7,10 +7,12 @@ import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.client.FileListing;
 import io.tallyhouse.client.ListedFile;
+import io.tallyhouse.client.Snapshot;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Renewing;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
+import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
@@ -27,8 +29,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -203,15 +207,34 @@ public final class PinnedTable {
 
     /** A snapshot up to which no edit has changed such rows. It is a conflict if one may have. */
     public long lastHarmlessEdit(Expression read) {
-        RoutePath edits =
-                tenant.route(name).to("edits").with("table-uuid", uuid()).with("after", snapshotId());
-        JsonNode check = tenant.rest().get(filtered(edits, read));
+        JsonNode check = tenant.rest().get(filtered(after("edits", snapshotId()), read));
         if (!check.required("overlaps").asBoolean()) {
             return check.required("snapshot-id").asLong();
         }
         return headWithSameFiles(read)
                 .orElseThrow(() -> Failure.CONFLICT.because(
                         "another write changed rows of %s that the statement read".formatted(name)));
+    }
+
+    /** It is a conflict if another writer may have edited the table between that snapshot and this one. */
+    public void requireUneditedSince(long earlierId, Predicate<Snapshot> isOwn) {
+        if (!tenant.rest().get(after("edits", earlierId)).required("overlaps").asBoolean()) {
+            return;
+        }
+        // The history does not say which appends were edits, and one that has expired may have been anything.
+        long harmless = tenant.rest()
+                .items(after("snapshots", earlierId), "snapshots")
+                .map(json -> RestJson.as(Snapshot.class, json))
+                .takeWhile(snapshot -> snapshot.snapshotId() <= snapshotId())
+                .filter(isOwn.or(snapshot -> snapshot.operation().equals(DataOperations.REPLACE)))
+                .count();
+        if (harmless != snapshotId() - earlierId) {
+            throw Failure.CONFLICT.because("another write changed %s after the transaction read it".formatted(name));
+        }
+    }
+
+    private RoutePath after(String listing, long snapshotId) {
+        return tenant.route(name).to(listing).with("table-uuid", uuid()).with("after", snapshotId);
     }
 
     /** The catalog takes an edit that it can no longer examine for an overlap, but the same files hold the same rows. */

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
@@ -29,6 +30,9 @@ import org.apache.iceberg.expressions.Expressions;
  * writes, and adds to its state instead of committing. See journal/design/transactions.md.
  */
 public final class SqlTransaction {
+    /** The key in a snapshot's summary that names the statement which made it. */
+    public static final String QUERY_ID = "tallyhouse.query-id";
+
     private static final int MAX_PINS = 256;
 
     /** The state is stored with every statement, so past this a table counts as read whole. */
@@ -118,9 +122,24 @@ public final class SqlTransaction {
                 : Optional.empty();
     }
 
-    /** The table's rows that earlier statements depended on; empty if none read it. */
+    /**
+     * The table's rows that earlier statements depended on; empty if none read it. They may have read it under another
+     * pin, before DDL or by another name. That counts as reading all rows, and is a conflict if those are out of date.
+     */
     public Optional<Expression> rowsRead(PinnedTable table) {
-        return filters(table).stream().map(ExpressionParser::fromJson).reduce(Expressions::or);
+        OptionalLong firstRead = before.getReadsMap().entrySet().stream()
+                .filter(read -> !read.getKey().equals(table.pinId())
+                        && read.getValue().getTableUuid().equals(table.uuid().toString()))
+                .mapToLong(read -> read.getValue().getSnapshotId())
+                .min();
+        if (firstRead.isEmpty()) {
+            return filters(table).stream().map(ExpressionParser::fromJson).reduce(Expressions::or);
+        }
+        table.requireUneditedSince(
+                firstRead.getAsLong(),
+                snapshot -> before.getCommittedQueryIdsList()
+                        .contains(snapshot.summary().getOrDefault(QUERY_ID, "")));
+        return Optional.of(Expressions.alwaysTrue());
     }
 
     /**
@@ -145,14 +164,16 @@ public final class SqlTransaction {
     private void noteRead(PinnedTable table, Expression rows) {
         Set<String> filters = new LinkedHashSet<>(filters(table));
         filters.add(Filter.of(table.schema(), rows).toJson());
-        after.putReads(
-                table.pinId(), RowsRead.newBuilder().addAllFilters(filters).build());
+        RowsRead.Builder read =
+                RowsRead.newBuilder().setTableUuid(table.uuid().toString()).setSnapshotId(table.snapshotId());
+        after.putReads(table.pinId(), read.addAllFilters(filters).build());
         int bytes = after.getReadsMap().values().stream()
-                .mapToInt(RowsRead::getSerializedSize)
+                .flatMap(each -> each.getFiltersList().stream())
+                .mapToInt(String::length)
                 .sum();
         if (filters.contains(ALL_ROWS) || bytes > MAX_FILTER_BYTES) {
             after.putReads(
-                    table.pinId(), RowsRead.newBuilder().addFilters(ALL_ROWS).build());
+                    table.pinId(), read.clearFilters().addFilters(ALL_ROWS).build());
         }
     }
 

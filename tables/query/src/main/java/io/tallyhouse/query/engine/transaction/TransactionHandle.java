@@ -1,11 +1,15 @@
 package io.tallyhouse.query.engine.transaction;
 
+import com.google.common.collect.Iterables;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.query.engine.Ticker;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * A connection's side of its transaction: it keeps the state between statements, and the state's pins alive. Nothing else
@@ -14,6 +18,9 @@ import java.util.Optional;
 public final class TransactionHandle {
     /** A tenth of a pin's lease. */
     private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(1);
+
+    /** To forget one can cause only a needless conflict. */
+    private static final int MAX_QUERY_IDS = 64;
 
     private final Tenant tenant;
     private volatile TransactionState state = TransactionToken.FRESH;
@@ -46,6 +53,20 @@ public final class TransactionHandle {
         TransactionState.Builder earlier = state.toBuilder().clearWritten();
         writes.ifPresent(earlier::setWritten);
         state = earlier.build();
+    }
+
+    /** Lets go of the snapshots, which would not show that statement's change. What was read in them still counts. */
+    public void renewSnapshotsAfter(String committedQueryId) {
+        TransactionState.Builder kept = TransactionToken.FRESH.toBuilder();
+        kept.putAllReads(state.getReadsMap().values().stream()
+                .collect(Collectors.toMap(
+                        RowsRead::getTableUuid,
+                        read -> read.toBuilder().clearFilters().build(),
+                        BinaryOperator.minBy(Comparator.comparingLong(RowsRead::getSnapshotId)))));
+        kept.addCommittedQueryIds(committedQueryId)
+                .addAllCommittedQueryIds(Iterables.limit(state.getCommittedQueryIdsList(), MAX_QUERY_IDS - 1));
+        reset();
+        state = kept.build();
     }
 
     /** Begins afresh. The client need not wait while the pins are released. */

@@ -7,6 +7,7 @@ import io.tallyhouse.data.columns.TypeChanges;
 import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.transaction.SqlTransaction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -123,7 +124,7 @@ public final class Redefinition {
         AppendFiles append = draft.table().newFastAppend();
         files.forEach(append::appendFile);
         append.set(Summaries.DISCARDS_LATER_ROWS, Boolean.toString(!onlyOverBase))
-                .set(TableWriter.QUERY_ID, queryId.toString())
+                .set(SqlTransaction.QUERY_ID, queryId.toString())
                 .commit();
         upload(draft.current().currentSnapshot());
         List<MetadataUpdate> updates = new ArrayList<>(draft.current().changes());

@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Uploads a query's rows as files, and proposes the commit that would add them. A query gives all columns, in order. */
 public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID queryId, SqlTransaction transaction) {
-    /** The key in a snapshot's summary that names the statement which made it. */
-    static final String QUERY_ID = "tallyhouse.query-id";
-
     private static final int MAX_REMOVED_FILES = 100_000;
 
     public static void requireRemovable(long files) {
@@ -150,7 +147,8 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
         PartitionSpec spec = table.spec();
         return StatementCommits.post(
                         tenant.route(table.name()).to("commits"),
-                        commit.withSummary(Map.of(QUERY_ID, queryId.toString())).toJson(table.uuid(), _ -> spec))
+                        commit.withSummary(Map.of(SqlTransaction.QUERY_ID, queryId.toString()))
+                                .toJson(table.uuid(), _ -> spec))
                 .setStoredBody(Destination.of(table).forLargeBody())
                 .setRows(rows)
                 .build();
