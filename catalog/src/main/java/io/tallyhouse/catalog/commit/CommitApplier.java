@@ -257,8 +257,8 @@ public final class CommitApplier {
             RequestKeys.rememberAlone(table, commit.getKeysList());
         }
         commit.getRenderingsList().forEach(draft -> RenderingRows.write(table, draft));
-        Expiry.raiseFloor(table, Math.min(commit.getRaiseFloorTo(), table.head().getSnapshotId()));
-        Expiry.afterCommit(table);
+        Expiry.afterCommit(
+                table, Math.min(commit.getRaiseFloorTo(), table.head().getSnapshotId()));
         writer.finish();
         Chores.planCompaction(table);
         return CommitResult.newBuilder()

@@ -85,7 +85,7 @@ public record NameRepairs(HomeShards shards, TableLifecycle lifecycle, Settler s
         }
         if (shards.query(tenant, HomeQuery.newBuilder().setWasDropped(table.serial()))
                 .getDropped()) {
-            lifecycle.drop(table, naming.version(), naming.logTimeMs() + Settler.STEP_DEADLINE.toMillis());
+            lifecycle.dropAgain(table, naming.version(), naming.logTimeMs() + Settler.STEP_DEADLINE.toMillis());
             LOG.warn("Table {} of tenant {} is dropped again since the rebuild", table, tenant.name());
             return;
         }

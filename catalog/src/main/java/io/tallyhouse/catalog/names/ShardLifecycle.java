@@ -79,6 +79,12 @@ public record ShardLifecycle(ShardClient shards) implements TableLifecycle {
     }
 
     @Override
+    public void dropAgain(TableId table, long nameVersion, long deadlineMs) {
+        shards.execute(command(target(table))
+                .setRename(nameChange(nameVersion, deadlineMs).setAgain(true)));
+    }
+
+    @Override
     public Optional<OtherRetention> setTenantRetention(int shard, int tenant, long version, Retention retention) {
         TableReply reply = changeTenant(
                 shard,

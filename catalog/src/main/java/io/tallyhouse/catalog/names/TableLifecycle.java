@@ -43,7 +43,11 @@ public interface TableLifecycle {
     /** Also gives a staged table its first name. */
     void rename(TableId table, long nameVersion, TableName to, long deadlineMs);
 
+    /** {@code FORBIDDEN} if the table is protected. */
     void drop(TableId table, long nameVersion, long deadlineMs);
+
+    /** Repeats a drop that a rebuild has lost, perhaps together with the end of the table's protection. */
+    void dropAgain(TableId table, long nameVersion, long deadlineMs);
 
     /**
      * Sets the tenant's default retention in one shard, unless that shard has already had a version as high.

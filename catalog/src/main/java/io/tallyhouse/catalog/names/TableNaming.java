@@ -6,6 +6,7 @@ import io.tallyhouse.catalog.retention.Retentions;
 import io.tallyhouse.catalog.retention.TableTimers;
 import io.tallyhouse.catalog.table.DefinitionVersions;
 import io.tallyhouse.catalog.table.TableEdit;
+import io.tallyhouse.catalog.table.TableProperties;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.model.Failure;
@@ -49,6 +50,13 @@ public final class TableNaming {
             throw Failure.CONFLICT.because("the table was renamed or dropped meanwhile");
         }
         table.requireNotDropped();
+        if (table.follows(CommandRules.RELEASE_0_4)
+                && table.row.getDropDisabled()
+                && !rename.hasTo()
+                && !rename.getAgain()) {
+            throw Failure.FORBIDDEN.because("%s is protected; to drop it, first set its property %s to true"
+                    .formatted(table.head().getName().getName(), TableProperties.DROP));
+        }
         table.row.setNameDeadlineMs(Math.max(table.row.getNameDeadlineMs(), rename.getDeadlineMs()));
         if (rename.hasTo()) {
             name(table, rename.getTo());

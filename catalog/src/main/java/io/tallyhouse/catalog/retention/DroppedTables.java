@@ -23,6 +23,7 @@ final class DroppedTables {
         if (phase(table) == Tombstone.Phase.RELEASING_TAGS) {
             Collection<Long> tagged = table.definition().getTagsMap().values();
             tagged.forEach(snapshotId -> HeldSnapshots.adjust(table, snapshotId, 0, -1));
+            RestorePoints.releaseBelow(table, Long.MAX_VALUE);
             budget.spend(tagged.size());
             enter(table, Tombstone.Phase.RETIRING_FILES);
         }

@@ -32,16 +32,33 @@ public final class Expiry {
 
     private Expiry() {}
 
-    /** A commit's share: it reads nothing, and leaves the rest to a later tidying. */
-    public static void afterCommit(TableEdit table) {
+    /** A commit's share: it seldom reads anything, and leaves the rest to a later tidying. */
+    public static void afterCommit(TableEdit table, long requestedFloor) {
+        if (requestedFloor > 0) {
+            raiseFloor(table, requestedFloor);
+            RestorePoints.releaseBelow(table, requestedFloor);
+        }
         Retention retention = retention(table);
-        raiseFloor(table, oldestOfLast(table, retention.getMaxSnapshots()));
+        applyCount(table, retention);
         if (table.head().getFloor() < highestFloor(table, retention)) {
             table.tidyBy(table.now.logTimeMs() + retention.getMaxAgeMs());
         }
     }
 
-    public static void raiseFloor(TableEdit table, long floor) {
+    private static void applyCount(TableEdit table, Retention retention) {
+        long floor = oldestOfLast(table, retention.getMaxSnapshots());
+        if (floor > table.head().getFloor() && hasDefaultCount(table) && table.follows(CommandRules.RELEASE_0_4)) {
+            RestorePoints.chooseBelow(table, floor, retention.getMaxAgeMs());
+        }
+        raiseFloor(table, floor);
+    }
+
+    private static boolean hasDefaultCount(TableView table) {
+        return table.row.getRetentionOrBuilder().getMaxSnapshots() == 0
+                && table.tenant.getRetention().getMaxSnapshots() == 0;
+    }
+
+    private static void raiseFloor(TableEdit table, long floor) {
         if (floor > table.head().getFloor()) {
             table.editHead()
                     .setFloor(table.snapshotIds().next(floor - 1))
@@ -54,7 +71,8 @@ public final class Expiry {
         Retention retention = retention(table);
         long nowMs = table.now.logTimeMs();
         long highest = highestFloor(table, retention);
-        raiseFloor(table, oldestOfLast(table, retention.getMaxSnapshots()));
+        applyCount(table, retention);
+        RestorePoints.expire(table, hasDefaultCount(table) ? retention.getMaxAgeMs() : 0);
         LongPredicate isOld =
                 successor -> SnapshotHistory.row(table, successor).getTimeMs() + retention.getMaxAgeMs() <= nowMs;
         while (table.head().getFloor() < highest) {

@@ -86,7 +86,10 @@ public final class DefinitionVersions {
         if (version > 0 && !table.row.getRetention().equals(retention)) {
             table.tidySoon();
         }
-        table.row.setRetention(retention).setCompactionDisabled(options.getCompactionDisabled());
+        table.row
+                .setRetention(retention)
+                .setDropDisabled(options.getDropDisabled())
+                .setCompactionDisabled(options.getCompactionDisabled());
     }
 
     /** Engines cannot read a file whose spec a load does not list, and a cleanup may have removed it from the list. */
@@ -101,6 +104,7 @@ public final class DefinitionVersions {
             next.getViewBuilder().clearEarlier().addAllEarlier(Definitions.versionsThrough(present));
             TableOptions same = TableOptions.newBuilder()
                     .setRetention(table.row.getRetention())
+                    .setDropDisabled(table.row.getDropDisabled())
                     .setCompactionDisabled(table.row.getCompactionDisabled())
                     .build();
             write(table, DefinitionChange.newBuilder().setNext(next).build(), same);

@@ -69,7 +69,8 @@ public enum RowKind {
     /** The highest number among the files that it first held. */
     PACK(32),
     /** The time of its repacking, then a pack's number. */
-    THINNED_PACK(33);
+    THINNED_PACK(33),
+    RESTORE_POINTS(45);
 
     private final byte marker;
 

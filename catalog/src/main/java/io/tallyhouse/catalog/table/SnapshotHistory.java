@@ -3,13 +3,16 @@ package io.tallyhouse.catalog.table;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.files.PageBudget;
 import io.tallyhouse.catalog.retention.HeldSnapshots;
+import io.tallyhouse.catalog.retention.RestorePoints;
 import io.tallyhouse.catalog.table.proto.HeldRow;
+import io.tallyhouse.catalog.table.proto.RestorePoint;
 import io.tallyhouse.catalog.table.proto.SnapshotRow;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.HeadOrBuilder;
 import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.replication.Rows;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -87,10 +90,24 @@ public final class SnapshotHistory {
                 Math.max(1, table.head().getFloor()),
                 table.head().getSnapshotId(),
                 id -> row(table, id).getSnapshot().getTimestampMs() <= wallTimeMs);
-        if (snapshotId < table.head().getFloor()) {
-            throw Failure.EXPIRED.because("the snapshot that was current at that time has expired");
+        return snapshot(table, snapshotId < table.head().getFloor() ? restorePointAt(table, wallTimeMs) : snapshotId);
+    }
+
+    private static long restorePointAt(TableView table, long wallTimeMs) {
+        long nearestId = table.head().getFloor();
+        long nearestMs = snapshot(table, nearestId).getTimestampMs();
+        for (RestorePoint point : RestorePoints.of(table)) {
+            if (point.getFromWallMs() <= wallTimeMs && wallTimeMs < point.getUntilWallMs()) {
+                return point.getSnapshotId();
+            }
+            if (Math.abs(point.getFromWallMs() - wallTimeMs) < Math.abs(nearestMs - wallTimeMs)) {
+                nearestId = point.getSnapshotId();
+                nearestMs = point.getFromWallMs();
+            }
         }
-        return snapshot(table, snapshotId);
+        throw Failure.EXPIRED.because(
+                "the snapshot that was current at that time has expired; the nearest that is kept is snapshot %d, of %s"
+                        .formatted(nearestId, Instant.ofEpochMilli(nearestMs)));
     }
 
     static List<ByteString> page(TableView table, long afterId, int limit) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.table;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
 import io.tallyhouse.catalog.backups.BackupRows;
 import io.tallyhouse.catalog.buffer.AttachedRows;
@@ -17,9 +18,11 @@ import io.tallyhouse.catalog.retention.HeldSnapshots;
 import io.tallyhouse.catalog.retention.Leases;
 import io.tallyhouse.catalog.retention.PinIndex;
 import io.tallyhouse.catalog.retention.RenderingRows;
+import io.tallyhouse.catalog.retention.RestorePoints;
 import io.tallyhouse.catalog.retention.Sweeps;
 import io.tallyhouse.catalog.table.proto.ColumnNames;
 import io.tallyhouse.catalog.table.proto.HoldRequest;
+import io.tallyhouse.catalog.table.proto.RestorePoint;
 import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.TableRow;
@@ -78,6 +81,7 @@ final class TableQueries {
                 .setHead(table.row.getHead())
                 .setDefinition(table.definition())
                 .addAllWriterMarkers(StreamingWriters.markers(table))
+                .addAllRestorePoints(Lists.transform(RestorePoints.of(table), RestorePoint::getSnapshotId))
                 .build();
     }
 

@@ -59,6 +59,26 @@ class IcebergRetentionTest {
         assertThat(engine.snapshots()).extracting(Snapshot::snapshotId).containsExactly(4L, 5L);
     }
 
+    @Test
+    void anEngineReadsARestorePointByIdButNotByTimeAndCanExpireIt() {
+        TableRef busy = lake.create(Map.of());
+        lake.append(busy, 0);
+        lake.collectAfter(Duration.ofHours(2), busy);
+        IntStream.range(1, 1010).forEach(id -> lake.append(busy, id));
+        Table engine = lake.engine(busy);
+        long soonAfterMs = engine.snapshot(1).timestampMillis() + 1;
+
+        assertThat(MemoryLake.paths(engine.newScan().useSnapshot(1))).hasSize(1);
+        assertThatThrownBy(() -> engine.newScan().asOfTime(soonAfterMs)).hasMessageContaining("Cannot find a snapshot");
+
+        engine.expireSnapshots()
+                .expireOlderThan(soonAfterMs)
+                .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                .commit();
+        assertThat(engine.snapshot(1)).isNull();
+        assertThat(engine.snapshot(11)).isNotNull();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"append", "replacement", "empty replacement"})
     void aWriteThatSaysNothingOfRetentionKeepsThatOfMain(String write) {

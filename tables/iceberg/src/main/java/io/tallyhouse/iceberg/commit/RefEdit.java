@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.commit;
 
+import com.google.common.collect.Iterables;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.TableListing;
@@ -33,7 +34,7 @@ record RefEdit(TableListing listing, CommitRequest request, NewSnapshots snapsho
         }
     }
 
-    /** The retained snapshots that the client expires, oldest first. It is too late for any others that it names. */
+    /** The retained snapshots and restore points that the client expires, oldest first. It is too late for any others that it names. */
     List<Long> expired(Collection<Long> taggedIds) {
         Set<Long> named = new HashSet<>();
         request.updates(RemoveSnapshots.class).forEach(removal -> named.addAll(removal.snapshotIds()));
@@ -42,7 +43,9 @@ record RefEdit(TableListing listing, CommitRequest request, NewSnapshots snapsho
         }
         List<Long> expired = new ArrayList<>();
         boolean passedKeptOne = false;
-        for (ListedSnapshot snapshot : listing.line()) {
+        Iterable<ListedSnapshot> restorePoints = Iterables.filter(
+                listing.tagged(), snapshot -> !listing.definition().getTagsMap().containsValue(snapshot.id()));
+        for (ListedSnapshot snapshot : Iterables.concat(restorePoints, listing.line())) {
             if (!named.contains(snapshot.shownId())) {
                 passedKeptOne |= !taggedIds.contains(snapshot.id());
             } else if (snapshot.id() == listing.snapshotId() && snapshots.isEmpty()) {

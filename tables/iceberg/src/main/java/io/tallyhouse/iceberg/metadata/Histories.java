@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Each table's encoded history, so that a load fetches only the snapshots that are new to this node. */
 public final class Histories {
@@ -54,7 +55,12 @@ public final class Histories {
      *
      * @param atHand consecutive snapshots that need not be read
      */
-    History of(TableId table, TableVersion version, Definition definition, List<ListedSnapshot> atHand) {
+    History of(
+            TableId table,
+            TableVersion version,
+            Definition definition,
+            List<Long> restorePoints,
+            List<ListedSnapshot> atHand) {
         if (version.snapshotId() == 0) {
             return NONE;
         }
@@ -69,7 +75,8 @@ public final class Histories {
                 tagged(
                         key,
                         known.tagged(),
-                        definition.getTagsMap().values(),
+                        Stream.concat(definition.getTagsMap().values().stream(), restorePoints.stream())
+                                .toList(),
                         line.getFirst().id()),
                 known.line().isEmpty() ? new WrittenBlocks() : known.written());
         if (known.line().isEmpty() || known.line().getLast().id() < version.snapshotId() || first <= known.floor()) {

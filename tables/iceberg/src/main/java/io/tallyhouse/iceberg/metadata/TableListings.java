@@ -51,12 +51,19 @@ public final class TableListings {
         return of(table, loaded.table(), SnapshotPages.list(loaded.snapshots()));
     }
 
+    /** Without restore points, which a version does not decide. */
     public TableListing of(TableId table, TableVersion version, Definition definition, List<Snapshot> writerMarkers) {
-        return of(table, version, definition, writerMarkers, List.of());
+        return of(table, version, definition, writerMarkers, List.of(), List.of());
     }
 
     private TableListing of(TableId table, TableDescription now, List<ListedSnapshot> atHand) {
-        return of(table, TableVersion.of(now.getHead()), now.getDefinition(), now.getWriterMarkersList(), atHand);
+        return of(
+                table,
+                TableVersion.of(now.getHead()),
+                now.getDefinition(),
+                now.getWriterMarkersList(),
+                now.getRestorePointsList(),
+                atHand);
     }
 
     private TableListing of(
@@ -64,9 +71,10 @@ public final class TableListings {
             TableVersion version,
             Definition definition,
             List<Snapshot> writerMarkers,
+            List<Long> restorePoints,
             List<ListedSnapshot> atHand) {
         TableEra era = TableEra.of(table, definition);
-        Histories.History history = histories.of(table, version, definition, atHand);
+        Histories.History history = histories.of(table, version, definition, restorePoints, atHand);
         Map<Integer, String> schemas = parts.get(era, DefinitionPart.Kind.SCHEMA, definition.getSchemaIdsList());
         int hidden = addSchemas(era, history.line(), schemas, MAX_OLD_SCHEMA_BYTES);
         if (hidden > 0) {
@@ -74,7 +82,7 @@ public final class TableListings {
                     version.snapshotId(),
                     version.definitionVersion(),
                     history.line().get(hidden).id());
-            history = histories.of(table, shorter, definition, atHand);
+            history = histories.of(table, shorter, definition, restorePoints, atHand);
         }
         addSchemas(era, history.tagged(), schemas, Long.MAX_VALUE);
         Mappings.Mapping mapping = mappings.of(table, definition, schemas);

@@ -284,6 +284,18 @@ class CommandLineIT {
         assertThat(run("read web.t").lines()).containsExactly(edges);
     }
 
+    @Test
+    void aProtectedTableCanBeRenamedButNotDropped() {
+        run("table alter web.views --property drop.enabled=false").lines();
+        run("table rename web.views web.kept").lines();
+
+        run("table drop web.kept").failsWith(1, "kept is protected");
+        run("sql", "DROP SCHEMA web CASCADE").failsWith(1, "kept is protected");
+
+        run("table alter web.kept --property drop.enabled=true").lines();
+        run("table drop web.kept").lines();
+    }
+
     private CommandRun admin(String words) {
         return CommandRun.of(words + " --dir", CLUSTER.directory());
     }
