@@ -20,6 +20,10 @@ asks that former table whether it has the key, and gets 410 if so. The first tab
 We first wrote that row with a command of its own, to leave the rules alone. That gave every drop and rename a fourth step that could fail, so the reservation now writes it.
 It costs one more read for each keyed post that is about to make a table. The rule also covers a post that first landed without `create`.
 
+**A second fix.** Keeping only the first table to lose a name was too little for a post that first landed without `create`: if its table was the second, the resend made a third.
+`FinalAnswersIT#norIfItsTableWasTheSecondToLoseTheName` showed that as an expected failure. Each loss of a name now has its own row, and the post asks every such table.
+So a keyed post that is about to make a table costs one read for each table that has lost the name within the hour. That is usually none. We did not time a tenant that drops one name thousands of times an hour.
+
 **What cannot be fixed.** If 0.2.0 also made the drop or rename, it kept no record of the table's former name. The resend then gets the answer that 0.2.0 itself would have given.
 
 **Tests.** `FinalAnswersIT#norDoesOneThatLandedBeforeTheUpgrade`, which got 200 before the fix, and `#norIfItsTableWasRenamed`. They run no node of 0.2.0: a post without `create` stands in, since that too leaves its key only in the table.

@@ -163,6 +163,7 @@ public final class HomeMachine implements StateMachine {
             case NAME -> NameRows.find(tenant, query.getName(), rows);
             case NAMES -> NameRows.list(tenant, query.getNames(), rows);
             case STEADY_NAMES -> RenameRows.list(tenant, query.getSteadyNames(), position, rows);
+            case FORMER_TABLES -> KeyRows.formerTables(tenant, query.getFormerTables(), rows);
             case WAS_DROPPED -> NameRows.wasDropped(tenant, query.getWasDropped(), rows);
             case REFUSED_POST -> RefusedPostRows.find(tenant, query.getRefusedPost(), rows);
             case REVIEW_WANTED -> ReviewRows.wanted(rows);

@@ -6,6 +6,7 @@ import io.tallyhouse.catalog.home.proto.Allocation;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.Listing;
 import io.tallyhouse.catalog.home.proto.NameBinding;
 import io.tallyhouse.catalog.home.proto.NameChange;
 import io.tallyhouse.catalog.home.proto.NameLookup;
@@ -18,8 +19,10 @@ import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -134,12 +137,19 @@ public final class HomeNames implements Names {
     }
 
     @Override
-    public Optional<TableId> formerTable(TenantAccount tenant, TableName name) {
-        HomeCommand.Builder question =
-                HomeCommand.newBuilder().setTenant(tenant.id()).setKey(KeyRows.ofFormerTable(name));
-        question.getReserveBuilder().setTenant(tenant.id());
-        HomeReply reply = shards.rehearse(tenant.homeShard(), question);
-        return reply.hasTable() ? Optional.of(Settler.table(tenant.id(), reply.getTable())) : Optional.empty();
+    public Set<TableId> formerTables(TenantAccount tenant, TableName name) {
+        HomeQuery.Builder question = HomeQuery.newBuilder();
+        Listing.Builder page =
+                question.getFormerTablesBuilder().setName(name).getPageBuilder().setLimit(Page.MAX_ITEMS);
+        Set<TableId> tables = new LinkedHashSet<>();
+        while (true) {
+            HomeReply reply = shards.query(tenant, question);
+            reply.getNameRowsList().forEach(row -> tables.add(Settler.table(tenant.id(), row.getTable())));
+            if (!reply.getMore()) {
+                return tables;
+            }
+            page.setAfter(reply.getNamesList().getLast());
+        }
     }
 
     @Override

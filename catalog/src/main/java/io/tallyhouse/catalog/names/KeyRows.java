@@ -8,6 +8,7 @@ import io.tallyhouse.catalog.home.ChoreRows;
 import io.tallyhouse.catalog.home.HomeKeys;
 import io.tallyhouse.catalog.home.HomeRows;
 import io.tallyhouse.catalog.home.proto.Chore;
+import io.tallyhouse.catalog.home.proto.FormerTables;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.KeyRow;
@@ -80,21 +81,35 @@ public final class KeyRows {
     }
 
     /** No header can hold a line break, so no client's key starts like this. */
-    static RequestKey ofFormerTable(TableName name) {
-        return RequestKey.newBuilder()
-                .setKey("\nformer/" + Hashing.sha256().hashBytes(name.toByteArray()))
-                .build();
+    private static String prefixOfFormerTables(TableName name) {
+        return "\nformer/" + Hashing.sha256().hashBytes(name.toByteArray());
     }
 
     /** Keeps a way from a name to the table that is about to lose it, for as long as that table keeps its keys. */
     static void rememberFormerTable(HomeCommand command, LogPosition position, WritableRows rows) {
         NameChange change = command.getReserve();
-        RequestKey key = ofFormerTable(change.getFrom());
-        if (command.getRules() >= CommandRules.RELEASE_0_4
-                && !change.getIsView()
-                && rows.get(HomeKeys.requestKey(command.getTenant(), key.getKey())) == null) {
+        if (command.getRules() >= CommandRules.RELEASE_0_4 && !change.getIsView()) {
+            // A table can lose one name twice, and the second row must outlast the first.
+            String loss = change.getTable().getSerial() + "/" + position.index();
+            RequestKey key = RequestKey.newBuilder()
+                    .setKey(prefixOfFormerTables(change.getFrom()) + loss)
+                    .build();
             answer(command, key, HomeReply.newBuilder().setTable(change.getTable()), position, rows);
         }
+    }
+
+    public static HomeReply formerTables(int tenant, FormerTables question, Rows rows) {
+        HomeReply.Builder reply = HomeReply.newBuilder();
+        byte[] prefix = HomeKeys.requestKey(tenant, prefixOfFormerTables(question.getName()));
+        boolean more = HomeRows.page(
+                rows,
+                prefix,
+                question.getPage(),
+                (loss, row) -> reply.addNames(loss)
+                        .addNameRowsBuilder()
+                        .setTable(
+                                HomeRows.parse(KeyRow.parser(), row).getReply().getTable()));
+        return reply.setMore(more).build();
     }
 
     static void start(NameChange change, WritableRows rows) {

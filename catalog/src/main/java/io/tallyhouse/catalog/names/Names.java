@@ -10,6 +10,7 @@ import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -75,8 +76,8 @@ public interface Names {
      */
     Optional<TableId> bind(TenantAccount tenant, TableName name, RequestKey key);
 
-    /** The first table to have lost this name within a request key's lifetime. */
-    Optional<TableId> formerTable(TenantAccount tenant, TableName name);
+    /** The tables that have lost this name within a request key's lifetime. */
+    Set<TableId> formerTables(TenantAccount tenant, TableName name);
 
     /** As {@link #bind}, but if there is no table, it keeps this refusal under the key and throws it. */
     TableId bindOrRefuse(TenantAccount tenant, TableName name, RequestKey key, RequestException refusal);

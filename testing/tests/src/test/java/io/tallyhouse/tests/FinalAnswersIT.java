@@ -7,7 +7,6 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.RawHttp;
 import io.tallyhouse.harness.TestCluster;
-import io.tallyhouse.model.KnownBug;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Map;
@@ -164,10 +163,11 @@ class FinalAnswersIT {
         Clicks.create(tenant, "t");
         assertLands(post("/events", "k", EVENT));
         tenant.renameTable(NAME, OTHER_NAME);
+        Clicks.create(tenant, "t");
+        tenant.dropTable(NAME);
 
-        int status = post(CREATING, "k", EVENT).statusCode();
-
-        KnownBug.stillFails("but was: 200", () -> assertThat(status).isEqualTo(410));
+        assertRefused(post(CREATING, "k", EVENT), 410, "key 'k'");
+        assertThat(tenant.tables(Clicks.NAMESPACE)).hasSize(1);
     }
 
     @Test

@@ -58,13 +58,20 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
                 .orElse(true);
     }
 
-    /** Release 0.2.0 noted no post at home, so only the table knows the key. A dropped table outlives its keys. */
+    /**
+     * A post that landed on 0.2.0, or without {@code create}, is not noted at home, so only its table knows the key. A
+     * dropped table outlives its keys.
+     */
     private boolean hasLandedInFormerTable() {
+        return names().formerTables(request.tenant(), request.tableName()).stream()
+                .anyMatch(this::hasLandedIn);
+    }
+
+    private boolean hasLandedIn(TableId table) {
         try {
-            return names().formerTable(request.tenant(), request.tableName())
-                    .flatMap(table -> backend.catalog()
-                            .commits()
-                            .firstAnswer(table, post.key().stream().toList()))
+            return backend.catalog()
+                    .commits()
+                    .firstAnswer(table, post.key().stream().toList())
                     .isPresent();
         } catch (RequestException failure) {
             // The table refused this post, or had its key for another request.

@@ -34,7 +34,7 @@ record RefEdit(TableListing listing, CommitRequest request, NewSnapshots snapsho
         }
     }
 
-    /** The retained snapshots and restore points that the client expires, oldest first. It is too late for any others that it names. */
+    /** The snapshots that the client expires, oldest first. It is too late for any others that it names. */
     List<Long> expired(Collection<Long> taggedIds) {
         Set<Long> named = new HashSet<>();
         request.updates(RemoveSnapshots.class).forEach(removal -> named.addAll(removal.snapshotIds()));

@@ -285,9 +285,10 @@ class CommandLineIT {
     }
 
     @Test
-    void aProtectedTableCanBeRenamedButNotDropped() {
+    void aProtectedTableCanBeRenamedAndReplacedButNotDropped() {
         run("table alter web.views --property drop.enabled=false").lines();
         run("table rename web.views web.kept").lines();
+        run("sql", "CREATE OR REPLACE TABLE web.kept AS SELECT 1 AS one").lines();
 
         run("table drop web.kept").failsWith(1, "kept is protected");
         run("sql", "DROP SCHEMA web CASCADE").failsWith(1, "kept is protected");
