@@ -9,4 +9,4 @@ A client that is gone cannot be given that error.
 
 **Fix.** At first, a change of rows was refused inside a transaction. Now it is [held back until `COMMIT`](../design/transactions.md), and what cannot be held back is refused once rows have been changed.
 
-**Test.** `PostgresPortIT#aLostConnectionUndoesItsTransaction`.
+**Test.** `PostgresTransactionsIT#aLostConnectionUndoesItsTransaction`.

@@ -14,7 +14,7 @@ The transaction's own `CREATE OR REPLACE TABLE` is such an edit. Counting it wou
 So the token names the queries that committed by themselves, and a history made only of those and of compactions passes. We first meant to forget a table's reads when the transaction replaced it.
 That is wrong, since a replacement can copy the other writer's update. The price is a needless conflict if rows were also appended between the read and the replacement.
 
-**Tests.** `PostgresPortIT#whatATransactionReadBeforeItsDdlStillCounts` and `#soDoesWhatItReadUnderTheTablesFormerName`. Their commits succeeded before the fix.
+**Tests.** `PostgresTransactionsIT#whatATransactionReadBeforeItsDdlStillCounts` and `#soDoesWhatItReadUnderTheTablesFormerName`. Their commits succeeded before the fix.
 
 **Two relatives** came from the same tester. Over HTTP, a statement that was only described returned no token, so a client that passed on the last result's token committed its next write at once:
-`QueriesIT#aStatementThatIsOnlyDescribedPassesItsTransactionOn`. And a cursor `WITH HOLD` outlived its transaction's rollback, and showed the undone rows: `PostgresPortIT#aHeldCursorOutlastsOnlyATransactionThatCommits`.
+`QueriesIT#aStatementThatIsOnlyDescribedPassesItsTransactionOn`. And a cursor `WITH HOLD` outlived its transaction's rollback, and showed the undone rows: `PostgresTransactionsIT#aHeldCursorOutlastsOnlyATransactionThatCommits`.

@@ -10,4 +10,4 @@ did not pin. The transaction's pins were counted among those, although they were
 
 **Fix.** Spellings are skipped only if the statement's own checkpoint has one of them.
 
-**Test.** `PostgresPortIT#aTransactionTellsApartTablesWhoseNamesDifferInCase`.
+**Test.** `PostgresTransactionsIT#aTransactionTellsApartTablesWhoseNamesDifferInCase`.
