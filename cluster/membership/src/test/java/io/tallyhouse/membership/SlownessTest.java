@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tallyhouse.membership.wire.Heartbeat;
+import io.tallyhouse.model.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -43,6 +44,18 @@ class SlownessTest {
         rounds(200, 100, 1, 1);
         assertThat(liveness.slow()).containsExactly("a");
         assertThat(roundsUntilWell()).isBetween(20, 25);
+    }
+
+    @Test
+    void soIsOneThatHasJustStarted() {
+        rounds(10, 2_000, 1, 1);
+        Slowness restarted = new Slowness("a", liveness);
+        for (int round = 0; round < 9; round++) {
+            restarted.judge(ROUND);
+        }
+
+        KnownBug.stillFails(
+                "was false", () -> assertThat(restarted.judge(ROUND)).isTrue());
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.data.partition.Partition;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileScan;
@@ -29,6 +30,7 @@ import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.DateTimeUtil;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -74,11 +76,37 @@ class MixedErasTest {
     @ParameterizedTest
     @CsvSource({"0,1969-12-01,1970-06-01", "-4,1965-03-01,1965-03-01"})
     void aNewTableStaysReadableWhenAnotherColumnIsWidened(int year, String lower, String upper) {
+        TableRef table = tableWithSoundFile(0, year, lower, upper);
+        assertEngineFindsTheFile(table, upper);
+
+        lake.engine(table)
+                .updateSchema()
+                .updateColumn("id", Types.LongType.get())
+                .commit();
+
+        assertEngineFindsTheFile(table, upper);
+    }
+
+    @Test
+    void soDoesOneThatAnEarlierReleaseWidened() {
+        TableRef table = tableWithSoundFile(1, 0, "1969-12-01", "1970-06-01");
+
+        KnownBug.stillFails("has rows of another partition", () -> assertEngineFindsTheFile(table, "1970-06-01"));
+    }
+
+    private void assertEngineFindsTheFile(TableRef table, String day) {
+        assertThat(MemoryLake.paths(lake.engine(table).newScan().filter(equal("d", day))))
+                .hasSize(1);
+    }
+
+    private TableRef tableWithSoundFile(int edition, int year, String lower, String upper) {
         Type date = Types.DateType.get();
         Schema schema = new Schema(
                 Types.NestedField.optional(1, "d", date), Types.NestedField.optional(2, "id", Types.IntegerType.get()));
         PartitionSpec spec = PartitionSpec.builderFor(schema).year("d").build();
-        TableRef table = lake.memory.createTable(1, Definitions.first(schema, spec, SortOrder.unsorted(), Map.of()));
+        DefinitionChange.Builder first = Definitions.first(schema, spec, SortOrder.unsorted(), Map.of()).toBuilder();
+        first.getNextBuilder().getViewBuilder().setEdition(edition);
+        TableRef table = lake.memory.createTable(1, first.build());
         DataFile file = DataFiles.builder(spec)
                 .withPath(lake.upload(table, "data/sound.parquet"))
                 .withFileSizeInBytes(1)
@@ -93,17 +121,7 @@ class MixedErasTest {
                         Map.of(1, Conversions.toByteBuffer(date, DateTimeUtil.isoDateToDays(upper)))))
                 .build();
         lake.commit(table, Operation.APPEND, List.of(file), List.of());
-        Runnable read =
-                () -> assertThat(MemoryLake.paths(lake.engine(table).newScan().filter(equal("d", upper))))
-                        .hasSize(1);
-        read.run();
-
-        lake.engine(table)
-                .updateSchema()
-                .updateColumn("id", Types.LongType.get())
-                .commit();
-
-        read.run();
+        return table;
     }
 
     private int listed(TableRef table, Expression filter) {

@@ -68,6 +68,14 @@ class EmptyReplacementIT {
     }
 
     @Test
+    void landsThoughItsClientAbandonedOneBeforeThoseRowsCame() {
+        var _ = replacement();
+        table.append(Clicks.rows(1));
+
+        KnownBug.stillFails("rows were committed", replacement()::commitTransaction);
+    }
+
+    @Test
     void isRefusedIfTheTableHadRows() {
         table.append(Clicks.rows(1));
         Transaction overtaken = replacement();

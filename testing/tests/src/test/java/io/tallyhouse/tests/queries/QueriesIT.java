@@ -16,6 +16,7 @@ import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.DiskProbe;
 import java.io.IOException;
@@ -70,6 +71,24 @@ class QueriesIT {
             assertThatThrownBy(() -> transaction.run("COMMIT")).hasMessageContaining("COMMIT came too late");
         }
         assertThat(sql.rows("FROM t")).isEmpty();
+    }
+
+    @Test
+    void norCanALaterTokenOfItsTransaction() {
+        sql.queries().run("CREATE TABLE t (id INTEGER)");
+        var early = sql.queries()
+                .inTransaction(sql.queries()
+                        .inTransaction("new")
+                        .run("SELECT 1")
+                        .await()
+                        .transaction());
+        var late = sql.queries()
+                .inTransaction(early.run("INSERT INTO t VALUES (1)").await().transaction());
+        early.run("ROLLBACK");
+
+        KnownBug.stillFails(
+                "to raise a throwable",
+                () -> assertThatThrownBy(() -> late.run("COMMIT")).hasMessageContaining("COMMIT came too late"));
     }
 
     @Test
