@@ -63,7 +63,7 @@ So the p99s are those of a typical second, in ms, and differences under about 50
 
 ## What we chose
 
-**Both ticks.** A tick of each node's own had gained nothing before. What is new is that ticks fall on multiples of the wall clock, so all nodes send at the same moment. A holder then syncs once for both partners,
+**Both ticks, which we [later removed](#a-quiet-run-and-the-ticks-removal).** A tick of each node's own had gained nothing before. What is new is that ticks fall on multiples of the wall clock, so all nodes send at the same moment. A holder then syncs once for both partners,
 and a leader's entries ride with the sync that it makes as a follower. The store's tick also shortened the commit's p99, probably because the disk has fewer flushes to do.
 Spares stay at 3 ms: Raft's and the log's threads took 307 and 315 µs with that, against 299 and 311 at 6 ms, and 370 and 378 without ticks.
 
@@ -128,3 +128,25 @@ Four changes rest on the profile and on arithmetic. None was timed by itself.
 **These runs show no gain in CPU or p99.** The medians of CPU are equal, and p99 follows the stolen cores. Leaving out the first run, flushes fell by about a quarter, CPU over the generator's fell by 2 to 3%,
 and the median commit rose by 0.5 ms or more, which is more than the switches had shown. The case for the ticks therefore rests on the variants that took turns, and needs a quiet run.
 `replication.round-tick-us=1` turns Raft's ticks off. The aim of 1.0 ms is missed.
+
+## A quiet run, and the ticks' removal
+
+We then timed `706706b3` against the same code without both ticks, alternately, on a host that stole at most 0.01 cores. Without ticks, the store's syncs are again at least 1 ms apart.
+Both sides fill the shared log 16 KiB at a time. No write was refused, and every check of the answers passed.
+
+    ./tallyhouse bench commit --steady --skew 0 --rate 4000 --tables 1200 --stagger 8 --warm-up 25 --seconds 30
+
+| | with ticks | without |
+|---|---|---|
+| CPU a write, µs | 2,215, 2,153, 1,987 | 2,163, 2,178, 2,100 |
+| commit p50 on ten of the tables, ms | 3.02, 2.90, 2.68 | 2.40, 2.41, 2.32 |
+| commit p99 on those tables | 6.9, 6.8, 6.7 | 6.3, 6.3, 6.0 |
+| whole write p50, in the worst 10 s | 7.4, 7.1, 6.7 | 6.5, 6.5, 6.3 |
+| whole write p99, in the worst 10 s | 15.1, 13.5, 14.3 | 12.5, 12.9, 12.8 |
+| flushes a write | 1.17, 1.17, 1.16 | 1.56, 1.54, 1.55 |
+| packets a write | 8.2 | 8.8 |
+
+**The ticks lose.** The medians of CPU differ by 10 µs, and every latency is worse with ticks in every run. They do save a quarter of the flushes, which might matter on a disk that allows few, but we have measured no such disk.
+So `087db93b` added them, and the commit "Remove the shared ticks" takes them out again, with the setting `replication.round-tick-us`.
+
+Our mistake was to trust the variants that took turns. Each had five seconds in a run, and only the threads on the write's path were counted. That method can rank ideas, but it cannot replace a run of two builds.

@@ -29,11 +29,7 @@ public final class ReplicationSettings {
     public static final Setting<Duration> ROUND_GAP = Setting.micros(
             "replication.round-gap-us",
             500,
-            "Longest wait of a command for others to share its packets, unless rounds are on ticks");
-    public static final Setting<Duration> ROUND_TICK = Setting.micros(
-            "replication.round-tick-us",
-            1000,
-            "Time between the rounds of a node that leads about a thousand commands a second or more");
+            "Longest wait of a command for others to share its packets, on a busy node");
     public static final Setting<Duration> SPARE_GAP = Setting.micros(
             "replication.spare-gap-us",
             3000,
@@ -49,7 +45,6 @@ public final class ReplicationSettings {
             RESERVED_BYTES,
             LEADER_TIMEOUT,
             ROUND_GAP,
-            ROUND_TICK,
             SPARE_GAP);
 
     private ReplicationSettings() {}

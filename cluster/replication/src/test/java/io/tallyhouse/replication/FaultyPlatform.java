@@ -52,10 +52,7 @@ final class FaultyPlatform implements Platform {
     final Gate syncs = new Gate();
     final Gate reads = new Gate();
     final AtomicLong wallOffsetMs = new AtomicLong();
-
-    /** All but those that start rounds, which are far shorter than any other. */
     volatile boolean dropsTimers;
-
     volatile Duration syncDelay = Duration.ZERO;
     volatile Duration diskWorkDelay = Duration.ZERO;
     private final Platform real;
@@ -78,7 +75,7 @@ final class FaultyPlatform implements Platform {
 
             @Override
             public void schedule(Runnable task, Duration delay) {
-                if (!dropsTimers || delay.toMillis() < 2) {
+                if (!dropsTimers) {
                     loop.schedule(loops.guard(task), delay);
                 }
             }

@@ -32,11 +32,6 @@ public interface Platform extends AutoCloseable {
 
     long wallTimeMs();
 
-    /** A clock that may step, and that other nodes' mostly agree with to a fraction of a millisecond. */
-    default long tickClockNanos() {
-        return nanoTime();
-    }
-
     long randomLong();
 
     /** Not zero. It outlasts reboots and renames, and differs for a copy of the file. */

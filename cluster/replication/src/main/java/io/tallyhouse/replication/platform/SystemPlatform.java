@@ -4,7 +4,6 @@ import com.google.common.hash.Hashing;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
-import io.tallyhouse.runtime.WallTicks;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.runtime.scheduler.WorkLine;
 import java.io.IOException;
@@ -116,11 +115,6 @@ public final class SystemPlatform implements Platform {
     @Override
     public long wallTimeMs() {
         return wallClock.millis();
-    }
-
-    @Override
-    public long tickClockNanos() {
-        return WallTicks.nowNanos();
     }
 
     /** A device's number can change at a reboot, and a deleted file's inode can go to its copy. */

@@ -3,7 +3,6 @@ package io.tallyhouse.replication.raft;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.replication.platform.Loop;
 import io.tallyhouse.runtime.Settings;
-import io.tallyhouse.runtime.WallTicks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,20 +12,12 @@ import java.util.function.LongSupplier;
 
 /**
  * When the groups that a node leads send. They do so together, in rounds, so that their messages to a peer share one
- * packet, one sync and one answer. A round starts at once, unless the last is recent and still unanswered. While that is
- * common, rounds start on {@link WallTicks} instead, so that a node's own entries share a sync with those that it follows.
- * Use it on the loop, except where said.
+ * packet, one sync and one answer. A round starts at once, unless the last is recent and still unanswered. Use it on the
+ * loop, except where said.
  */
 public final class Rounds {
-    private static final int TICKS_PER_WINDOW = 32;
-
-    /** In one window. With fewer, a tick would gather too little to be worth its wait. */
-    private static final int OVERLAPS_FOR_TICKS = 20;
-
     private final Loop loop;
     private final LongSupplier nanoTime;
-    private final LongSupplier tickClockNanos;
-    private final long tickNanos;
     private final long gapNanos;
     private final long spareGapNanos;
     /** By node, the sequence number at which it was last overtaken by another follower. */
@@ -35,16 +26,6 @@ public final class Rounds {
     private List<Runnable> waiting = new ArrayList<>();
     private long nextRoundNanos;
     private boolean answered = true;
-    private volatile boolean ticking;
-    private long windowEndNanos;
-
-    /** Work that has come in this window while other work was waiting or unanswered. */
-    private int overlaps;
-
-    private int overlapsBefore;
-
-    /** A bit for each tick, the latest lowest, that is set if this node synced as a follower in it. */
-    private int followedTicks;
 
     private List<Runnable> waitingForSpares = new ArrayList<>();
     private long nextSpareRoundNanos;
@@ -53,10 +34,7 @@ public final class Rounds {
     private long followedNanos;
     private long answerNanos;
 
-    public Rounds(Settings settings, Loop loop, LongSupplier nanoTime, LongSupplier tickClockNanos) {
-        this.tickClockNanos = tickClockNanos;
-        this.tickNanos = settings.get(ReplicationSettings.ROUND_TICK).toNanos();
-        this.windowEndNanos = nanoTime.getAsLong();
+    public Rounds(Settings settings, Loop loop, LongSupplier nanoTime) {
         this.loop = loop;
         this.nanoTime = nanoTime;
         this.gapNanos = settings.get(ReplicationSettings.ROUND_GAP).toNanos();
@@ -69,10 +47,8 @@ public final class Rounds {
     void join(Runnable work) {
         long waitNanos;
         synchronized (this) {
-            moveWindow();
-            overlaps += answered && waiting.isEmpty() ? 0 : 1;
             waiting.add(work);
-            if (waiting.size() > 1 || ticking) {
+            if (waiting.size() > 1) {
                 return;
             }
             waitNanos = nanosUntilDue();
@@ -83,7 +59,7 @@ public final class Rounds {
     /** Runs {@code work} in the next of the rarer rounds for followers that no majority needs. */
     void joinSpares(Runnable work) {
         waitingForSpares.add(work);
-        if (waitingForSpares.size() == 1 && !ticking) {
+        if (waitingForSpares.size() == 1) {
             runAfter(nextSpareRoundNanos - nanoTime.getAsLong(), this::startSpares);
         }
     }
@@ -100,9 +76,7 @@ public final class Rounds {
             }
             answered = true;
         }
-        if (!ticking) {
-            loop.execute(this::startIfDue);
-        }
+        loop.execute(this::startIfDue);
     }
 
     /** Among followers, the one with the least goes first. All groups share it, so that they pick the same peer. */
@@ -117,7 +91,6 @@ public final class Rounds {
     /** This node has taken entries as a follower, and syncs them now. */
     void followed() {
         followedNanos = nanoTime.getAsLong();
-        followedTicks |= 1;
     }
 
     void entriesAnsweredAfter(long nanos) {
@@ -126,56 +99,17 @@ public final class Rounds {
 
     /** Whether this node is likely to sync as a follower before an entry that it sends now is answered. */
     boolean expectsSync() {
-        boolean followsOnMostTicks = ticking && Integer.bitCount(followedTicks & 0b1110) >= 2;
-        return followsOnMostTicks || nanoTime.getAsLong() - followedNanos < answerNanos / 2;
+        return nanoTime.getAsLong() - followedNanos < answerNanos / 2;
     }
 
     private synchronized long nanosUntilDue() {
         return answered ? 0 : nextRoundNanos - nanoTime.getAsLong();
     }
 
-    private synchronized void moveWindow() {
-        long windowNanos = TICKS_PER_WINDOW * tickNanos;
-        long pastEndNanos = nanoTime.getAsLong() - windowEndNanos;
-        if (pastEndNanos >= 0) {
-            overlapsBefore = pastEndNanos < windowNanos ? overlaps : 0;
-            overlaps = 0;
-            windowEndNanos += pastEndNanos + windowNanos;
-        }
-    }
-
-    private synchronized boolean decideOnTicks() {
-        moveWindow();
-        ticking = Math.max(overlaps, overlapsBefore) >= OVERLAPS_FOR_TICKS;
-        return ticking;
-    }
-
     private void startIfDue() {
-        if (!ticking && nanosUntilDue() <= 0) {
-            startAndPlanNext();
-        }
-    }
-
-    private void tick() {
-        followedTicks <<= 1;
-        startAndPlanNext();
-        if (!ticking || nextSpareRoundNanos - nanoTime.getAsLong() < tickNanos / 2) {
-            startSpares();
-        }
-    }
-
-    /** In this order, since work that comes while there are ticks asks for no round. */
-    private void startAndPlanNext() {
-        if (decideOnTicks()) {
-            runAfter(WallTicks.untilFollowing(tickClockNanos.getAsLong(), tickNanos), this::tick);
-        }
-        start();
-    }
-
-    private void start() {
         List<Runnable> due;
         synchronized (this) {
-            if (waiting.isEmpty()) {
+            if (waiting.isEmpty() || nanosUntilDue() > 0) {
                 return;
             }
             due = waiting;

@@ -93,7 +93,7 @@ public final class LocalReplicas implements AutoCloseable {
         this.databases = databases;
         this.log = openLog(settings);
         this.disks = new FullDisks(transport, platform);
-        this.rounds = new Rounds(settings, platform.loop(Groups.ROOT), platform::nanoTime, platform::tickClockNanos);
+        this.rounds = new Rounds(settings, platform.loop(Groups.ROOT), platform::nanoTime);
         this.diskWatch = new DiskWatch(
                 Files.getFileStore(directory),
                 settings.get(ReplicationSettings.RESERVED_BYTES),

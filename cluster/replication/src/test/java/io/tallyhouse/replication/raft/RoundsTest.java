@@ -21,7 +21,7 @@ class RoundsTest implements Loop {
             new PriorityQueue<>(Comparator.comparingLong(Task::dueMicros).thenComparingInt(Task::order));
     private final List<Long> sentAtMicros = new ArrayList<>();
     private long nowMicros;
-    private final Rounds rounds = new Rounds(Settings.DEFAULTS, this, this::nowNanos, this::nowNanos);
+    private final Rounds rounds = new Rounds(Settings.DEFAULTS, this, () -> TimeUnit.MICROSECONDS.toNanos(nowMicros));
     private int added;
     private long lastSequence;
 
@@ -62,35 +62,6 @@ class RoundsTest implements Loop {
     }
 
     @Test
-    void aCrowdGoesOnTicksUntilItHasPassed() {
-        for (long micros = 30; micros < 100_000; micros += 400) {
-            runUntil(micros);
-            rounds.join(this::send);
-            rounds.joinSpares(this::send);
-        }
-        runUntil(200_030);
-
-        assertThat(sentAtMicros).hasSize(500);
-        assertThat(sentAtMicros).filteredOn(micros -> micros > 15_000).allMatch(micros -> micros % 1000 == 0);
-        assertThat(sentAtMicros.getLast()).isLessThan(103_000);
-        assertThat(tasks).as("an idle node's timers").isEmpty();
-        rounds.join(this::send);
-        runUntil(300_000);
-        assertThat(sentAtMicros).endsWith(200_030L);
-    }
-
-    @Test
-    void aLoneClientNeverWaitsForATick() {
-        for (long micros = 30; micros < 100_000; micros += 200) {
-            runUntil(micros);
-            rounds.join(this::send);
-            runUntil(micros + 100);
-            assertThat(sentAtMicros).endsWith(micros);
-            rounds.answered(lastSequence);
-        }
-    }
-
-    @Test
     void sparesWaitOnlyOnABusyNode() {
         for (long micros : List.of(0L, 1000L, 2000L, 7000L)) {
             runUntil(micros);
@@ -109,10 +80,6 @@ class RoundsTest implements Loop {
     @Override
     public void schedule(Runnable task, Duration delay) {
         tasks.add(new Task(nowMicros + TimeUnit.MICROSECONDS.convert(delay), added++, task));
-    }
-
-    private long nowNanos() {
-        return TimeUnit.MICROSECONDS.toNanos(nowMicros);
     }
 
     private void send() {

@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.runtime.WallTicks;
 import io.tallyhouse.store.disk.DiskSpace;
 import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.Outcome;
@@ -31,8 +30,6 @@ public final class WriteRelay {
     /** Even a busy node sends a single write now and then. */
     private static final int SINGLES_OF_LONE_WRITER = 3;
 
-    private static final int EMPTY_TICKS_OF_IDLE_NODE = 2;
-
     private static final Response NO_PROMISE =
             Response.newBuilder().addGranted(false).build();
 
@@ -48,9 +45,8 @@ public final class WriteRelay {
     private long nextSendNanos = System.nanoTime();
     private List<RelayedBatch> lastSent = List.of();
     private int singlesInARow;
-    private int emptyTicksInARow;
 
-    /** @param gap a busy node sends on {@link WallTicks} this far apart, so that writes share messages and syncs */
+    /** @param gap a busy node sends this far apart, so that writes share messages and syncs */
     WriteRelay(Peers peers, Duration gap, ScheduledExecutorService timers) {
         this.peers = peers;
         this.gapNanos = gap.toNanos();
@@ -120,27 +116,19 @@ public final class WriteRelay {
     private void endGap() {
         List<RelayedBatch> due;
         synchronized (this) {
-            emptyTicksInARow = waiting.isEmpty() ? emptyTicksInARow + 1 : 0;
+            timed = false;
             due = take();
-            // Setting the timer from another thread would wake this one.
-            timed = emptyTicksInARow < EMPTY_TICKS_OF_IDLE_NODE && singlesInARow < SINGLES_OF_LONE_WRITER;
-            if (timed) {
-                var _ = timers.schedule(this::endGap, nextSendNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-            }
         }
         due.forEach(RelayedBatch::send);
     }
 
     private List<RelayedBatch> take() {
-        nextSendNanos = System.nanoTime() + WallTicks.untilFollowing(WallTicks.nowNanos(), gapNanos);
-        if (waiting.isEmpty()) {
-            return List.of();
-        }
         lastSent = List.copyOf(waiting.values());
         boolean isSingle = lastSent.size() == 1 && lastSent.getFirst().size() == 1;
         singlesInARow = isSingle ? Math.min(singlesInARow + 1, SINGLES_OF_LONE_WRITER) : 0;
         waiting.clear();
         waitingBytes = 0;
+        nextSendNanos = System.nanoTime() + gapNanos;
         return lastSent;
     }
 }
