@@ -19,7 +19,7 @@ from pyiceberg.types import DoubleType, StringType
 
 from cluster import LAUNCHER, Cluster
 from storage import Storage
-from tenants import NAMESPACE, Tenant, ids_in
+from tenants import NAMESPACE, NativeTable, Tenant, ids_in
 from test_files import ROWS, SCHEMA
 
 NAME = f"{NAMESPACE}.moved"
@@ -136,6 +136,16 @@ def test_an_iceberg_table_whose_columns_and_partitioning_have_changed(commands: 
 
     assert [field.name for field in commands.table().spec().fields] == ["kind"]
     assert by_id(commands.table().scan().to_arrow()) == by_id(source.scan().to_arrow())
+
+
+def test_a_dropped_column_does_not_come_back_under_its_reused_name(commands: Commands, table: NativeTable) -> None:
+    table.append(1, 2)
+    table.load().update_schema().delete_column("kind").commit()
+    table.load().update_schema().add_column("kind", StringType()).commit()
+
+    commands.run("import", NAME, table.load().metadata_location)
+
+    assert by_id(commands.table().scan().to_arrow()) == [{"id": 1, "kind": None}, {"id": 2, "kind": None}]
 
 
 def test_no_row_comes_twice_when_the_command_and_a_node_are_killed(

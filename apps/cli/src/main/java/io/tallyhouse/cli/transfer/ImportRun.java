@@ -19,17 +19,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.util.UUIDUtil;
 
 /** One run of an import. It uploads what earlier runs did not, and commits it all at most once. */
 final class ImportRun {
     /** A commit is one request, which can have 32 MiB and 4 million JSON tokens. Such text has one in about 5 bytes. */
     private static final long MAX_COMMIT_CHARS = 16 << 20;
+
+    private static final int MAX_FILES = 20_000;
 
     private final ImportSource source;
     private final Table table;
@@ -119,19 +118,18 @@ final class ImportRun {
     private ImportLog.Attempt upload() {
         PartitionSpec spec = table.spec();
         Map<String, List<ImportSource.Piece>> batches = batchesByName();
+        requireFewFiles(batches.size());
         List<String> left = batches.keySet().stream()
                 .filter(name -> log.uploaded(name).isEmpty())
                 .toList();
         left.forEach(name -> resumed -= requireNonNull(batches.get(name)).size());
         PieceUploads uploads = new PieceUploads(table, threads.count());
         AtomicInteger done = new AtomicInteger(resumed);
-        AtomicLong commitChars = new AtomicLong();
+        AtomicInteger made = new AtomicInteger();
         RateLimiter reports = RateLimiter.create(1);
         threads.forEach(List.copyOf(batches.entrySet()), batch -> {
             List<String> files = log.uploaded(batch.getKey()).orElseGet(() -> {
-                List<String> fresh = upload(uploads, batch.getValue()).stream()
-                        .map(file -> ContentFileParser.toJson(file, spec))
-                        .toList();
+                List<String> fresh = FileTexts.format(upload(uploads, batch.getValue()), spec);
                 log.addUpload(batch.getKey(), fresh);
                 int count = done.addAndGet(batch.getValue().size());
                 if (reports.tryAcquire()) {
@@ -139,17 +137,21 @@ final class ImportRun {
                 }
                 return fresh;
             });
-            checkArgument(
-                    commitChars.addAndGet(
-                                    files.stream().mapToLong(String::length).sum())
-                            <= MAX_COMMIT_CHARS,
-                    "the source makes more files than one commit can hold; import parts of it, or use a table with fewer partitions");
+            requireFewFiles(made.addAndGet(files.size()));
         });
         copied = uploads.copied();
         List<String> files = batches.keySet().stream()
                 .flatMap(name -> log.uploaded(name).orElseThrow().stream())
                 .toList();
-        return new ImportLog.Attempt(UUIDUtil.generateUuidV7(), pieces, spec.specId(), files);
+        return new ImportLog.Attempt(
+                UUIDUtil.generateUuidV7(), pieces, spec.specId(), FileTexts.shortened(files, spec, MAX_COMMIT_CHARS));
+    }
+
+    private static void requireFewFiles(int count) {
+        checkArgument(
+                count <= MAX_FILES,
+                "the source makes over %s files; import parts of it, or use a table with fewer partitions",
+                MAX_FILES);
     }
 
     private static List<DataFile> upload(PieceUploads uploads, List<ImportSource.Piece> batch) {
@@ -177,10 +179,7 @@ final class ImportRun {
     }
 
     private Map<String, Number> commit(ImportLog.Attempt attempt) {
-        Map<Integer, PartitionSpec> specs = Map.of(attempt.specId(), table.spec(attempt.specId()));
-        List<DataFile> files = attempt.files().stream()
-                .map(text -> JsonUtil.parse(text, json -> (DataFile) ContentFileParser.fromJson(json, specs)))
-                .toList();
+        List<DataFile> files = FileTexts.parse(attempt.files(), table.spec(attempt.specId()));
         long snapshotId = table.commit(Commit.append(files).withKey(attempt.key()));
         UnfinishedException.guard("the rows were imported", () -> log.addSuccess(snapshotId));
         return totals(
