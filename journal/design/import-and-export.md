@@ -20,7 +20,7 @@ People delete the source after a move, so the import is the last moment at which
 
 **The log of progress outlives the import.** The draft deleted it after printing the result, so a kill just then, and a second run, would have added every row twice.
 It also named the log after the table's schema, so a column added between a lost reply and the second run would have hidden the commit's key. Both were found by reading, before the code had run.
-The log is now named after the table's UUID and the source's location. It holds the commit's key and body before they are sent, and remembers which files went in.
+The log is now named after the table's UUID and the source's location. It holds the commit's key and body before they are sent, and remembers which files went in. An import also reads the logs of the table's [other sources](../bugs/import-of-overlapping-folders.md).
 
 **Rows in no order are written in passes.** The client keeps 64 partitions open, and closes the least recently used. For rows that cycle through more, that would make a file for each row.
 The import reads the source once for each 64 partitions instead. For 8 million rows over 100 days that took 21 µs of CPU a row, against about 5 µs for rows of one partition. The machine was busier in the first run. An external sort was not tried.

@@ -13,12 +13,15 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -35,22 +38,26 @@ final class ImportLog implements AutoCloseable {
     private final RandomAccessFile file;
     private final Map<String, List<String>> uploaded = new HashMap<>();
     private final Map<String, Long> snapshotsByPiece = new HashMap<>();
+    private final Set<String> inDoubtElsewhere = new HashSet<>();
     private @Nullable Attempt inDoubt;
 
     ImportLog(Path directory, UUID table, String source) throws IOException {
-        Path path = Files.createDirectories(directory).resolve(digest(table + " " + source) + ".jsonl");
+        Path path = Files.createDirectories(directory).resolve(table + "-" + digest(source) + ".jsonl");
         file = new RandomAccessFile(path.toFile(), "rwd");
         try (FileChannel folder = FileChannel.open(directory)) {
             checkArgument(file.getChannel().tryLock() != null, "the same import is running in another process");
             folder.force(true);
             byte[] content = new byte[Math.toIntExact(file.length())];
             file.readFully(content);
-            // A crash may have cut the last line short.
-            int whole = Bytes.lastIndexOf(content, (byte) '\n') + 1;
-            file.setLength(whole);
-            for (String line : new String(content, 0, whole, UTF_8).lines().toList()) {
-                recall(RestJson.MAPPER.readTree(line));
+            file.setLength(wholeLinesLength(content));
+            try (DirectoryStream<Path> logs = Files.newDirectoryStream(directory, table + "-*.jsonl")) {
+                for (Path other : logs) {
+                    if (!other.equals(path)) {
+                        recallOtherSource(other);
+                    }
+                }
             }
+            recallAll(content);
         } catch (IOException | RuntimeException problem) {
             file.close();
             throw Failure.INVALID.because("cannot use %s: %s".formatted(path, problem.getMessage()), problem);
@@ -72,6 +79,11 @@ final class ImportLog implements AutoCloseable {
 
     synchronized Optional<Attempt> inDoubt() {
         return Optional.ofNullable(inDoubt);
+    }
+
+    /** Whether an import from another source, such as a folder inside this one, may have committed the piece. */
+    boolean isInDoubtElsewhere(String piece) {
+        return inDoubtElsewhere.contains(piece);
     }
 
     void addUpload(String batch, List<String> files) {
@@ -104,6 +116,25 @@ final class ImportLog implements AutoCloseable {
             throw new UncheckedIOException("cannot save the import's progress: " + problem.getMessage(), problem);
         }
         recall(line);
+    }
+
+    private void recallOtherSource(Path log) throws IOException {
+        recallAll(Files.readAllBytes(log));
+        inDoubt().ifPresent(attempt -> inDoubtElsewhere.addAll(attempt.pieces()));
+        inDoubt = null;
+        uploaded.clear();
+    }
+
+    private void recallAll(byte[] content) throws IOException {
+        for (String line :
+                new String(content, 0, wholeLinesLength(content), UTF_8).lines().toList()) {
+            recall(RestJson.MAPPER.readTree(line));
+        }
+    }
+
+    /** A crash may have cut the last line short. */
+    private static int wholeLinesLength(byte[] content) {
+        return Bytes.lastIndexOf(content, (byte) '\n') + 1;
     }
 
     private void recall(JsonNode line) {

@@ -105,6 +105,9 @@ final class ImportRun {
     }
 
     private void requireNew() {
+        checkArgument(
+                pieces.stream().noneMatch(log::isInDoubtElsewhere),
+                "an unfinished import from another source may have added some of these files; finish that one first, or give --again");
         List<Long> snapshots = pieces.stream()
                 .flatMap(piece -> log.snapshotWith(piece).stream())
                 .toList();

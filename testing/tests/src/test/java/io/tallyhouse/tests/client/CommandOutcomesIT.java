@@ -80,9 +80,12 @@ class CommandOutcomesIT {
         run("import app.t", places).failsWith(5, "run the same command again");
         table.updateSchema(schema -> schema.addColumn("meanwhile", Types.LongType.get()));
         relay.at("", () -> {});
+        Object[] inside = {files.resolve("out/part-00000.parquet"), places[1], places[2]};
+        run("import app.t", inside).failsWith(1, "an unfinished import from another source");
         assertThat(run("import app.t", places).json().required("resumed-files").asInt())
                 .isOne();
         run("import app.t", places).failsWith(1, "1 of the 1 files were already imported, in snapshot 2");
+        run("import app.t", inside).failsWith(1, "already imported");
         assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L, 1L, 2L);
 
         run("import app.t --again", places).lines();

@@ -306,6 +306,7 @@ class SqlCommandIT {
 
         importing("app.t", "lake").failsWith(1, "its newest .metadata.json file");
         importing("app.t", "lake/metadata/v3.metadata.json").lines();
+        importing("app.t", "lake/metadata/v2.metadata.json").failsWith(1, "already imported");
 
         assertThat(run("sql", "--format=csv", "SELECT id FROM app.t ORDER BY id")
                         .lines())
