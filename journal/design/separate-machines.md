@@ -1,0 +1,13 @@
+# Do more machines do more work?
+
+## The questions
+
+We wrote these down before borrowing any machine. On one machine all the nodes share the same cores, disk and clock, so adding nodes adds no capacity, and no run there can answer them.
+
+1. Do three servers of 8 cores carry `peak` (10,000 whole writes a second to 30,000 tables), and do nine carry `mixed`, with none refused? What is the commit's p99, beside the bare round trip of the same run?
+2. What is the highest rate of whole writes at a p99 of 25 ms on three servers and on nine, in two steps and in one call? Is the second at least 0.85 times three times the first?
+   If the bare round trip's p99 passes 6 ms, the limit is 2.5 times that p99, where that is more than 25 ms.
+3. Only if nine servers scale well enough to leave it open: do 27 carry 100,000 writes a second to 300,000 tables?
+4. Do [Raft's shared ticks](write-cpu-account.md) gain anything when each node has its own clock?
+
+The first half of question 1, and question 4, need only three servers and their generators, so we start with those.
