@@ -11,3 +11,4 @@ We wrote these down before borrowing any machine. On one machine all the nodes s
 4. Do [Raft's shared ticks](write-cpu-account.md) gain anything when each node has its own clock?
 
 The first half of question 1, and question 4, need only three servers and their generators, so we start with those.
+Questions 1 and 2 then need nine servers and three generators. Machines differ, so the same nine also run as three clusters of three, and we compare those with the one cluster of nine.
