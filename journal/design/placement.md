@@ -1,6 +1,6 @@
 # Placement after growth
 
-All figures come from the real planner in `GrownClusterTest`, against nodes that finish each move at once. None is from separate machines.
+Unless a section says otherwise, figures come from the real planner in `GrownClusterTest`, against nodes that finish each move at once.
 
 ## Leaders
 
@@ -21,6 +21,25 @@ We did not measure the two changes apart. One shard that is busier than a node's
 
 With traffic weighing more, two gaps in its measurement would have moved leaders about. A shard looked idle during a handover, and a replica that had just arrived began its average at zero.
 Nodes now keep the last rate that they heard, and a new leader goes on from it.
+
+## Shares were wrong for replicas
+
+The first [run on nine machines](separate-machines.md) showed what those tests had missed. The benchmark began by creating 3,750 tenants in 4 s, which left shard 1 with an average of 123 commands a second.
+That was nearly all the traffic there was, so the shard weighed more than the other 71 together. Within 6 s the planner had moved all but two shards off each of its three nodes.
+As other traffic arrived, it moved shards back, but not the same ones. That made 133 copies in about 30 s, and nodes then shared shards with five to eight others, where the founders' ring has four.
+The second run did the same. In a real cluster, one busy table at night would have copied most of the catalog.
+
+We had believed that an average over two minutes kept bursts from moving anything. It does not, because dividing by the total undoes the averaging.
+
+Shares now decide only who leads, since a handover copies nothing. A replica weighs at most 1 more for each 100 commands a second, which is about a shard's part of `peak`.
+We did not try a longer average, which would have hidden the burst but not the one busy table. The figures are from the real planner, in `PlannerTest`.
+
+| on nine nodes | before | now |
+|---|---|---|
+| moves after that burst | 71 | none |
+| shards left on a node whose one busy shard gets 1,000 commands a second, of 24 | 1 | at least 16 |
+
+The leaders' spread in the table above was measured before this change. `GrownClusterTest` shows that it is still under 1.3 in each row.
 
 ## The store's partners
 

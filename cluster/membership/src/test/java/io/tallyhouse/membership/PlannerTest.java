@@ -321,4 +321,26 @@ class PlannerTest extends PlannerTestBase {
         }
         assertThat(topology.version()).isOne();
     }
+
+    /** Creating 4,000 tenants in a few seconds leaves the first shard with this average. */
+    @Test
+    void aBurstInAQuietClusterCopiesNoShard() {
+        found(TestMembers.numbered(9, 1));
+
+        rates.put(1, 130.0);
+        settle();
+
+        assertThat(moves).isZero();
+    }
+
+    @Test
+    void theNodesOfTheOnlyBusyShardKeepMostOfTheirOthers() {
+        found(TestMembers.numbered(9, 1));
+        String node = topology.groups().get(5).members().getFirst();
+
+        rates.put(5, 1_000.0);
+        settle();
+
+        assertThat(shards()).filteredOn(shard -> shard.has(node)).hasSizeBetween(16, 23);
+    }
 }

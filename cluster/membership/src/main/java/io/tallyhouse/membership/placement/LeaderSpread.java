@@ -141,6 +141,6 @@ final class LeaderSpread {
     }
 
     private double weight(int shard) {
-        return 1 + traffic.of(shard);
+        return 1 + traffic.ofLeader(shard);
     }
 }

@@ -75,7 +75,7 @@ public final class Planner {
             }
         }
         Traffic traffic = new Traffic(conditions.liveness(), groups.size());
-        Balancer.Kind kind = new Balancer.Kind(Role.CATALOG, 1, ARRIVING_SHARDS, true, traffic::of);
+        Balancer.Kind kind = new Balancer.Kind(Role.CATALOG, 1, ARRIVING_SHARDS, true, traffic::ofReplica);
         groups = new Balancer(kind, groups, now, conditions).plan();
         if (groups.stream().noneMatch(Assignment::isMoving) && conditions.areCalm(now.nodesWith(Role.CATALOG))) {
             return new LeaderSpread(groups, traffic, conditions::isUp, now.nextVersion()).plan();
