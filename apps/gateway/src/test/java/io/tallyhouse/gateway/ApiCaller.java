@@ -1,6 +1,7 @@
 package io.tallyhouse.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.gateway.routes.OpenApi;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

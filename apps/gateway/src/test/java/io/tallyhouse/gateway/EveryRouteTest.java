@@ -16,6 +16,7 @@ import io.tallyhouse.gateway.writes.FileRoutes;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.gateway.routes.OpenApi;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;

@@ -12,6 +12,7 @@ import io.tallyhouse.model.catalog.Tables;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,24 @@ final class RestorePointsTest {
         table.collect();
 
         assertThat(table.storedPaths()).doesNotContainAnyElementsOf(held);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "gc.enabled, false, 1000",
+        "history.expire.min-snapshots-to-keep, 1000000, 1000",
+        "history.expire.max-snapshots-to-keep, 1000000, 1"
+    })
+    void askingForMoreHistoryEndsNoPoint(String property, String value, int hours) {
+        stream(19);
+        List<Long> points = points();
+
+        table.redefine(next -> next.putProperties(property, value));
+        table.memory.advance(Duration.ofHours(hours));
+        table.collect();
+
+        assertThat(points()).hasSizeGreaterThan(1).isEqualTo(points);
+        points.forEach(id -> assertThat(table.storedPaths()).contains(fileOfCompaction.get(id)));
     }
 
     @Test

@@ -291,7 +291,9 @@ class CommandLineIT {
         run("sql", "CREATE OR REPLACE TABLE web.kept AS SELECT 1 AS one").lines();
 
         run("table drop web.kept").failsWith(1, "kept is protected");
+        run("sql", "CREATE TABLE web.another (id INTEGER)").lines();
         run("sql", "DROP SCHEMA web CASCADE").failsWith(1, "kept is protected");
+        run("table drop web.another").lines();
 
         run("table alter web.kept --property drop.enabled=true").lines();
         run("table drop web.kept").lines();

@@ -14,6 +14,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
+import com.google.common.base.Splitter;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -176,6 +177,8 @@ class PostgresTransactionsIT {
             true  | ALTER TABLE t ADD COLUMN extra INTEGER
             true  | CREATE OR REPLACE TABLE t AS FROM t
             false | DROP TABLE IF EXISTS absent
+            false | DROP TABLE t; CREATE TABLE t AS SELECT 1 AS id
+            false | CREATE TABLE n AS FROM t; ALTER TABLE t RENAME TO old; ALTER TABLE n RENAME TO t
             false | CREATE OR REPLACE TABLE t AS FROM t
             false | CREATE OR REPLACE TABLE t AS SELECT 1 AS id, 2 AS extra
             """)
@@ -198,6 +201,26 @@ class PostgresTransactionsIT {
             }
         }
         assertThat(sql.rows("SELECT id FROM t")).containsExactly(isEditedMeanwhile ? "[150]" : "[101]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CREATE TABLE stage AS FROM t | UPDATE t SET id = 150
+            FROM t                       | DROP TABLE t; CREATE TABLE t AS SELECT 150 AS id
+            """)
+    void soDoesWhatItsDdlReadAndATableThatAnotherSwapped(String read, String meanwhile) throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 100 AS id");
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            statement.execute(read);
+            Splitter.on("; ").split(meanwhile).forEach(sql.queries()::run);
+            statement.execute("DROP TABLE IF EXISTS absent");
+            statement.execute("UPDATE t SET id = 101");
+
+            assertState("25000", connection::commit);
+        }
+        assertThat(sql.rows("FROM t")).containsExactly("[150]");
     }
 
     @Test

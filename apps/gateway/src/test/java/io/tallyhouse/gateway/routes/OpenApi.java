@@ -1,4 +1,4 @@
-package io.tallyhouse.gateway;
+package io.tallyhouse.gateway.routes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The published reference, as something to check the server against. */
-final class OpenApi {
+public final class OpenApi {
     private static final JsonNode DOCUMENT = read();
     private static final SchemaRegistry REGISTRY =
             SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
@@ -27,7 +27,7 @@ final class OpenApi {
     private OpenApi() {}
 
     /** By method and template, as {@code GET /health}. */
-    static Map<String, JsonNode> operations() {
+    public static Map<String, JsonNode> operations() {
         Map<String, JsonNode> operations = new LinkedHashMap<>();
         DOCUMENT.get("paths")
                 .properties()
@@ -39,7 +39,7 @@ final class OpenApi {
     }
 
     /** A success must be one that the operation lists, and any body must fit its schema. */
-    static void check(String method, String path, ApiReply reply) {
+    public static void check(String method, String path, ApiReply reply) {
         JsonNode responses = operations().entrySet().stream()
                 .filter(operation ->
                         (method + " " + path).matches(operation.getKey().replaceAll("\\{[^}]+}", "[^/]*")))
