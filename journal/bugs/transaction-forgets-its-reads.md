@@ -14,7 +14,12 @@ The transaction's own `CREATE OR REPLACE TABLE` is such an edit. Counting it wou
 So the token names the queries that committed by themselves, and a history made only of those and of compactions passes. We first meant to forget a table's reads when the transaction replaced it.
 That is wrong, since a replacement can copy the other writer's update. The price is a needless conflict if rows were also appended between the read and the replacement.
 
-**Tests.** `PostgresTransactionsIT#whatATransactionReadBeforeItsDdlStillCounts` and `#soDoesWhatItReadUnderTheTablesFormerName`. Their commits succeeded before the fix.
+**That fix was too narrow,** as a second tester (a model) showed within minutes. DDL was sent without a token, so what a `CREATE TABLE stage AS SELECT ... FROM t` read was never noted.
+DDL now carries a token that only asks for its reads. If it loses its worker after committing, the reads are unknown, and `COMMIT` fails. And a table that another client had swapped for a new one
+passed, since reads were matched by UUID. They now have the name too. To tell another's swap from its own, the connection looks each name up before and after its DDL.
+A swap by another client while that DDL runs is therefore still taken for the transaction's own.
+
+**Tests.** `PostgresTransactionsIT#soDoesWhatItsDdlReadAndATableThatAnotherSwapped`, `PostgresTransactionsIT#whatATransactionReadBeforeItsDdlStillCounts` and `#soDoesWhatItReadUnderTheTablesFormerName`. Their commits succeeded before the fix.
 
 **Two relatives** came from the same tester. Over HTTP, a statement that was only described returned no token, so a client that passed on the last result's token committed its next write at once:
 `QueriesIT#aStatementThatIsOnlyDescribedPassesItsTransactionOn`. And a cursor `WITH HOLD` outlived its transaction's rollback, and showed the undone rows: `PostgresTransactionsIT#aHeldCursorOutlastsOnlyATransactionThatCommits`.

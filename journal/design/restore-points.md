@@ -15,3 +15,7 @@ Hours count from the table's own history and not from the clock, so tables do no
 so the bound on erasure stands, though a busy table now comes closer to it.
 
 The name of a metadata file decides its content, and says nothing of the points. So only loads list them.
+
+An independent tester (a model) found that points still expired under `gc.enabled=false`, and that raising the maximum count ended them all at once. Both destroyed history for someone who had asked for more.
+A point now obeys the minimum and the maximum as any snapshot does, and only the default count spares it: `RestorePointsTest#askingForMoreHistoryEndsNoPoint`.
+The tester also found that `DROP SCHEMA ... CASCADE` dropped tables until it met a protected one. It now looks at them all first.

@@ -6,11 +6,11 @@ import io.tallyhouse.catalog.retention.Retentions;
 import io.tallyhouse.catalog.retention.TableTimers;
 import io.tallyhouse.catalog.table.DefinitionVersions;
 import io.tallyhouse.catalog.table.TableEdit;
-import io.tallyhouse.catalog.table.TableProperties;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.DropProtection;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableState;
 
@@ -54,8 +54,7 @@ public final class TableNaming {
                 && table.row.getDropDisabled()
                 && !rename.hasTo()
                 && !rename.getAgain()) {
-            throw Failure.FORBIDDEN.because("%s is protected; to drop it, first set its property %s to true"
-                    .formatted(table.head().getName().getName(), TableProperties.DROP));
+            throw DropProtection.refusal(table.head().getName().getName());
         }
         table.row.setNameDeadlineMs(Math.max(table.row.getNameDeadlineMs(), rename.getDeadlineMs()));
         if (rename.hasTo()) {

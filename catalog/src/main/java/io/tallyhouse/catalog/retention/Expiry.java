@@ -48,7 +48,7 @@ public final class Expiry {
     private static void applyCount(TableEdit table, Retention retention) {
         long floor = oldestOfLast(table, retention.getMaxSnapshots());
         if (floor > table.head().getFloor() && hasDefaultCount(table) && table.follows(CommandRules.RELEASE_0_4)) {
-            RestorePoints.chooseBelow(table, floor, retention.getMaxAgeMs());
+            RestorePoints.chooseBelow(table, floor, retention.getMaxAgeMs(), highestFloor(table, retention));
         }
         raiseFloor(table, floor);
     }
@@ -72,7 +72,10 @@ public final class Expiry {
         long nowMs = table.now.logTimeMs();
         long highest = highestFloor(table, retention);
         applyCount(table, retention);
-        RestorePoints.expire(table, hasDefaultCount(table) ? retention.getMaxAgeMs() : 0);
+        if (!hasDefaultCount(table)) {
+            RestorePoints.releaseBelow(table, oldestOfLast(table, retention.getMaxSnapshots()));
+        }
+        RestorePoints.expire(table, retention.getMaxAgeMs(), highest);
         LongPredicate isOld =
                 successor -> SnapshotHistory.row(table, successor).getTimeMs() + retention.getMaxAgeMs() <= nowMs;
         while (table.head().getFloor() < highest) {

@@ -42,7 +42,7 @@ public final class RestorePoints {
     }
 
     /** Called before the count raises the floor. */
-    static void chooseBelow(TableEdit table, long floor, long maxAgeMs) {
+    static void chooseBelow(TableEdit table, long floor, long maxAgeMs, long keptFrom) {
         long from = table.snapshotIds()
                 .next(Math.max(table.row.getPointsChosenThrough(), table.head().getFloor() - 1));
         if (from >= floor) {
@@ -70,15 +70,21 @@ public final class RestorePoints {
         }
         table.row.setPointsChosenThrough(from - 1);
         table.put(table.key(RowKind.RESTORE_POINTS), points.build());
-        expire(table, maxAgeMs);
+        expire(table, maxAgeMs, keptFrom);
     }
 
-    /** A point's age counts as any snapshot's does, so it keeps no deleted row for longer than the retention says. */
-    static void expire(TableEdit table, long maxAgeMs) {
+    /**
+     * A point's age counts as any snapshot's does, so it keeps no deleted row for longer than the retention says.
+     *
+     * @param keptFrom the oldest snapshot that the table's minimum keeps at any age; later commits raise it
+     */
+    static void expire(TableEdit table, long maxAgeMs, long keptFrom) {
+        long nowMs = table.now.logTimeMs();
         ToLongFunction<RestorePoint> endMs =
                 point -> point.getReplacedAtMs() + Math.min(maxAgeMs, point.getDaily() ? LONGEST_AGE_MS : DAY_MS);
-        release(table, point -> endMs.applyAsLong(point) <= table.now.logTimeMs())
-                .forEach(kept -> table.tidyBy(endMs.applyAsLong(kept)));
+        release(table, point -> point.getSnapshotId() < keptFrom && endMs.applyAsLong(point) <= nowMs).stream()
+                .mapToLong(endMs)
+                .forEach(dueMs -> table.tidyBy(dueMs > nowMs ? dueMs : nowMs + HOUR_MS));
     }
 
     static void releaseBelow(TableEdit table, long snapshotId) {

@@ -8,6 +8,7 @@ import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.DropProtection;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableLayout;
 import java.util.Map;
@@ -16,8 +17,6 @@ import org.apache.iceberg.SchemaParser;
 
 /** Reads the table properties that the catalog acts on, so that the state machine never parses users' text. */
 public final class TableProperties {
-    public static final String DROP = "drop.enabled";
-
     private static final String MAX_AGE_MS = "history.expire.max-snapshot-age-ms";
     private static final String MIN_SNAPSHOTS = "history.expire.min-snapshots-to-keep";
     private static final String MAX_SNAPSHOTS = "history.expire.max-snapshots-to-keep";
@@ -43,7 +42,7 @@ public final class TableProperties {
                         .setMinSnapshots(number(properties, MIN_SNAPSHOTS, 1))
                         .setMaxSnapshots(number(properties, MAX_SNAPSHOTS, 1))
                         .build()))
-                .setDropDisabled(!flag(properties, DROP))
+                .setDropDisabled(!flag(properties, DropProtection.PROPERTY))
                 .setCompactionDisabled(!flag(properties, COMPACTION));
         for (DefinitionPart part : change.getAddedPartsList()) {
             if (part.getKind() == DefinitionPart.Kind.SCHEMA && part.getId() == next.getCurrentSchemaId()) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.networknt.schema.Schema;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import io.tallyhouse.gateway.ApiReply;
 import io.tallyhouse.gateway.http.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,7 @@
 package io.tallyhouse.postgres.session;
 
 import com.google.common.collect.Lists;
+import io.tallyhouse.client.Query;
 import io.tallyhouse.client.QueryStatus;
 import io.tallyhouse.postgres.wire.BackendWriter;
 import io.tallyhouse.postgres.wire.SqlState;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * What lies between BEGIN and its end. Changes of rows wait for COMMIT. Any other write commits at once, so this counts
@@ -131,9 +133,13 @@ final class TransactionBlock {
         hasFailed = false;
     }
 
-    /** A write has landed, or may have. The block's snapshots would not show it, so later statements take new ones. */
-    void wrote(String queryId) {
-        handle.renewSnapshotsAfter(queryId);
+    /** @param submit takes the token to send with a write that commits by itself */
+    QueryStatus.Result runAlone(Function<String, Query> submit, Function<Query, QueryStatus.Result> await) {
+        return isOpen() ? handle.runAlone(submit, await) : await.apply(submit.apply(""));
+    }
+
+    /** Such a write has landed, or may have. */
+    void wrote() {
         if (committedWrites++ == 0 && isOpen()) {
             out.warning("this statement is committed already, and ROLLBACK cannot undo it");
         }

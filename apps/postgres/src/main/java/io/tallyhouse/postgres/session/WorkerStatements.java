@@ -63,18 +63,16 @@ record WorkerStatements(
                     "%s cannot be undone, so it is refused in a transaction that has changed rows; commit first"
                             .formatted(statement.verb()));
         }
-        String queryId = "unknown";
         try {
-            Query write = queries().submit(statement.sql(), parameters);
-            queryId = write.id();
-            long rows = rowsChanged(write);
+            long rows = rowsIn(transaction.runAlone(
+                    token -> queries().inTransaction(token).submit(statement.sql(), parameters), this::await));
             if (rows > 0 || !statement.changesRows()) {
-                transaction.wrote(queryId);
+                transaction.wrote();
             }
             return rows;
         } catch (RequestException failed) {
             if (failed.failure() == Failure.UNKNOWN) {
-                transaction.wrote(queryId);
+                transaction.wrote();
             }
             throw failed;
         }
@@ -125,6 +123,10 @@ record WorkerStatements(
     private long rowsChanged(Query write) {
         QueryStatus.Result result = await(write);
         transaction.advance(result);
+        return rowsIn(result);
+    }
+
+    private static long rowsIn(QueryStatus.Result result) {
         return Objects.requireNonNullElse(result.rowsChanged(), 0L);
     }
 

@@ -67,7 +67,7 @@ final class Execution {
             } catch (RequestException failure) {
                 // Only its client can run a transaction again, since it may have acted on what it read.
                 if (!failure.equals(conflict)
-                        || !statement.transaction().isEmpty()
+                        || new SqlTransaction(statement.transaction()).isOpen()
                         || (round >= MIN_ROUNDS && trying.elapsed().compareTo(MIN_PERSISTENCE) > 0)) {
                     throw failure;
                 }

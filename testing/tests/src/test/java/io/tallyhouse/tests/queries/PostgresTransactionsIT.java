@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import io.tallyhouse.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -14,7 +15,6 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
-import com.google.common.base.Splitter;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.iceberg.catalog.TableIdentifier;

@@ -4,13 +4,16 @@ import com.google.common.collect.Lists;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.DropProtection;
 import io.tallyhouse.query.engine.Change;
+import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.system.TenantContents;
 import io.tallyhouse.query.engine.write.StatementCommits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
@@ -75,7 +78,9 @@ final class DdlStatements {
         List<RoutePath> routes = new ArrayList<>();
         for (TenantContents.Relation each :
                 contents.relationsIn(Lists.asList(top, below.toArray(Namespace[]::new)), MAX_CASCADED)) {
-            Sources.ifPresent(() -> session.uuid(each.name(), each.isView()))
+            Sources.ifPresent(() -> each.isView()
+                            ? session.uuid(each.name(), true)
+                            : uuidUnlessProtected(session.tenant(), each.name()))
                     .ifPresent(uuid -> routes.add(contents.route(each).with("table-uuid", uuid)));
         }
         below.reversed().forEach(namespace -> routes.add(session.tenant().route(namespace)));
@@ -92,5 +97,15 @@ final class DdlStatements {
                                 Failure.NOT_EMPTY)
                         .build())
                 .toList();
+    }
+
+    /** The shard would refuse too, but only after other tables had gone. A pin, unlike a load, holds nothing afterwards. */
+    private static String uuidUnlessProtected(Tenant tenant, TableIdentifier name) {
+        PinnedTable table = PinnedTable.take(tenant, name, Map.of());
+        PinnedTable.releaseQuietly(tenant, table.pinId());
+        if (DropProtection.isOn(table.properties())) {
+            throw DropProtection.refusal(name.name());
+        }
+        return table.uuid().toString();
     }
 }

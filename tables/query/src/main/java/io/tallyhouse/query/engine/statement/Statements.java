@@ -156,7 +156,7 @@ public final class Statements {
         if (tokens.accept("TRUNCATE TABLE") || tokens.accept("TRUNCATE")) {
             return EditStatements.delete(session, "", tokens);
         }
-        if (!session.statement().transaction().isEmpty()) {
+        if (session.writer().transaction().isOpen()) {
             throw Failure.UNSUPPORTED.because("a transaction can change only rows");
         }
         if (tokens.accept("DROP")) {

@@ -2,6 +2,7 @@ package io.tallyhouse.query.engine.transaction;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.storage.Storage;
@@ -46,8 +47,8 @@ public final class SqlTransaction {
 
     /** @param token empty if the statement commits by itself */
     public SqlTransaction(String token) {
-        this.isOpen = !token.isEmpty();
         this.before = TransactionToken.parse(token);
+        this.isOpen = !token.isEmpty() && !before.getCommitsByItself();
         this.after = before.toBuilder();
     }
 
@@ -127,6 +128,15 @@ public final class SqlTransaction {
      * pin, before DDL or by another name. That counts as reading all rows, and is a conflict if those are out of date.
      */
     public Optional<Expression> rowsRead(PinnedTable table) {
+        if (before.getHasUnknownReads()) {
+            throw Failure.CONFLICT.because("an earlier statement was interrupted, so what it read cannot be checked");
+        }
+        if (before.getReadsMap().values().stream()
+                .anyMatch(read -> read.getNameList().equals(path(table))
+                        && !read.getTableUuid().equals(table.uuid().toString()))) {
+            throw Failure.CONFLICT.because(
+                    "another table took the name %s after the transaction read it".formatted(table.name()));
+        }
         OptionalLong firstRead = before.getReadsMap().entrySet().stream()
                 .filter(read -> !read.getKey().equals(table.pinId())
                         && read.getValue().getTableUuid().equals(table.uuid().toString()))
@@ -148,14 +158,14 @@ public final class SqlTransaction {
      * @param tables those that later statements are to use too, by the keys of their sources
      */
     public String next(Map<String, PinnedTable> tables, Scans scans) {
-        if (!isOpen) {
+        if (!isOpen && !before.getCommitsByItself()) {
             return "";
         }
         tables.forEach((key, table) -> {
             after.putPins(key, table.pinId());
             scans.rowsRead(table).ifPresent(rows -> noteRead(table, rows));
         });
-        if (after.getPinsCount() > MAX_PINS) {
+        if (isOpen && after.getPinsCount() > MAX_PINS) {
             throw Failure.TOO_LARGE.because("a transaction can use at most %d tables".formatted(MAX_PINS));
         }
         return TransactionToken.of(after.build());
@@ -164,8 +174,10 @@ public final class SqlTransaction {
     private void noteRead(PinnedTable table, Expression rows) {
         Set<String> filters = new LinkedHashSet<>(filters(table));
         filters.add(Filter.of(table.schema(), rows).toJson());
-        RowsRead.Builder read =
-                RowsRead.newBuilder().setTableUuid(table.uuid().toString()).setSnapshotId(table.snapshotId());
+        RowsRead.Builder read = RowsRead.newBuilder()
+                .setTableUuid(table.uuid().toString())
+                .addAllName(path(table))
+                .setSnapshotId(table.snapshotId());
         after.putReads(table.pinId(), read.addAllFilters(filters).build());
         int bytes = after.getReadsMap().values().stream()
                 .flatMap(each -> each.getFiltersList().stream())
@@ -175,6 +187,11 @@ public final class SqlTransaction {
             after.putReads(
                     table.pinId(), read.clearFilters().addFilters(ALL_ROWS).build());
         }
+    }
+
+    private static List<String> path(PinnedTable table) {
+        return List.of(ObjectArrays.concat(
+                table.name().namespace().levels(), table.name().name()));
     }
 
     private List<String> filters(PinnedTable table) {

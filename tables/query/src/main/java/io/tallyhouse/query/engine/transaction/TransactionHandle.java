@@ -1,15 +1,24 @@
 package io.tallyhouse.query.engine.transaction;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import io.tallyhouse.client.Query;
+import io.tallyhouse.client.QueryStatus;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Ticker;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /**
  * A connection's side of its transaction: it keeps the state between statements, and the state's pins alive. Nothing else
@@ -55,18 +64,72 @@ public final class TransactionHandle {
         state = earlier.build();
     }
 
-    /** Lets go of the snapshots, which would not show that statement's change. What was read in them still counts. */
-    public void renewSnapshotsAfter(String committedQueryId) {
-        TransactionState.Builder kept = TransactionToken.FRESH.toBuilder();
-        kept.putAllReads(state.getReadsMap().values().stream()
-                .collect(Collectors.toMap(
-                        RowsRead::getTableUuid,
-                        read -> read.toBuilder().clearFilters().build(),
-                        BinaryOperator.minBy(Comparator.comparingLong(RowsRead::getSnapshotId)))));
-        kept.addCommittedQueryIds(committedQueryId)
-                .addAllCommittedQueryIds(Iterables.limit(state.getCommittedQueryIdsList(), MAX_QUERY_IDS - 1));
+    /**
+     * Runs DDL, which commits by itself. The snapshots would not show its change, so later statements take new ones. What
+     * was read in the old ones still counts, and so does what the DDL reads.
+     *
+     * @param submit takes the token to send
+     */
+    public QueryStatus.Result runAlone(Function<String, Query> submit, Function<Query, QueryStatus.Result> await) {
+        List<RowsRead> named = state.getReadsMap().values().stream()
+                .filter(this::stillHasItsName)
+                .toList();
+        try {
+            Query ddl = submit.apply(TransactionToken.of(
+                    TransactionToken.FRESH.toBuilder().setCommitsByItself(true).build()));
+            state = state.toBuilder().addCommittedQueryIds(ddl.id()).build();
+            QueryStatus.Result result = await.apply(ddl);
+            dropSnapshots(named, Strings.nullToEmpty(result.transaction()));
+            return result;
+        } catch (RequestException failed) {
+            if (failed.failure() == Failure.UNKNOWN) {
+                dropSnapshots(named, "");
+            }
+            throw failed;
+        }
+    }
+
+    private void dropSnapshots(List<RowsRead> namedBefore, String tokenOfDdl) {
+        Map<String, RowsRead> earliest = new HashMap<>();
+        for (RowsRead read : Iterables.concat(
+                state.getReadsMap().values(),
+                TransactionToken.parse(tokenOfDdl).getReadsMap().values())) {
+            RowsRead.Builder whole = read.toBuilder().clearFilters();
+            if (namedBefore.contains(read) && !stillHasItsName(read)) {
+                whole.clearName();
+            }
+            earliest.merge(
+                    read.getTableUuid(),
+                    whole.build(),
+                    BinaryOperator.minBy(Comparator.comparingLong(RowsRead::getSnapshotId)));
+        }
+        List<String> queryIds = state.getCommittedQueryIdsList();
+        TransactionState kept = TransactionToken.FRESH.toBuilder()
+                .putAllReads(earliest)
+                .setHasUnknownReads(state.getHasUnknownReads() || tokenOfDdl.isEmpty())
+                .addAllCommittedQueryIds(Iterables.skip(queryIds, Math.max(0, queryIds.size() - MAX_QUERY_IDS)))
+                .build();
         reset();
-        state = kept.build();
+        state = kept;
+    }
+
+    private boolean stillHasItsName(RowsRead read) {
+        if (read.getNameCount() == 0) {
+            return false;
+        }
+        TableIdentifier name = TableIdentifier.of(read.getNameList().toArray(String[]::new));
+        try {
+            return tenant.rest()
+                    .get(tenant.route(name).to("head"))
+                    .required("table-uuid")
+                    .asText()
+                    .equals(read.getTableUuid());
+        } catch (RequestException failed) {
+            if (failed.failure() != Failure.NO_SUCH_TABLE && failed.failure() != Failure.NO_SUCH_NAMESPACE) {
+                state = state.toBuilder().setHasUnknownReads(true).build();
+            }
+            return false;
+        }
     }
 
     /** Begins afresh. The client need not wait while the pins are released. */
