@@ -99,7 +99,7 @@ class LayeringTest {
                             "server",
                             "cli")),
             entry("harness", List.of("runtime", "data", "membership", "client", "server", "cli")),
-            entry("torture", List.of("data", "client", "server", "cli", "bench")));
+            entry("torture", List.of("data", "client", "backup", "server", "cli", "bench")));
 
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
