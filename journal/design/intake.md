@@ -114,9 +114,9 @@ and the [cheaper requests of engines](engine-requests.md), so these runs do not 
 
 No timed native write failed, and every run found each acknowledged commit exactly once. This load has no timed append outside the burst. **Every target in the table is still missed.** Two things got worse.
 
-- The tail of large commits was longer in two runs. A run has only about 190 of them, so its p99 is the second slowest. They may be paying for long work that stands back, but we have not checked.
+- The tail of large commits was longer in two runs. A run has only about 190 of them, so its p99 is the second slowest. We [later found the cause](engine-backlog.md).
 - In the second run, 11 commits, 5 loads and the release of a pin got status 500, because their shard did not confirm them. At least four shards were involved. The commits and loads were all in the warm-up.
-  The virtual cores waited 125 s in all for the host during that run, against 11 and 3 s in the other two. But the old code's first run waited 132 s with no such error. We have no logs of it, so the cause is unknown.
+  The virtual cores waited 125 s in all for the host during that run, against 11 and 3 s in the other two. But the old code's first run waited 132 s with no such error. We have no logs of it, but [a short pause of one node](../bugs/a-deposed-leader-answers-500.md) gives the same errors.
 
 ## A real overload escapes the window
 
@@ -126,6 +126,19 @@ but the real one is in the event loops, which read a thousand sockets before the
 "Measure a congested node's quiet time with a small window" tries a cure, and the next commit removes it. Congestion there lasts through a lull, and the quiet time is taken with only 24 requests under way.
 Its first form acknowledged 12,000 and 8,900 commits a second in two runs, but light tenants still had medians of 294 and 317 ms, and the window still grew past 2,000. Its last form probes for longer.
 Our only runs of that form and of the code before it were on starved cores, and cannot be compared. We left it out, since its cost in throughput is unknown. The next thing to try is for a loop to write replies between its reads.
+
+We later ran that last form and the code without it alternately, as one node on eight shared cores:
+
+    ./tallyhouse bench overload --nodes 1 --capacity 9000 --skew 0 --warm-up 10 --seconds 6
+
+| | without the cure | with it |
+|---|---|---|
+| commits acknowledged a second | 14,378, 14,665, 6,748 | 9,263, 12,189 |
+| light tenants' p50, in ms | 300, 345, 666 | 211, 78 |
+| their p99, where the target is 100 | 839, 984, 1,644 | 665, 461 |
+
+The machine was busier during the third pair, and we stopped its second run before it ended. The cure cost a sixth to a third of the throughput and still missed the target by far, so it stays out.
+`BusyLoopTest` now shows the fault in a model of one such loop. The cure passes that test, so passing it is not enough. The limit is one pass over the sockets that only reads and queues, about 30 ms for 3,000 of them in that model.
 
 ## A bound that stays missed
 
