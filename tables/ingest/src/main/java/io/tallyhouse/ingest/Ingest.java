@@ -24,7 +24,10 @@ import io.tallyhouse.runtime.scheduler.Payer;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import io.tallyhouse.model.catalog.RequestKey;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 
@@ -32,6 +35,11 @@ import org.apache.iceberg.Schema;
 public final class Ingest implements EventSink, AutoCloseable {
     private static final Duration WRITING_TIME = Duration.ofMinutes(20);
     private static final int MAX_CONFLICTS = 10;
+
+    private record PostId(TableRef table, RequestKey key) {}
+
+    /** A copy shares the answer of a post that still waits. In the lane, each copy would spoil a batch of its own. */
+    private final Map<PostId, WaitingPost> unanswered = new ConcurrentHashMap<>();
 
     private final Catalog catalog;
     private final ObjectStore store;
@@ -56,9 +64,8 @@ public final class Ingest implements EventSink, AutoCloseable {
     @Override
     public Receipt append(TableRef table, EventPost post) {
         WaitingPost waiting = new WaitingPost(post);
-        lanes.add(table, waiting);
         try {
-            return Futures.await(waiting.answer);
+            return await(table, waiting);
         } catch (RequestException refusal) {
             // A post that has landed gets its first answer, whatever would be wrong with it now.
             CommitResult first = catalog.commits()
@@ -81,6 +88,19 @@ public final class Ingest implements EventSink, AutoCloseable {
     @Override
     public void close() {
         encoders.close();
+    }
+
+    private Receipt await(TableRef table, WaitingPost post) {
+        PostId id = new PostId(table, post.key);
+        WaitingPost first = unanswered.computeIfAbsent(id, _ -> {
+            lanes.add(table, post);
+            return post;
+        });
+        try {
+            return Futures.await(first.answer);
+        } finally {
+            unanswered.remove(id, first);
+        }
     }
 
     /** Answers at least one post. A refusal that its key would keep is given only to a post that has met it alone. */

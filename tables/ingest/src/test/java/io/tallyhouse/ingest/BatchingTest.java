@@ -188,6 +188,16 @@ class BatchingTest {
     }
 
     @Test
+    void copiesOfAWaitingPostCostNoBatchOfTheirOwn() {
+        AtomicInteger commits = sender.calls.count("after commit");
+        Map.Entry<String, String> post = Map.entry("k", "{'id':1}");
+
+        assertThat(together(post, post, post, post)).map(Futures::await).containsOnly(new Receipt(2, 1));
+        assertThat(commits).hasValue(2);
+        assertThat(table.ids()).containsExactly(0L, 1L);
+    }
+
+    @Test
     void aResendThatOvertakesItsOriginalAddsNothing() {
         sender.calls.once("before commit", () -> otherNode.sendWithKey(table, "k", "{'id':1}"));
         assertThat(sender.sendWithKey(table, "k", "{'id':1}")).isEqualTo(new Receipt(1, 1));
