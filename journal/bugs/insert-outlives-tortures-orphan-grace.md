@@ -1,4 +1,4 @@
-# Torture: an `INSERT` failed with 400 because its file was missing (most likely not a bug)
+# Torture: an `INSERT` failed with 400 because its file was missing
 
 **Found by** `./tallyhouse torture --all --seconds 3600 --seed 107` on `e174514a`, on six cores of a machine whose load average was over 100.
 
@@ -9,5 +9,11 @@ Torture sets `orphan.grace-seconds` to 45, so an upload that is not committed go
 
 **Not proven.** The logs name no collected object, so they cannot rule out that the store lost the upload with the emptied disk. The run's checks of objects all held, which speaks against that.
 
-**Not changed.** A worker could start over when a commit that an earlier attempt built gets 400. That helps only with a grace far below the default, and would double the rows if such a 400 were ever wrong.
-The checker is also unchanged, so another run can fail in the same way. The hour was not run again.
+**Not changed at first.** A worker could start over when a commit that an earlier attempt built gets 400. That helps only with a grace far below the default, and would double the rows if such a 400 were ever wrong.
+
+**It came again** with seed 4104, in a statement that lasted 138 s through two outages of all nodes. No disk was lost meanwhile, and a test then got the same error from a sweep alone.
+
+**Fix.** A 400 blames the statement, but the files are the worker's own. So the worker now starts over, as it does after a conflict. The earlier worry applies no more than it does there: a 400 and a 409 both promise that no copy of the commit has landed or will, and torture checks both.
+The checker is unchanged.
+
+**Test.** `SqlSweptFilesIT`, which failed before the fix.

@@ -17,6 +17,16 @@ public interface Commits {
     /** Ends the refusal of a file that the collector may have taken for an orphan. */
     String STALE_UPLOAD = "was uploaded too long ago to be committed; upload it again under a new name";
 
+    /** Follows the name of a file that the store does not have. */
+    String MISSING_UPLOAD = "is missing: it";
+
+    /** Whether a commit was refused for good because of a file that its sender can write again. */
+    static boolean isForLostUpload(RequestException refusal) {
+        String message = String.valueOf(refusal.getMessage());
+        return refusal.failure() == Failure.INVALID
+                && (message.contains(STALE_UPLOAD) || message.contains(MISSING_UPLOAD));
+    }
+
     /**
      * Checks that each added file is in the store with the stated size, then lands the commit. A known request key
      * wins over every refusal. A small commit whose files are all known uploads has no step that blocks.

@@ -11,6 +11,7 @@ import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.StoredBody;
 import java.time.Duration;
@@ -104,7 +105,8 @@ public final class StatementCommits {
             return change.getRows();
         } catch (RequestException refused) {
             if ((change.getMayBeOvertaken() && refused.failure() == Failure.ALREADY_EXISTS)
-                    || (change.getFirstCount() > 0 && refused.failure() == Failure.NOT_EMPTY)) {
+                    || (change.getFirstCount() > 0 && refused.failure() == Failure.NOT_EMPTY)
+                    || Commits.isForLostUpload(refused)) {
                 throw Failure.CONFLICT.because(refused.getMessage(), refused);
             }
             if (!change.getToleratedList().contains(refused.failure().name())) {
