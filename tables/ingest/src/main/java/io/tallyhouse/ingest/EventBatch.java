@@ -6,6 +6,7 @@ import io.tallyhouse.ingest.rows.Columns;
 import io.tallyhouse.ingest.rows.EventRows;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.AttachedFiles;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -124,8 +125,9 @@ record EventBatch(
             Partition partition,
             List<StructLike> rows,
             Commit.Builder commit) {
-        StoreOutputFile file = new TableFileIO(store, table)
-                .newOutputFile(TablePaths.uri(table, "data/events-" + UUID.randomUUID() + ".parquet"));
+        String path = "data/events-" + UUID.randomUUID() + ".parquet";
+        StoreOutputFile file = new TableFileIO(store, table).newOutputFile(TablePaths.uri(table, path));
+        file.offerTo(content -> AttachedFiles.offer(commit, path, content));
         RowWriter writer = new RowWriter(
                 file, layout.schema(), RowWriter.statistics(layout.definition(), layout.schema()), rows.size());
         rows.forEach(writer::add);
@@ -139,8 +141,9 @@ record EventBatch(
             entry.withPartition(partition);
         }
         FileEntry added = FileEntries.of(table, layout, entry.build());
-        commit.addKnownUploads(NewObject.known(added, file.object()))
-                .getSnapshotsBuilder(0)
-                .addAdd(added);
+        commit.getSnapshotsBuilder(0).addAdd(added);
+        if (!file.isTaken()) {
+            commit.addKnownUploads(NewObject.known(added, file.object()));
+        }
     }
 }

@@ -8,13 +8,16 @@ import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.AttachedFiles;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.events.Receipt;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +45,20 @@ class BatchingTest {
                 .containsExactly(new Receipt(2, 1), new Receipt(2, 1), new Receipt(2, 2));
         assertThat(table.dataFiles()).hasSize(2);
         assertThat(table.ids()).isEqualTo(StockTable.range(0, 5));
+    }
+
+    @Test
+    void aSmallBatchTravelsWithItsCommitAndALargeOneIsStoredAndNotLookedUp() {
+        List<String> storeCalls = new CopyOnWriteArrayList<>();
+        warehouse.gatewayCalls.onAny(storeCalls::add);
+
+        sender.send(table, "{'id':1,'text':'short'}");
+        assertThat(table.stored()).isEmpty();
+        sender.send(table, tooLargeToAttach(2));
+
+        assertThat(table.stored()).hasSize(1);
+        assertThat(storeCalls).allMatch(call -> call.endsWith("hasLostNothingFrom"));
+        assertThat(table.rows()).hasSize(2);
     }
 
     @Test
@@ -85,11 +102,25 @@ class BatchingTest {
             warehouse.collectForDays();
         });
 
-        assertThatThrownBy(() -> sender.sendWithKey(table, "k", "{'id':1}"))
+        assertThatThrownBy(() -> sender.sendWithKey(table, "k", tooLargeToAttach(1)))
                 .isInstanceOfSatisfying(
                         RequestException.class,
                         refusal -> assertThat(refusal.failure()).isEqualTo(Failure.UNAVAILABLE));
+        assertThat(sender.sendWithKey(table, "k", tooLargeToAttach(1))).isEqualTo(new Receipt(1, 1));
+    }
+
+    @Test
+    void noSweepCanTakeASmallBatchsFileBeforeItsCommit() {
+        sender.calls.once("before commit", warehouse::collectForDays);
+
         assertThat(sender.sendWithKey(table, "k", "{'id':1}")).isEqualTo(new Receipt(1, 1));
+        assertThat(table.ids()).isEqualTo(StockTable.range(1, 2));
+    }
+
+    private static String tooLargeToAttach(int id) {
+        byte[] noise = new byte[2 * AttachedFiles.MAX_FILE_BYTES];
+        new Random(1).nextBytes(noise);
+        return "{'id':%d,'text':'%s'}".formatted(id, HexFormat.of().formatHex(noise));
     }
 
     @Test

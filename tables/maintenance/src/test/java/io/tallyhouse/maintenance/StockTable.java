@@ -222,7 +222,7 @@ public final class StockTable {
     }
 
     public List<StockReader.Row> scan(long snapshotId) {
-        return new StockReader(warehouse.store, id, layout(), pastSchemas).read(files(snapshotId));
+        return new StockReader(warehouse.files, id, layout(), pastSchemas).read(files(snapshotId));
     }
 
     public List<Record> rows() {

@@ -3,6 +3,7 @@ package io.tallyhouse.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.catalog.table.MemoryCatalog;
+import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;
@@ -30,6 +31,9 @@ public final class Warehouse {
     public final MemoryCatalog memory;
     public final Catalog catalog;
     public final MemoryObjectStore store;
+    /** The store with the attached files. Its calls are not among {@link #gatewayCalls}. */
+    public final ObjectStore files;
+
     public final TestWorker worker;
     private final Settings settings;
 
@@ -42,11 +46,13 @@ public final class Warehouse {
         this.memory = new MemoryCatalog(settings, real -> gatewayCalls.watch(ObjectStore.class, real));
         this.catalog = memory.catalog();
         this.store = memory.store();
+        this.files =
+                new TableShards(memory.groups(), () -> catalog.shards().get().size(), store, settings).files();
         this.worker = newWorker();
     }
 
     public TestWorker newWorker() {
-        return new TestWorker(catalog, store, memory.groups().clock(), settings);
+        return new TestWorker(catalog, files, memory.groups().clock(), settings);
     }
 
     public StockTable createTable(Map<String, String> properties) {

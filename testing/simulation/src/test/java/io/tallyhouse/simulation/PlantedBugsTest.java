@@ -90,10 +90,10 @@ class PlantedBugsTest {
                 "snapshot lost an attached file"),
         TAKES_AN_UNANSWERED_UPLOAD_FOR_DONE(
                 "model/store/UploadStream",
-                "stored = store.put(key, new ByteArrayInputStream(chunk.toByteArray()));",
+                "stored = store.put(key, new ByteArrayInputStream(whole));",
                 """
                 try {
-                    stored = store.put(key, new ByteArrayInputStream(chunk.toByteArray()));
+                    stored = store.put(key, new ByteArrayInputStream(whole));
                 } catch (io.tallyhouse.model.RequestException failed) {
                     long recentMs = store.list("", "", 999).stream().mapToLong(StoredObject::writtenAtMs).max().orElse(0);
                     stored = new StoredObject(key, 1, chunk.size(), recentMs, 0, com.google.protobuf.ByteString.EMPTY);

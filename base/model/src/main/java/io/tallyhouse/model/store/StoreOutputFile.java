@@ -1,6 +1,7 @@
 package io.tallyhouse.model.store;
 
 import io.tallyhouse.model.TableId;
+import java.util.function.Predicate;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -9,11 +10,21 @@ import org.jspecify.annotations.Nullable;
 public final class StoreOutputFile implements OutputFile {
     private final ObjectStore store;
     private final String key;
+    private Predicate<byte[]> taker = _ -> false;
     private @Nullable UploadStream upload;
 
     StoreOutputFile(ObjectStore store, String key) {
         this.store = store;
         this.key = key;
+    }
+
+    /** If the file proves small, its bytes are offered to {@code taker} first, and are stored only if that declines. */
+    public void offerTo(Predicate<byte[]> taker) {
+        this.taker = taker;
+    }
+
+    public boolean isTaken() {
+        return upload != null && upload.isTaken();
     }
 
     /** What was written. Call after closing the stream. */
@@ -26,7 +37,7 @@ public final class StoreOutputFile implements OutputFile {
 
     @Override
     public PositionOutputStream create() {
-        upload = new UploadStream(store, key);
+        upload = new UploadStream(store, key, taker);
         return upload;
     }
 

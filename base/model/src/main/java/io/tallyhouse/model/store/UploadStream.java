@@ -11,6 +11,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +23,22 @@ final class UploadStream extends PositionOutputStream {
 
     private final ObjectStore store;
     private final String key;
+    private final Predicate<byte[]> taker;
     private final ByteArrayOutputStream chunk = new ByteArrayOutputStream();
     private final BlockingQueue<byte[]> chunks = new ArrayBlockingQueue<>(1);
     private @Nullable CompletableFuture<StoredObject> streaming;
     private @Nullable StoredObject stored;
+    private boolean isTaken;
     private long position;
 
-    UploadStream(ObjectStore store, String key) {
+    UploadStream(ObjectStore store, String key, Predicate<byte[]> taker) {
+        this.taker = taker;
         this.store = store;
         this.key = key;
+    }
+
+    boolean isTaken() {
+        return isTaken;
     }
 
     StoredObject stored() {
@@ -68,11 +76,15 @@ final class UploadStream extends PositionOutputStream {
 
     @Override
     public void close() throws IOException {
-        if (stored != null) {
+        if (stored != null || isTaken) {
             return;
         }
         if (streaming == null) {
-            stored = store.put(key, new ByteArrayInputStream(chunk.toByteArray()));
+            byte[] whole = chunk.toByteArray();
+            isTaken = taker.test(whole);
+            if (!isTaken) {
+                stored = store.put(key, new ByteArrayInputStream(whole));
+            }
             return;
         }
         if (chunk.size() > 0) {
