@@ -17,7 +17,7 @@ def build(suites: list[Suite]) -> None:
         _require(_run(["scripts/build"]))
     if any(suite.kind in (Kind.PYTHON, Kind.LINT) for suite in suites):
         _require(_run(["scripts/python-environment"]))
-    if any(suite.name.startswith("test_dbt") for suite in suites):
+    if any(suite.name.startswith(("test_dbt", "test_tutorial")) for suite in suites):
         _require(_run(["scripts/python-environment", "dbt"]))
     needed = {suite.directory for suite in suites if suite.is_java}
     if any(suite.on_request and suite.kind == Kind.CLUSTER for suite in suites):

@@ -26,7 +26,15 @@ def test_the_commands_succeed_and_print_what_the_page_shows(tmp_path: Path) -> N
     )
     launcher.chmod(0o755)
     script = "".join(f"{{\n{commands}}} >{number}.out\n" for number, (commands, _) in enumerate(steps))
-    environment = os.environ | {"TMPDIR": str(tmp_path), "TALLYHOUSE_JAVA_OPTS": "-Xms64m", "PSQLRC": os.devnull}
+    environment = os.environ | {
+        "TMPDIR": str(tmp_path),
+        "TALLYHOUSE_JAVA_OPTS": "-Xms64m",
+        "PSQLRC": os.devnull,
+        # These two stand in for the page's `pip install`.
+        "PATH": f"{LAUNCHER.parent / '.tools/dbt/bin'}:{os.environ['PATH']}",
+        "PYTHONPATH": str(LAUNCHER.parent / "apps/dbt"),
+        "DO_NOT_TRACK": "1",
+    }
 
     try:
         subprocess.run(["bash", "-euo", "pipefail", "-c", script], cwd=tmp_path, env=environment, check=True)
