@@ -19,3 +19,6 @@ The name of a metadata file decides its content, and says nothing of the points.
 An independent tester (a model) found that points still expired under `gc.enabled=false`, and that raising the maximum count ended them all at once. Both destroyed history for someone who had asked for more.
 A point now obeys the minimum and the maximum as any snapshot does, and only the default count spares it: `RestorePointsTest#askingForMoreHistoryEndsNoPoint`.
 The tester also found that `DROP SCHEMA ... CASCADE` dropped tables until it met a protected one. It now looks at them all first.
+
+Another tester (a model) read in the source of DuckDB's Iceberg extension that some versions resolve a time from `snapshots`, and so would read across a gap in silence.
+A load whose `User-Agent` is DuckDB's therefore lists no points. We did not run that extension. A tagged snapshot from before the retained ones can still mislead it, as in any Iceberg catalog.

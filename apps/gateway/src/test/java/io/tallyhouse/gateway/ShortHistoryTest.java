@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
@@ -28,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A table that keeps one snapshot. */
+/** Tables whose snapshots soon expire. */
 class ShortHistoryTest {
     private final TestGateway gateway = new TestGateway(
             Map.of(),
@@ -44,6 +46,26 @@ class ShortHistoryTest {
     @AfterEach
     void stop() {
         gateway.close();
+    }
+
+    @Test
+    void duckDbIsShownNoRestorePoints() {
+        TestTable busy = acme.table("busy");
+        busy.append("first");
+        gateway.advance(Duration.ofHours(2));
+        TestTable later = new TestTable(busy.store(), signedIn(), busy.id(), busy.path());
+        IntStream.range(0, 1010).forEach(file -> later.append("f" + file));
+        Function<String, List<String>> shownTo = agent -> signedIn()
+                .with("User-Agent", agent)
+                .get(busy.path())
+                .ok()
+                .at("/metadata/snapshots")
+                .findValuesAsText("snapshot-id");
+
+        assertThat(shownTo.apply("PyIceberg/0.12.0")).contains("1").hasSize(1001);
+        assertThat(shownTo.apply("duckdb/v1.4.1(linux_amd64) cli"))
+                .doesNotContain("1")
+                .hasSize(1000);
     }
 
     @Test

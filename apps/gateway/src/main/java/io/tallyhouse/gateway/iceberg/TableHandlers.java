@@ -73,8 +73,11 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         }
         RetryCookie retry = RetryCookie.of(request);
         SparkGuards guards = retry.state().forLoad(guards(request));
-        TableListing listing = SparkGuards.raisedIfNeeded(
+        TableListing whole = SparkGuards.raisedIfNeeded(
                 backend.onTable(request, iceberg.loader()::load).with(guards), request::header);
+        // DuckDB has looked a time up among all snapshots, not in snapshot-log, and would read across a gap.
+        TableListing listing =
+                request.header("User-Agent").orElse("").startsWith("duckdb/") ? whole.withoutRestorePoints() : whole;
         long period = now.toEpochMilli() / Math.max(1, holdDuration().toMillis() / TAGS_PER_HOLD);
         String tag = "\"%s\""
                 .formatted(Hashing.murmur3_128()

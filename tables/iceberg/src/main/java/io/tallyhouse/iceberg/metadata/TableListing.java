@@ -10,6 +10,7 @@ import io.tallyhouse.model.catalog.TablePaths;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
@@ -19,7 +20,7 @@ import org.apache.iceberg.TableMetadataParser;
  * One version of a table as Iceberg shows it. Using it needs no I/O.
  *
  * @param line the retained snapshots, oldest first
- * @param tagged the tagged snapshots from before those
+ * @param tagged the tagged snapshots and restore points from before those
  * @param schemas the newest ones and those of the snapshots, as JSON by id
  */
 public record TableListing(
@@ -37,11 +38,24 @@ public record TableListing(
     private static final int FIRST_PARTITION_FIELD_ID = 1000;
 
     public TableListing with(SparkGuards others) {
+        return with(tagged, others);
+    }
+
+    public TableListing withoutRestorePoints() {
+        Set<Long> taggedIds = Set.copyOf(definition.getTagsMap().values());
+        return with(
+                tagged.stream()
+                        .filter(snapshot -> taggedIds.contains(snapshot.id()))
+                        .toList(),
+                guards);
+    }
+
+    private TableListing with(List<ListedSnapshot> older, SparkGuards others) {
         return new TableListing(
                 table,
                 definition,
                 line,
-                tagged,
+                older,
                 written,
                 writerMarkers,
                 schemas,
