@@ -319,3 +319,43 @@ connection, so only 1.3 to 1.5 times capacity arrived.
 | seconds until latency was back to normal | 2, 1, 1 | 1, 2, 2 | 5: met, after that smaller surge |
 
 The fixes cost 11% of the median rate. [The journal](pacing.md#overload) has an earlier profile.
+
+## Replication alone
+
+[`ReplicationBenchmark`](../../docs/internals/replication.md#measurements) made these runs. These figures are from one 32-core AMD EPYC machine with one disk, which other work kept at a load average of 60 to 160.
+They show that each step works under load, but the latencies are no measure of a quiet machine. Each is one run; another,
+under more outside load, was up to ten times slower and failed half of its commands at 50,000/s.
+
+| 24 groups, 8 s a rate | p50 / p99 in ms | CPU a command, three nodes together |
+|---|---|---|
+| 1,000/s | 2.4 / 7.6 | 2,600 µs |
+| 10,000/s | 5.9 / 24 | 630 µs |
+| 50,000/s | 42 / 210 | 220 µs |
+
+| fault | result |
+|---|---|
+| `kill -9` of a node at 10,000/s | no group went over 0.75 s without a commit (0.6 to 1.2 s in six runs) |
+| a node paused at 10,000/s | 1.15 s (1.1 to 1.4 s in six runs) |
+| an empty disk rejoins one 2 GB group at 2,000/s | healthy after 29 s, with no failed command; p99 13 ms meanwhile, 17 ms before |
+
+## The store alone
+
+[`StoreBenchmark`](../../docs/internals/object-store.md#speed) made these runs. Each column is one run on a 32-core virtual machine that was shared with other work. Small objects have 3 to 8 KB. The figures are of
+0.1.0, which had no redo log and whose small puts took two rounds.
+
+| | load average 9 to 28 | load average 80 to 115 |
+|---|---|---|
+| put, 1 writer, p50 | 2.0 ms | 2.6 ms |
+| puts a second with 64, 256 and 1,024 writers | 14,000; 28,100; 35,800 | 9,400; 15,700; 26,900 |
+| check at 10,000 a second, p50 / p99 | 0.34 / 0.75 ms | 0.31 / 2.5 ms |
+| the same with one node dead | 0.33 / 3.5 ms | 0.39 / 4.3 ms |
+| check at 50,000 a second, p50 / p99 | 0.28 / 0.83 ms | 29 / 234 ms |
+| objects listed a second, one caller | 165,000 | 98,000 |
+| objects deleted a second, one caller | 28,300 | 22,100 |
+| an empty disk: rows, then small objects, a second | 27,300; 5,600 | 25,500; 4,000 |
+| a 1 GiB object, put and read | not run | 242 and 1,087 MiB/s |
+
+The refill figure is from before small objects were fetched in bulk. Three later runs at a load average near 160 gave
+15,000 to 19,400 a second, where `store.repair-bytes-per-second` allows about 19,000.
+
+A 2,200 MiB object was also put and read with a heap of 128 MB for all three nodes.
