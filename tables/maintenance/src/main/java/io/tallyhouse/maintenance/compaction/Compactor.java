@@ -239,7 +239,6 @@ public final class Compactor {
 
     /** A merge that an outage held up writes a new file the next time. */
     private static boolean isLasting(RequestException refusal) {
-        return LASTING_FAILURES.contains(refusal.failure())
-                && !String.valueOf(refusal.getMessage()).contains(Commits.STALE_UPLOAD);
+        return LASTING_FAILURES.contains(refusal.failure()) && !Commits.isForLostUpload(refusal);
     }
 }

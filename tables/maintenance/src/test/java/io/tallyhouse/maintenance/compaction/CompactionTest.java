@@ -14,6 +14,7 @@ import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TablePaths;
@@ -327,6 +328,21 @@ class CompactionTest {
 
         assertThat(table.dataFiles()).hasSize(32 + 1);
         assertThat(worker.counted("compaction.failed.partitions")).isEqualTo(1);
+    }
+
+    @Test
+    void aMergeWhoseFileWasSweptBeforeItsCommitIsMadeAgain() {
+        table.appendEach(0, 70);
+        worker.calls.once("before commit", () -> {
+            throw Failure.INVALID.because("file 'merged' " + Commits.MISSING_UPLOAD + " does not exist in the store");
+        });
+        assertThatThrownBy(warehouse::maintain).hasMessageContaining(Commits.MISSING_UPLOAD);
+        warehouse.advance(TestWorker.LEASE.multipliedBy(2));
+        warehouse.maintain();
+
+        assertThat(worker.counted("compaction.failed.partitions")).isZero();
+        assertThat(table.dataFiles()).hasSize(1);
+        assertThat(table.ids()).isEqualTo(StockTable.range(0, 70));
     }
 
     @Test
