@@ -101,6 +101,26 @@ class FailoverTest {
     }
 
     @Test
+    void aCommandThatOutlivesItsLeadersTermGetsItsOwnReply() {
+        cluster.propose("a", "past the founding");
+        long before = cluster.propose("a", "and the entries that follow it").number();
+        List.of("b", "c").forEach(follower -> cluster.network.cut(follower, "a"));
+        long entries = cluster.node("a").entriesMade();
+        CompletableFuture<ByteString> reply = cluster.node("a").groups().propose(ReplicaCluster.GROUP, COMMAND);
+        ReplicaCluster.eventually()
+                .pollDelay(java.time.Duration.ofMillis(100))
+                .until(() -> cluster.node("a").entriesMade() > entries);
+        cluster.node("a").pause();
+        assertThat(cluster.awaitCount("b")).isEqualTo(before + 1);
+
+        cluster.network.heal();
+        cluster.node("a").resume();
+
+        assertThat(LedgerMachine.Receipt.of(reply.join()).number()).isEqualTo(before + 1);
+        assertThat(cluster.countOn("a")).isEqualTo(before + 1);
+    }
+
+    @Test
     void aNodeWithoutAReplicaFindsThePausedLeadersSuccessor() {
         cluster.start("outsider");
         cluster.propose("outsider", "x");
