@@ -151,3 +151,9 @@ as lasting, and left the partition until it changed. It now tries again, and the
 
 The store's own protocol, names and tenants, the root group and its planner, delete files, and a graceful stop. Nor does a
 run set two clocks wrong, or lose more than a minority of disks while other faults strike.
+
+## A merge whose file was swept
+
+One seed in 24,500 (6003307) logged an error. A slow node took six simulated seconds between writing a merged file and committing it, and the sweep, whose grace is two seconds there, had deleted the file.
+The commit was rightly refused. But compaction took that refusal for a lasting one, and gave up on the partition until its next change. It now merges again, as it did already when told that its upload was too old.
+The seed passes with that change alone, and `CompactionTest#aMergeWhoseFileWasSweptBeforeItsCommitIsMadeAgain` guards it.
