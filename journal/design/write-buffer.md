@@ -73,6 +73,24 @@ so their copies, rebuilds, exports, damaged files and erasures all cover it.
 **The log keeps 512 MiB, as before.** The plan was to keep 4 GiB, since 4,000 files a second fill 512 MiB in about 25 s, and a node that is away for longer must copy rows.
 But a node reads its whole log when it starts, so every restart would have paid. Neither side of that was measured.
 
+## Events
+
+A post of a few events is the commonest real write, so a batch's small files are attached to its commit too. We compared the builds before and after with
+`bench ingest --rate 3000 --events-per-post 10 --tables 300 --seconds 20 --warm-up-seconds 20`. Three nodes and the load shared six cores of a busy machine.
+The CPU is the nodes' own, over about 14 s near the end of each run. Every run's check passed. The runs are in the order in which they were made.
+
+| build | CPU for a post | without the JIT compiler | p50 | p99 |
+|---|---|---|---|---|
+| stored | 17.7 ms | 12.1 ms | 42 ms | 285 ms |
+| attached | 13.0 ms | 8.6 ms | 24 ms | 261 ms |
+| stored | 17.7 ms | 11.6 ms | 37 ms | 277 ms |
+| attached | 13.5 ms | 8.3 ms | 10 ms | 249 ms |
+| stored | 17.2 ms | 11.4 ms | 28 ms | 266 ms |
+| attached | 14.8 ms | 9.5 ms | 15 ms | 253 ms |
+
+Attaching saved 14 to 26% of the CPU. Only the direction can be trusted: the code was far from fully compiled, the cores were nearly full, and the runs were too short for packing, which adds some cost back.
+The first attempt made `CollectionTest` hang. The tests' worker had been given a store whose calls were intercepted as the gateway's, and the test passed once it had its own.
+
 ## What it costs
 
 - Reading a small posted file needs its table's shard. A pinned reader gets 503 while that shard is down, where it used to need only the store.
