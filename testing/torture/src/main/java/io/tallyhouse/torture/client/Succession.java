@@ -13,7 +13,10 @@ final class Succession {
 
     private final Caller caller;
     /** Every table gets the same post, so a copy that waited through several of them adds nothing unforeseen. */
-    private final UUID postKey = UUID.randomUUID();
+    private UUID postKey = UUID.randomUUID();
+
+    /** Whether a copy that was sent to an earlier table got no final answer, and so may arrive at any time. */
+    private boolean hasStrayCopy;
 
     private @Nullable KeyedRequest lastRestore;
     private boolean hasRetired;
@@ -27,8 +30,18 @@ final class Succession {
         KeyedRequest.create(caller, NAME).mustSucceed(caller);
         TorturedTable table = TorturedTable.named(caller.tenant(), NAME);
         SentChange post = new Poster(caller, table).repeatable(postKey);
-        caller.oneForEachNode().forEach(post::attempt);
-        long posted = post.settle(caller).orThrow("a post to " + table.id()).snapshotId();
+        boolean mayBeRefused = hasStrayCopy;
+        caller.oneForEachNode().forEach(loyal -> attempt(post, loyal));
+        AttemptReply answer = caller.insist(() -> attempt(post, caller));
+        if (mayBeRefused && answer.status() == 404 && answer.complaint().contains("stays refused")) {
+            // The stray copy came between two tables, and its 404 holds for the key. The read shows that none landed.
+            new Watcher(caller, table).readEverything();
+            vacate();
+            postKey = UUID.randomUUID();
+            hasStrayCopy = false;
+            return;
+        }
+        long posted = answer.orThrow("a post to " + table.id()).snapshotId();
         SentChange.append(caller, table, List.of(Patient.get(table::uploadRow))).settle(caller);
         resendLastRestore();
         new Watcher(caller, table).readEverything();
@@ -36,6 +49,12 @@ final class Succession {
         lastRestore.mustSucceed(caller);
         vacate();
         caller.history().add(new Inherited(caller.history().since(beginUs), table.id()));
+    }
+
+    private AttemptReply attempt(SentChange post, Caller sender) {
+        AttemptReply reply = post.attempt(sender);
+        hasStrayCopy |= reply.isOpen();
+        return reply;
     }
 
     /** If it reached the name's new table, it would take a row from that. */
