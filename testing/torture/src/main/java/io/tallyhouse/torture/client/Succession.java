@@ -35,6 +35,7 @@ final class Succession {
         AttemptReply answer = caller.insist(() -> attempt(post, caller));
         if (mayBeRefused && answer.status() == 404 && answer.complaint().contains("stays refused")) {
             // The stray copy came between two tables, and its 404 holds for the key. The read shows that none landed.
+            appendRow(table);
             new Watcher(caller, table).readEverything();
             vacate();
             postKey = UUID.randomUUID();
@@ -42,13 +43,17 @@ final class Succession {
             return;
         }
         long posted = answer.orThrow("a post to " + table.id()).snapshotId();
-        SentChange.append(caller, table, List.of(Patient.get(table::uploadRow))).settle(caller);
+        appendRow(table);
         resendLastRestore();
         new Watcher(caller, table).readEverything();
         lastRestore = new KeyedRequest("POST", table.route("/restore"), Map.of("snapshot-id", posted));
         lastRestore.mustSucceed(caller);
         vacate();
         caller.history().add(new Inherited(caller.history().since(beginUs), table.id()));
+    }
+
+    private void appendRow(TorturedTable table) {
+        SentChange.append(caller, table, List.of(Patient.get(table::uploadRow))).settle(caller);
     }
 
     private AttemptReply attempt(SentChange post, Caller sender) {
