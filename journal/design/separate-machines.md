@@ -12,3 +12,9 @@ We wrote these down before borrowing any machine. On one machine all the nodes s
 
 The first half of question 1, and question 4, need only three servers and their generators, so we start with those.
 Questions 1 and 2 then need nine servers and three generators. Machines differ, so the same nine also run as three clusters of three, and we compare those with the one cluster of nine.
+
+Nine servers acknowledged three times what three had, and 39,000 writes a second in one call. That leaves question 3 open, so we grow the cluster to 27 servers and nine generators.
+It also answers whether the rate at 25 ms grows linearly from nine to 27. Before they join, the new servers answer two questions that the first runs on nine raised:
+
+5. Nine servers did not carry `mixed`. Do they carry half of it?
+6. Do they carry `peak` for three minutes without a pause, now that [the planner leaves their shards alone](placement.md#shares-were-wrong-for-replicas)?
