@@ -18,3 +18,5 @@ It also answers whether the rate at 25 ms grows linearly from nine to 27. Before
 
 5. Nine servers did not carry `mixed`. Do they carry half of it?
 6. Do they carry `peak` for three minutes without a pause, now that [the planner leaves their shards alone](placement.md#shares-were-wrong-for-replicas)?
+
+Three servers then took 10,000 writes a second for 15 s, to 900 tables, which the first three had not. That reopens question 1, so three more clusters of three run `peak` itself.
