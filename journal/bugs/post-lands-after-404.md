@@ -21,3 +21,4 @@ It can also keep its key and add `create=true`, since the table then has the key
 **Torture still expected the old rule.** It sends one keyed post to each table that takes a name. In a long run (seed 4200), that post got the kept 404, and the client stopped.
 The home shard keeps a 404 only while no table has the name, so we take it that a copy which had timed out arrived between a drop and the next creation.
 Torture now accepts that answer only if an earlier copy went unanswered. It then reads the table, to show that nothing landed, and goes on with a new key.
+An independent reviewer (a model) showed that our first form of this was weaker, since the checker took such a post to be in doubt. It now counts as refused.

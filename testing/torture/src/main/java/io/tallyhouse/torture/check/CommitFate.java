@@ -31,11 +31,16 @@ record CommitFate(Sent sent, List<Answered> answers) {
         return success().orElseThrow().snapshotId();
     }
 
-    /** A 400 or a 409 speaks for every attempt; any other refusal only for its own. */
+    /** A 400, a 409 or a kept 404 speaks for every attempt; any other refusal only for its own. */
     Optional<Answered> finalRefusal() {
         return answers.stream()
-                .filter(answer -> answer.status() == 400 || answer.status() == 409)
+                .filter(answer -> answer.status() == 400 || answer.status() == 409 || isKept404(answer))
                 .findFirst();
+    }
+
+    /** Only a succession's table is sure to outlast its post, so that no copy can have landed before that 404. */
+    private boolean isKept404(Answered answer) {
+        return answer.status() == 404 && sent.client().equals("succession");
     }
 
     boolean wasRefused() {

@@ -58,7 +58,7 @@ final class Succession {
 
     private AttemptReply attempt(SentChange post, Caller sender) {
         AttemptReply reply = post.attempt(sender);
-        hasStrayCopy |= reply.isOpen();
+        hasStrayCopy |= reply.isOpen() && reply.status() != 429;
         return reply;
     }
 

@@ -313,6 +313,18 @@ class CheckerTest {
     }
 
     @Test
+    void aSuccessionsPostLandsThoughAResendGot404() {
+        history.add(
+                new Sent(at(8), TABLE, "heir", "succession", Terms.POST, 0, RowIds.parse("9"), RowIds.NONE, List.of()));
+        answer(9, "heir", 500, 0);
+        read(4, "1-2,5-6,9");
+        breaks();
+
+        answer(10, "heir", 404, 0);
+        breaks(Promise.REFUSED);
+    }
+
+    @Test
     void aResendLandsAgain() {
         answer(20, "first", 200, 9);
         breaks(Promise.RESENDS);
