@@ -96,3 +96,41 @@ That is what a working detour should look like, but a cut that failed would look
 Ingest took 494,802 events a second. The time until a post was visible had a p50 of 13.3 and a p99 of 254.
 
 A small query had a p50 of 59.8 and a p99 of 93.2. Later in the same run, beside twelve long queries, it had 46.4 and 64.1, so the first figure probably includes cold code. Fifty tenants got 66.9 queries a second, at a p50 of 107.
+
+## Against earlier code
+
+Each turn ran the mixed load, then the peak rate, then the plain write. The new code was `3da74412`, and the old code went first in each pair.
+
+For the first two loads, the old code was release 0.3.0 (`17f3e3c5`) with its classes renamed and a metric for stolen time. We gave it the seeding of the steady state, and the generator's two later fixes, `798a3359` and `59296b8a`.
+So both sides send the same load in the same way. For the plain write, `283c433` ran its own generator, which has no steady state, sends no receipts and does not report stolen cores. Part of that difference in latency may therefore be the generator's.
+
+| load | | old | new |
+|---|---|---|---|
+| mixed | cores stolen | 0.02, 0.01, 1.53 | 0.01, 2.05, 0.01 |
+| | native writes missed, of 180,000 | 5,266, 8,988, 5,486 | 0, 0, 0 |
+| | commit of one file, p50 | 9.0, 9.8, 21.9 | 4.0, 7.4, 4.1 |
+| | its p99 | a miss | 36, 105, 34 |
+| | whole write of one file, p50 | 91, 95, 252 | 10.5, 27.0, 10.9 |
+| | its p99 | a miss | 131, 267, 140 |
+| | commit of 50 to 500 files, p99 | a miss | 138, 294, 142 |
+| | head, p99 | 4,172, 4,114, 3,056 | 19, 78, 22 |
+| | pin, p99 | 2,597, 2,617, 2,071 | 14, 51, 14 |
+| | load with its list, p99 | 27,197, 26,100, 30,015 | 12,894, 30,556, 15,950 |
+| | an engine's append, p50 | 23,052, 19,481, 20,840 | 15,557, 28,639, 15,974 |
+| | engines missed, of about 5,400 | 174, 97, 69 | 0, 299, 0 |
+| | CPU, µs | 8,063, 7,993, 9,643 | 5,678, 5,996, 5,712 |
+| peak rate | cores stolen | 0.02, 0.01, 0.13 | 0.01, 0.16, 0.01 |
+| | commit, p50 | 4.5, 5.0, 5.4 | 2.8, 3.1, 2.9 |
+| | commit, p99 | 33.3, 27.3, 45.0 | 8.6, 11.1, 8.4 |
+| | whole write, p99 | 62, 61, 108 | 17.7, 22.2, 18.1 |
+| | CPU, µs | 2,190, 2,206, 2,208 | 1,817, 1,845, 1,794 |
+| plain | cores stolen | not reported | 0.00, 1.49, 0.00 |
+| | commit, p50 | 15.3, 13.3, 24.1 | 2.2, 2.9, 2.1 |
+| | commit, p99 | 85, 87, 115 | 5.9, 10.7, 6.0 |
+| | upload, p99 | 67, 64, 95 | 7.4, 12.1, 7.3 |
+| | CPU, µs | 4,942, 4,788, 4,679 | 2,242, 2,594, 2,159 |
+
+Nothing was missed at the peak rate or in the plain write. At the peak rate, both sides compacted and collected at least one file for each one written.
+The old code gave status 500 in its first mixed run, and the new code never did.
+
+The burst has little slack. Losing two cores was enough to make 299 engines fail, which is more than in any run of the old code. That code refused native writes instead.
