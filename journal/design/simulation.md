@@ -157,3 +157,6 @@ run set two clocks wrong, or lose more than a minority of disks while other faul
 One seed in 24,500 (6003307) logged an error. A slow node took six simulated seconds between writing a merged file and committing it, and the sweep, whose grace is two seconds there, had deleted the file.
 The commit was rightly refused. But compaction took that refusal for a lasting one, and gave up on the partition until its next change. It now merges again, as it did already when told that its upload was too old.
 The seed passes with that change alone, and `CompactionTest#aMergeWhoseFileWasSweptBeforeItsCommitIsMadeAgain` guards it.
+
+Seed 7053764 then logged the same error for a file that a merge had to read. The merge had waited through an outage, and its pin lasts only six seconds there, so we take it that the file was rightly collected.
+In a trial, calling `job.keepAlive()` in `Compactor.runOrGiveUp` before it logs made the seed pass. That change is not made yet, and needs a test.

@@ -1,0 +1,22 @@
+# A restore got no answer for six minutes, and shards kept changing leaders
+
+**Open.** We have no proven cause, no fix and no test.
+
+**Found by** `torture --all --backups --bucket URL --seconds 3600 --seed 4200`, on `b4f784c8`. It had nine cores, and shared its disk with a run of CI.
+
+**How it showed.** The 28th fault, a drain, lasted from 2,060 to 2,701 s. A snapshot's restore was first sent at 2,368 s, and had no final answer six minutes later.
+71 of its attempts timed out. Most of the others got 429, because shard 6 was not keeping up or had no leader. A restore on shard 1 went the same way for 327 s.
+Elections rose from 3 to 18 a minute before the drain to between 37 and 51 after it. Four minutes after the drain the shards still did not all count as healthy, so the run stopped, at 49 minutes.
+
+**What held.** No promise about data was broken among 149,491 acknowledged commits. Shard 6 went on committing for its other requests.
+We started the three nodes again with no load. All shards were healthy about two minutes later, and `check` found no problem in 976 tables and 88,109 objects.
+The run never reached its restore of a backup.
+
+**Two guesses, neither tested.**
+
+| guess | for it | against it |
+|---|---|---|
+| Each resend of a long restore starts the work again while earlier copies still run, and together they overload the shard's leader. Torture waits at most 24 s for an attempt. | In the last minutes, "not keeping up" was logged mostly for shards 1 and 6, which had the two restores. | Shard 6 already logged it before its restore began. |
+| The disk stalled, since CI was then running many cluster tests. | Ten minutes later, starting nodes were still seen waiting for the deletion of files. | It does not explain why only restores went unanswered. |
+
+The next step is to restore a table of many files on a quiet machine, with a client that gives up on each attempt early, and count the copies that run at once.
