@@ -75,7 +75,13 @@ We did not search for either side's highest rate at a p99 of 25 ms. That compari
 
 ## One call
 
-One run on `3da74412` had a p50 of 2.71, a p99 of 7.26 and a p99.9 of 10.44. A write cost 1,798 µs, with 1.03 files compacted and 1.00 objects collected. No cores were stolen.
+The code was `3da74412`. The last two runs were on another machine than the first. Each compacted and collected at least one file for each one written.
+
+| cores stolen | p50 | p99 | p99 of the worst 10 s | CPU, µs |
+|---|---|---|---|---|
+| 0.00 | 2.71 | 7.26 | 7.42 | 1,798 |
+| 0.37 | 3.32 | 9.26 | 10.06 | 2,261 |
+| 0.01 | 2.89 | 7.74 | 8.78 | 1,903 |
 
 ## Incidents, ingest and SQL
 
