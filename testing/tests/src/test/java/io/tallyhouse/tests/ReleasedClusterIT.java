@@ -119,7 +119,7 @@ class ReleasedClusterIT {
         table.commit(Commit.append(first));
         table.append(Clicks.rows(2));
         SampleWarehouse sample = SampleWarehouse.createIn(cluster);
-        table.append(Clicks.rows(2));
+        sample.grow();
         cluster.node("node2").stop();
         cluster.restartAndSettle();
         table.commit(
@@ -128,7 +128,7 @@ class ReleasedClusterIT {
         table.updateSchema(schema -> schema.addColumn("country", Types.StringType.get()));
         tenant.dropTable(Clicks.create(tenant, "dropped").name());
         sample.grow();
-        tenant.dropTable(Clicks.create(tenant, "dropped").name());
+        sample.finish().writeTo(cluster.node("node1").disk());
         cluster.restartAndSettle();
         cluster.otherThan(cluster.node("node1")).forEach(TestNode::kill);
         cluster.node("node1").stop();

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Data directories in zip files. */
+/** Data directories and backups in zip files. */
 public final class Archives {
     private Archives() {}
 
@@ -29,10 +29,14 @@ public final class Archives {
 
     public static void pack(Path disk, Path archive) throws IOException {
         forgetFileIdentity(disk.resolve("replicas/log"));
+        compress(disk, archive);
+    }
+
+    public static void compress(Path directory, Path archive) throws IOException {
         Files.createDirectories(archive.getParent());
         Files.deleteIfExists(archive);
         try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
-            copy(disk, zip.getPath("/"));
+            copy(directory, zip.getPath("/"));
         }
     }
 
@@ -40,8 +44,12 @@ public final class Archives {
     public static void unpack(Path archive, TestNode node) throws IOException {
         node.powerOff();
         node.wipeDisk();
+        extract(archive, node.disk());
+    }
+
+    public static void extract(Path archive, Path directory) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-            copy(zip.getPath("/"), node.disk());
+            copy(zip.getPath("/"), directory);
         }
     }
 
