@@ -11,7 +11,9 @@ public final class CommandRules {
     /** The first that the commands of home shards and of the query ledger carry too. */
     public static final int RELEASE_0_4 = 3;
 
-    public static final int CURRENT = RELEASE_0_4;
+    public static final int RELEASE_0_5 = 4;
+
+    public static final int CURRENT = RELEASE_0_5;
 
     private CommandRules() {}
 }

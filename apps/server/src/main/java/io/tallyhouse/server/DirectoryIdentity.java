@@ -12,12 +12,10 @@ import java.util.Optional;
 /** The file that says in which format a directory is, and whose it is. The cluster is left out until the node knows it. */
 record DirectoryIdentity(String format, String node, Optional<String> cluster) {
     private static final String NAME = "identity";
-    private static final String FORMAT = "tallyhouse data directory, format 4";
+    private static final String FORMAT = named(5);
 
-    private static final String THIRD_FORMAT = "tallyhouse data directory, format 3";
     /** They read as the present one, and are raised so that their own releases stop at what this one then writes. */
-    private static final List<String> EARLIER_FORMATS =
-            List.of("tallyhouse data directory, format 1", "tallyhouse data directory, format 2", THIRD_FORMAT);
+    private static final List<String> EARLIER_FORMATS = List.of(named(1), named(2), named(3), named(4));
 
     DirectoryIdentity(String node, Optional<String> cluster) {
         this(FORMAT, node, cluster);
@@ -39,7 +37,7 @@ record DirectoryIdentity(String format, String node, Optional<String> cluster) {
     }
 
     boolean predatesLatestDirectory() {
-        return !format.equals(FORMAT) && !format.equals(THIRD_FORMAT);
+        return format.equals(named(1)) || format.equals(named(2));
     }
 
     void write(Path directory) throws IOException {
@@ -48,5 +46,9 @@ record DirectoryIdentity(String format, String node, Optional<String> cluster) {
                     format + "\n" + node + "\n" + cluster.map(id -> id + "\n").orElse("");
             DurableFiles.replace(directory.resolve(NAME), text.getBytes(UTF_8));
         }
+    }
+
+    private static String named(int version) {
+        return "tallyhouse data directory, format " + version;
     }
 }

@@ -67,14 +67,14 @@ class DataDirectoryTest {
         Path identity =
                 Files.writeString(path.resolve("identity"), "tallyhouse data directory, format " + format + "\na\n");
         DataDirectory.open(path, "a").close();
-        assertThat(identity).hasContent("tallyhouse data directory, format 4\na\n");
+        assertThat(identity).hasContent("tallyhouse data directory, format 5\na\n");
     }
 
     @Test
     void anUnknownFormatIsRefused() throws IOException {
         DataDirectory.open(path, "a").close();
         Path identity = path.resolve("identity");
-        Files.writeString(identity, Files.readString(identity).replace("format 4", "format 5"));
+        Files.writeString(identity, Files.readString(identity).replace("format 5", "format 6"));
         assertThatThrownBy(() -> DataDirectory.open(path, "a")).hasMessageContaining("not in the format");
     }
 }

@@ -20,7 +20,7 @@ import java.security.SecureRandom;
  * first, so a stranger who connects gets nothing to guess the secret against.
  */
 final class Handshake {
-    static final int PROTOCOL_VERSION = 4;
+    static final int PROTOCOL_VERSION = 5;
     static final int MAX_MESSAGE_BYTES = 1024;
 
     private static final int NONCE_BYTES = 32;

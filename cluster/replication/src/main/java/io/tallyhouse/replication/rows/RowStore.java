@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowStore {
     private static final int FORMAT_VERSION = 1;
     /** Raise it in each release in which a state machine makes other rows of a command than it did before. */
-    private static final int RULES_VERSION = 4;
+    private static final int RULES_VERSION = 5;
 
     private static final byte[] APPLIED_KEY = {(byte) 0xFF};
 
