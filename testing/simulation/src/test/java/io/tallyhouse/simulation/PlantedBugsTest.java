@@ -47,6 +47,11 @@ class PlantedBugsTest {
                 "state.setRecovering(true)",
                 "state",
                 "replicas of group . disagree|an acknowledged command was lost|a read was stale"),
+        IS_ELECTED_BY_ANSWERS_TO_AN_EARLIER_LIFE(
+                "replication/raft/Inbox",
+                "isStrayReply(envelope) || backsLogBelowFloor(envelope)",
+                "false",
+                "replicas of group . disagree|an acknowledged command was lost|a read was stale"),
         TAKES_A_LOST_DISK_FOR_A_WITNESS(
                 "replication/replica/Attendance",
                 "lost.size() + knownOld.size() + Math.min(doubtful.size(), minority)",

@@ -30,6 +30,8 @@ class SimulationTest {
                         "EMPTY_DISK",
                         "OLD_DISK",
                         "DAMAGED_FILE",
+                        "RESTART_AMID_LATE_MESSAGES",
+                        "LATE_VOTES_FOR_OLD_DISK",
                         "LOST_DISK_BESIDE_LAGGARD"))
                 .allSatisfy(
                         event -> assertThat(seeds.counts().get(event)).as(event).isGreaterThan(50));

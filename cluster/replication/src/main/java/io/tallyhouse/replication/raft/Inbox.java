@@ -19,6 +19,7 @@ final class Inbox {
     private final ApplyQueue applying;
     private final Feeds feeds;
     private final LogStore store;
+    private final RaftOutbox outbox;
 
     Inbox(
             GroupContext context,
@@ -26,7 +27,9 @@ final class Inbox {
             Followers followers,
             ApplyQueue applying,
             Feeds feeds,
-            LogStore store) {
+            LogStore store,
+            RaftOutbox outbox) {
+        this.outbox = outbox;
         this.feeds = feeds;
         this.store = store;
         this.applying = applying;
@@ -40,13 +43,16 @@ final class Inbox {
                 != RaftModels.member(node.getLocalEndpoint()).getIncarnation()) {
             return;
         }
+        if (isStrayReply(envelope) || backsLogBelowFloor(envelope)) {
+            return;
+        }
         context.wallClock().heard(fromNode, envelope.getWallTimeMs());
         RaftEndpoint sender = RaftModels.endpoint(Member.newBuilder()
                 .setNode(fromNode)
                 .setIncarnation(envelope.getFromIncarnation())
                 .build());
         // MicroRaft knows no demotion, and would count the votes of members that are out, its own among them.
-        if ((envelope.hasPreVoteGranted() || envelope.hasVoteGranted())
+        if (isVote(envelope)
                 && !(node.state().isVotingMember(sender) && node.state().isVotingMember(node.getLocalEndpoint()))) {
             return;
         }
@@ -62,12 +68,34 @@ final class Inbox {
             followers.answered(sender, envelope.getRowsBehind());
             feeds.answered(sender, envelope, () -> node.handle(message));
         } else {
+            outbox.answering(envelope);
             node.handle(message);
         }
         if (envelope.hasAppendedThrough() && envelope.getTerm() == node.state().term()) {
             store.countLeaderOnceSynced(envelope.getAppendedThrough());
         }
         feeds.send();
+    }
+
+    /** It answers another life or term of this replica, or confirms entries that this replica cannot have sent. */
+    private boolean isStrayReply(Envelope envelope) {
+        int term = node.state().term();
+        return switch (envelope.getBodyCase()) {
+            case PRE_VOTE_GRANTED -> envelope.getTicket() != outbox.ticket(term + 1);
+            case VOTE_GRANTED, MISMATCH, APPENDED_THROUGH ->
+                envelope.getTicket() != outbox.ticket(term)
+                        || envelope.getAppendedThrough() > node.state().log().lastLogOrSnapshotIndex();
+            case APPEND, PRE_VOTE, VOTE, HANDOVER_VOTE, TAKE_OVER, DISK_FULL, BODY_NOT_SET -> false;
+        };
+    }
+
+    /** MicroRaft votes for itself whatever its log, so it is the others' votes that must not reach it. */
+    private boolean backsLogBelowFloor(Envelope envelope) {
+        return isVote(envelope) && !reachesFloor(RaftModels.last(node.state()));
+    }
+
+    private static boolean isVote(Envelope envelope) {
+        return envelope.hasPreVoteGranted() || envelope.hasVoteGranted();
     }
 
     /** A log below the floor may lack an entry that this replica acknowledged and then forgot. */

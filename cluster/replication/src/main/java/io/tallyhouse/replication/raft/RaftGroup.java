@@ -6,7 +6,6 @@ import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
-import io.microraft.model.log.BaseLogEntry;
 import io.microraft.persistence.RestoredRaftState;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Applied;
@@ -64,9 +63,11 @@ public final class RaftGroup {
         this.applying = new ApplyQueue(
                 context, rows, this::wake, problem -> context.loop().execute(() -> halt(problem)));
         this.applier = new Applier(applying, rows.applied().getMembers(), this::node, this::committed);
+        long life = context.platform().randomLong();
         RaftOutbox outbox = new RaftOutbox(
                 context,
                 rows.applied().getGeneration(),
+                life,
                 this::node,
                 () -> applying.isBehind() || hasDiskTrouble(),
                 this::mayCampaign);
@@ -78,13 +79,13 @@ public final class RaftGroup {
                 .setConfig(config(context.leaderTimeout()))
                 .setExecutor(timers)
                 .setClock(timers.clock())
-                .setRandom(new Random(context.platform().randomLong()))
+                .setRandom(new Random(life))
                 .setStore(store)
                 .setTransport(outbox)
                 .setStateMachine(applier)
                 .setRaftNodeReportListener(_ -> wake())
                 .build();
-        this.inbox = new Inbox(context, node, followers, applying, feeds, store);
+        this.inbox = new Inbox(context, node, followers, applying, feeds, store, outbox);
         this.desk =
                 new LeaderDesk(context, node, rows, applying, followers, feeds, readers, this::standing, this::halt);
     }
@@ -111,6 +112,11 @@ public final class RaftGroup {
                 timers.heardLeader();
             }
         }
+    }
+
+    /** A sole voter would lead with no election. A replica can become one by entries that it has once forgotten. */
+    public boolean isSoleVoterBelowFloor() {
+        return node.state().remoteVotingMembers().isEmpty() && !inbox.reachesFloor(last());
     }
 
     /** Leaves every term before this one. */
@@ -215,8 +221,7 @@ public final class RaftGroup {
     }
 
     private LogPoint last() {
-        BaseLogEntry last = node.state().log().lastLogOrSnapshotEntry();
-        return LogPoints.of(last.getTerm(), last.getIndex());
+        return RaftModels.last(node.state());
     }
 
     /** The preferred leader gets a head start, which spreads the leaders of groups that start together. */

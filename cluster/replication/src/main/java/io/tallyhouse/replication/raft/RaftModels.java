@@ -3,9 +3,11 @@ package io.tallyhouse.replication.raft;
 import com.google.common.collect.Lists;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
+import io.microraft.impl.state.RaftState;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotEntry;
@@ -14,6 +16,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.wire.Applied;
 import io.tallyhouse.replication.wire.Batch;
 import io.tallyhouse.replication.wire.Entry;
+import io.tallyhouse.replication.wire.LogPoint;
 import io.tallyhouse.replication.wire.Member;
 import io.tallyhouse.replication.wire.MemberChange;
 import io.tallyhouse.replication.wire.Members;
@@ -101,6 +104,11 @@ final class RaftModels {
                 .setSnapshotChunks(List.of())
                 .setGroupMembersView(view(applied.getMembers()))
                 .build();
+    }
+
+    static LogPoint last(RaftState state) {
+        BaseLogEntry last = state.log().lastLogOrSnapshotEntry();
+        return LogPoints.of(last.getTerm(), last.getIndex());
     }
 
     static Entry entry(LogEntry entry) {

@@ -26,19 +26,24 @@ import java.util.function.Supplier;
 final class RaftOutbox implements io.microraft.transport.Transport {
     private final GroupContext context;
     private final long generation;
+    private final long life;
     private final Supplier<RaftNodeImpl> node;
     private final BooleanSupplier couldNotServe;
     private final BooleanSupplier mayCampaign;
+    private long answeredTicket;
 
+    /** @param life drawn at random each time that the replica begins to run Raft */
     RaftOutbox(
             GroupContext context,
             long generation,
+            long life,
             Supplier<RaftNodeImpl> node,
             BooleanSupplier couldNotServe,
             BooleanSupplier mayCampaign) {
         this.couldNotServe = couldNotServe;
         this.context = context;
         this.generation = generation;
+        this.life = life;
         this.node = node;
         this.mayCampaign = mayCampaign;
     }
@@ -81,7 +86,18 @@ final class RaftOutbox implements io.microraft.transport.Transport {
                         RaftModels.member(node.get().getLocalEndpoint()).getIncarnation())
                 .setToIncarnation(RaftModels.member(target).getIncarnation())
                 .setTerm(term)
+                .setTicket(ticket(term))
                 .setWallTimeMs(context.platform().wallTimeMs());
+    }
+
+    /** What this replica's requests of that term carry, and no request of another life or term. */
+    long ticket(int term) {
+        return life + term;
+    }
+
+    /** Call it before MicroRaft handles a request, which it answers at once or never. */
+    void answering(Envelope request) {
+        answeredTicket = request.getTicket();
     }
 
     boolean withholdsFrom(RaftEndpoint target) {
@@ -105,21 +121,25 @@ final class RaftOutbox implements io.microraft.transport.Transport {
         return switch (message) {
             case AppendEntriesSuccessResponse response ->
                 envelope.setAppendedThrough(response.getLastLogIndex())
+                        .setTicket(answeredTicket)
                         .setRowsBehind(couldNotServe.getAsBoolean())
                         .setQuerySequence(response.getQuerySequenceNumber())
                         .setFlowSequence(response.getFlowControlSequenceNumber());
             case AppendEntriesFailureResponse response ->
                 envelope.setMismatch(mismatch(response.getExpectedNextIndex()))
+                        .setTicket(answeredTicket)
                         .setQuerySequence(response.getQuerySequenceNumber())
                         .setFlowSequence(response.getFlowControlSequenceNumber());
             case PreVoteRequest request ->
                 envelope.setPreVote(LogPoints.of(request.getLastLogTerm(), request.getLastLogIndex()));
-            case PreVoteResponse response -> envelope.setPreVoteGranted(response.isGranted());
+            case PreVoteResponse response ->
+                envelope.setPreVoteGranted(response.isGranted()).setTicket(answeredTicket);
             case VoteRequest request -> {
                 LogPoint last = LogPoints.of(request.getLastLogTerm(), request.getLastLogIndex());
                 yield request.isSticky() ? envelope.setVote(last) : envelope.setHandoverVote(last);
             }
-            case VoteResponse response -> envelope.setVoteGranted(response.isGranted());
+            case VoteResponse response ->
+                envelope.setVoteGranted(response.isGranted()).setTicket(answeredTicket);
             case TriggerLeaderElectionRequest request ->
                 envelope.setTakeOver(LogPoints.of(request.getLastLogTerm(), request.getLastLogIndex()));
             default ->

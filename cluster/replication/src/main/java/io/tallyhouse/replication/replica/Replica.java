@@ -314,6 +314,10 @@ public final class Replica {
         });
     }
 
+    void reopen() {
+        reopenAfter(() -> {});
+    }
+
     void installIncoming() {
         reopenAfter(files::accept);
     }
@@ -466,7 +470,7 @@ public final class Replica {
                     .schedule(
                             () -> {
                                 if (session == null && !opening) {
-                                    reopenAfter(() -> {});
+                                    reopen();
                                 }
                             },
                             DISK_RETRY);

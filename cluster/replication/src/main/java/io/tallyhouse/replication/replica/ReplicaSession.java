@@ -72,6 +72,10 @@ final class ReplicaSession {
     }
 
     void begin() {
+        Standing own = standing();
+        if (isSoleVoter(own) && Attendance.isBelowFloor(own)) {
+            context.log().update(state -> state.setRecovering(true));
+        }
         if (stored != null && stored.rows().isOutdated()) {
             LOG.info("Group {} has rows of an earlier release, and waits to learn whose are kept", context.group());
         } else if (stored != null && !context.log().state().getRecovering()) {
@@ -110,7 +114,9 @@ final class ReplicaSession {
                 && stored != null
                 && envelope.getGeneration() == stored.rows().applied().getGeneration()) {
             running.receive(fromNode, envelope);
-            if (envelope.getAppend().getCopyBelow() > running.commitIndex()
+            if (running.isSoleVoterBelowFloor()) {
+                replica.reopen();
+            } else if (envelope.getAppend().getCopyBelow() > running.commitIndex()
                     && envelope.getToIncarnation() == context.self().getIncarnation()) {
                 copyFrom(fromNode);
             }
@@ -309,9 +315,7 @@ final class ReplicaSession {
             LOG.debug("Group {} waits for {}", context.group(), silentHosts);
         } else if (own.getOutdated()) {
             upgrade(stored, own, new Upgrade(heard));
-        } else if (raft == null
-                && own.getEffective().getVotersList().equals(List.of(own.getSelf()))
-                && heard.hasVoterAhead(own)) {
+        } else if (raft == null && isSoleVoter(own) && heard.hasVoterAhead(own)) {
             // A sole voter leads without an election, so no floor could hold it back. It runs once it has later
             // members.
             heard.best()
@@ -333,6 +337,10 @@ final class ReplicaSession {
         } else {
             unblockElection(raft, stored, own, answers);
         }
+    }
+
+    private static boolean isSoleVoter(Standing own) {
+        return own.getEffective().getVotersList().equals(List.of(own.getSelf()));
     }
 
     private Optional<Stoppage> waitingFor(List<String> silent) {

@@ -10,10 +10,11 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
-/** One process's end of the {@link SimulatedNetwork}. What it has sent may arrive after it has died, and been started again. */
+/** One process's end of the {@link SimulatedNetwork}. A message may arrive after its sender or its receiver has been started again. */
 final class Endpoint implements Transport {
     private record Connection(String node, Service service) {}
 
@@ -59,8 +60,17 @@ final class Endpoint implements Transport {
 
     @Override
     public void send(String node, Service service, ByteString message) {
-        Endpoint peer = network.machine(node).endpoint();
-        transmit(peer, service, () -> peer.receivers.get(service).accept(self(), message));
+        SimulatedMachine peer = network.machine(node);
+        if (!network.carriesOnlyCalls(self(), node)) {
+            travelNanos(peer.endpoint(), service)
+                    .ifPresent(nanos -> world.after(nanos, () -> peer.endpoint().receive(self(), service, message)));
+        }
+    }
+
+    private void receive(String from, Service service, ByteString message) {
+        if (process.isAlive()) {
+            process.io().execute(() -> receivers.get(service).accept(from, message));
+        }
     }
 
     @Override
@@ -101,12 +111,19 @@ final class Endpoint implements Transport {
     }
 
     private void transmit(Endpoint peer, Service service, Runnable delivery) {
-        if (process.isAlive() && peer.process.isAlive()) {
-            network.travelNanos(self(), peer.self()).ifPresent(nanos -> {
-                long arrivalNanos = lastArrivalNanos.merge(
-                        new Connection(peer.self(), service), world.nowNanos() + nanos, Math::max);
-                peer.process.io().schedule(delivery, Duration.ofNanos(arrivalNanos - world.nowNanos()));
-            });
+        travelNanos(peer, service).ifPresent(nanos -> peer.process.io().schedule(delivery, Duration.ofNanos(nanos)));
+    }
+
+    /** Behind all that is on the same connection; empty if it is lost. */
+    private OptionalLong travelNanos(Endpoint peer, Service service) {
+        OptionalLong alone = process.isAlive() && peer.process.isAlive()
+                ? network.travelNanos(self(), peer.self())
+                : OptionalLong.empty();
+        if (alone.isEmpty()) {
+            return alone;
         }
+        long arrivalNanos = lastArrivalNanos.merge(
+                new Connection(peer.self(), service), world.nowNanos() + alone.getAsLong(), Math::max);
+        return OptionalLong.of(arrivalNanos - world.nowNanos());
     }
 }

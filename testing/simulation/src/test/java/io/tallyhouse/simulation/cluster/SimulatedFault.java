@@ -20,6 +20,8 @@ public enum SimulatedFault {
     /** Into two sides of any size. */
     SPLIT,
     LATE_MESSAGES,
+    /** What it sends and is sent is held up until it has been started again, with its own disk or an old one. */
+    RESTART_AMID_LATE_MESSAGES,
     CLOCK_STEP,
     HANDOVER,
     MOVE,
@@ -27,5 +29,7 @@ public enum SimulatedFault {
     OLD_DISK,
     DAMAGED_FILE,
     /** The others acknowledge without a minority. Then all die, and one of the others is back without its writes. */
-    LOST_DISK_BESIDE_LAGGARD
+    LOST_DISK_BESIDE_LAGGARD,
+    /** The others acknowledge without a minority, which gets one's request for votes once that one has an old disk. */
+    LATE_VOTES_FOR_OLD_DISK
 }

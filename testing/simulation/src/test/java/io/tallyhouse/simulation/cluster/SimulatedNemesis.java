@@ -124,6 +124,7 @@ public final class SimulatedNemesis {
             case SPLIT -> split();
             case LATE_MESSAGES ->
                 victim.endpoint().delay(chance.pick(cluster.machines()).id(), lengthNanos());
+            case RESTART_AMID_LATE_MESSAGES -> restartAmidLateMessages(victim);
             case CLOCK_STEP ->
                 badClock.setClockError(chance.nanos(10, 1e8) / (chance.oneIn(2) ? 1_000_000 : -1_000_000));
             case HANDOVER -> {
@@ -136,6 +137,7 @@ public final class SimulatedNemesis {
             case OLD_DISK -> loseData(victim, fault, victim.drive()::restoreBackup);
             case DAMAGED_FILE -> loseData(victim, fault, victim::damageFile);
             case LOST_DISK_BESIDE_LAGGARD -> loseDiskBesideLaggard();
+            case LATE_VOTES_FOR_OLD_DISK -> sendLateVotesToOldDisk();
         }
         if (chance.oneIn(2)) {
             chance.pick(cluster.machines()).drive().backUp();
@@ -253,10 +255,65 @@ public final class SimulatedNemesis {
         startLater(victim);
     }
 
-    private void loseDiskBesideLaggard() {
+    private void restartAmidLateMessages(SimulatedMachine victim) {
+        long untilKillNanos = chance.nanos(50, 1_500);
+        for (SimulatedMachine other : cluster.machines()) {
+            if (other != victim) {
+                victim.endpoint().delay(other.id(), untilKillNanos + lengthNanos());
+                if (chance.oneIn(2)) {
+                    other.endpoint().delay(victim.id(), untilKillNanos + lengthNanos());
+                }
+            }
+        }
+        world.sleep(untilKillNanos);
+        if (chance.oneIn(2)) {
+            kill(victim);
+        } else {
+            loseData(victim, SimulatedFault.RESTART_AMID_LATE_MESSAGES, victim.drive()::restoreBackup);
+        }
+        victim.start();
+    }
+
+    /** The holder that has every command answers probes, so the old disks resume, but it can win no election. */
+    private void sendLateVotesToOldDisk() {
+        SimulatedNetwork network = cluster.network();
+        List<SimulatedMachine> holders = holdersFromAnyOne();
+        int minority = cluster.replicas() / 2;
+        List<SimulatedMachine> laggards = holders.subList(0, minority);
+        List<SimulatedMachine> forgetful = holders.subList(minority, 2 * minority);
+        for (SimulatedMachine laggard : laggards) {
+            holders.forEach(other -> network.cut(other.id(), laggard.id(), SimulatedNetwork.Cut.ONLY_CALLS));
+        }
+        world.sleep(chance.nanos(20, 200));
+        forgetful.forEach(machine -> machine.drive().backUp());
+        world.sleep(chance.nanos(500, 2_000));
+        forgetful.forEach(
+                machine -> network.cut(holders.getLast().id(), machine.id(), SimulatedNetwork.Cut.ONLY_CALLS));
+        world.sleep(chance.nanos(1_000, 2_000));
+        for (SimulatedMachine machine : forgetful) {
+            for (SimulatedMachine laggard : laggards) {
+                network.heal(machine.id(), laggard.id());
+                machine.endpoint().delay(laggard.id(), chance.nanos(500, 2_000));
+            }
+        }
+        world.sleep(chance.nanos(100, 400));
+        for (SimulatedMachine machine : forgetful) {
+            loseData(machine, SimulatedFault.LATE_VOTES_FOR_OLD_DISK, machine.drive()::restoreBackup);
+            machine.start();
+        }
+        world.sleep(chance.nanos(1_000, 2_500));
+        network.heal();
+    }
+
+    private List<SimulatedMachine> holdersFromAnyOne() {
         List<SimulatedMachine> holders = new ArrayList<>(
                 cluster.members(1).stream().map(cluster.network()::machine).toList());
         Collections.rotate(holders, chance.below(holders.size()));
+        return holders;
+    }
+
+    private void loseDiskBesideLaggard() {
+        List<SimulatedMachine> holders = holdersFromAnyOne();
         int minority = cluster.replicas() / 2;
         List<SimulatedMachine> forgetful = holders.subList(minority, 2 * minority);
         forgetful.forEach(machine -> machine.drive().backUp());

@@ -15,6 +15,8 @@ final class SimulatedNetwork {
         BROKEN,
         /** Loses one message in four. */
         LOSSY,
+        /** Loses messages, as a full inbox does, but no calls. */
+        ONLY_CALLS,
         /** Adds up to half a second. */
         SLOW
     }
@@ -42,6 +44,14 @@ final class SimulatedNetwork {
 
     boolean isConnected(String from, String to) {
         return machine(to).seemsUp() && cut(from, to) != Cut.BROKEN && cut(to, from) != Cut.BROKEN;
+    }
+
+    void heal(String from, String to) {
+        cuts.remove(List.of(from, to));
+    }
+
+    boolean carriesOnlyCalls(String from, String to) {
+        return cut(from, to) == Cut.ONLY_CALLS;
     }
 
     /** How long a message takes; empty if it is lost. */
