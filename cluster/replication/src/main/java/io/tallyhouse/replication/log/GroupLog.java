@@ -149,7 +149,12 @@ public final class GroupLog {
         return records.entries().contains(index) ? records.entries().term(index) : 0;
     }
 
-    /** Also knows the last entry that this run dropped, at which a follower of an idle group stands. Else zero. */
+    /** In one step, since an entry that is dropped meanwhile contradicts nothing. */
+public synchronized boolean hasAnotherTermAt(long index, int term) {
+ return firstIndex() <= index && termAt(index) != term;
+}
+
+/** Also knows the last entry that this run dropped, at which a follower of an idle group stands. Else zero. */
     public synchronized int termBefore(long index) {
         return records.entries().termBefore(index);
     }
@@ -159,7 +164,7 @@ public final class GroupLog {
         return records.commitIndex();
     }
 
-    /** Reads synced entries from {@code from} on, until {@code to} or until they pass {@code maxBytes}. */
+    /** Reads entries from {@code from} on, until {@code to} or until they pass {@code maxBytes}. It syncs those not yet written. */
     public List<Entry> read(long from, long to, long maxBytes) throws IOException {
         List<Entry> entries = new ArrayList<>();
         long bytes = 0;
@@ -199,7 +204,7 @@ public final class GroupLog {
     /** Copies the unflushed entries to the end of the log, for a group that is stopped or cannot commit them. */
     synchronized void relocate() throws IOException {
         long from = Math.max(firstIndex(), state().getFlushedIndex() + 1);
-        if (from <= lastIndex() && lastPosition < writer.syncedEnd()) {
+        if (from <= lastIndex() && positionFrom(lastIndex()) < writer.syncedEnd()) {
             append(read(from, lastIndex(), Long.MAX_VALUE), commitIndex());
         }
     }
@@ -222,7 +227,19 @@ public final class GroupLog {
             position = records.entries().position(index);
             length = records.entries().length(index);
         }
-        LogRecord record = LogFrame.recordAt(segments.read(position, length), 0);
+        if (position >= writer.syncedEnd()) { writer.sync(); }
+try { return read(index, position, length); } catch (IOException | DamagedException problem) {
+  if (wasMoved(index, position)) { return read(index); }
+  throw problem;
+} }
+
+/** Its earlier segment may then have been dropped under the reader. */
+private synchronized boolean wasMoved(long index, long position) {
+  return records.entries().contains(index) && records.entries().position(index) != position;
+}
+
+private Entry read(long index, long position, int length) throws IOException {
+LogRecord record = LogFrame.recordAt(segments.read(position, length), 0);
         if (record.getGroup() != group || record.getEntry().getIndex() != index) {
             throw new DamagedException("another record lies where entry " + index + " should");
         }

@@ -106,7 +106,7 @@ record StoredReplica(RowStore rows, List<Entry> tail) {
                 || log.firstIndex() > flushed.getIndex() + 1) {
             LOG.warn("The log of group {} does not continue its rows; rejoining as a new member", context.group());
             reincarnate(context, true);
-        } else if (log.firstIndex() <= flushed.getIndex() && log.termAt(flushed.getIndex()) != flushed.getTerm()) {
+        } else if (log.hasAnotherTermAt(flushed.getIndex(), flushed.getTerm())) {
             // The rows were copied, or flushed before the log was synced. Either way they supersede the log.
             log.clear();
         }
