@@ -41,6 +41,8 @@ def example_as_one_local_node(unpacked: Path, port: int, token: str) -> Path:
     text = re.sub(r"<64 other .*>", token, re.sub(r"<64 random .*>", secrets.token_hex(32), text))
     config = unpacked / "local.properties"
     config.write_text(text.replace("/var/lib/tallyhouse", "data"))
+    (unpacked / "data").mkdir()
+    (unpacked / "data/new-cluster").touch()
     return config
 
 

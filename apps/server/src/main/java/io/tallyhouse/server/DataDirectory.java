@@ -31,10 +31,14 @@ final class DataDirectory implements AutoCloseable {
         this.lock = lock;
     }
 
-    static DataDirectory open(Path path, String node) throws IOException {
+    static void create(Path path) throws IOException {
         Files.createDirectories(
                 path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        DataDirectory directory = new DataDirectory(path, node, FileChannel.open(path.resolve("lock"), CREATE, WRITE));
+        }
+
+static DataDirectory open(Path path, String node) throws IOException {
+create(path);
+DataDirectory directory = new DataDirectory(path, node, FileChannel.open(path.resolve("lock"), CREATE, WRITE));
         try {
             if (!directory.tryLock()) {
                 throw new IOException("another node is running on the data directory " + path);
@@ -50,7 +54,9 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    Path replicas() {
+    Path path() { return path; }
+
+Path replicas() {
         return path.resolve("replicas");
     }
 
@@ -69,6 +75,7 @@ final class DataDirectory implements AutoCloseable {
     void enter(String id) throws IOException {
         requireCluster(id, mapFile());
         stamp(Optional.of(id));
+NewCluster.withdraw(path);
         cluster = Optional.of(id);
     }
 

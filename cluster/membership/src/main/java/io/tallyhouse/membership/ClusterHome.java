@@ -11,7 +11,10 @@ public interface ClusterHome {
     /** Empty for a new disk, and for one of an earlier release. */
     Optional<String> cluster();
 
-    /** Binds the disk to this cluster for good. It fails if the disk is another's. */
+    /** Whether an operator has said that this disk is for a new cluster, and not one that replaces a lost disk. */
+boolean mayFound();
+
+/** Binds the disk to this cluster for good. It fails if the disk is another's. */
     void enter(String cluster) throws IOException;
 
     /** Whether the disk is known to be no old copy, by proof or by an operator's word. */

@@ -83,7 +83,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
 
     /**
      * Returns at once if {@code home} has a map that names this node and cannot mislead it. Otherwise it waits for one,
-     * founding the cluster if need be. The map lacks this node if it has been removed.
+     * founding the cluster if told to. The map lacks this node if it has been removed.
      *
      * @param configured this node and all the other founders, or any members, at their present addresses
      */
@@ -100,7 +100,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
         ClusterService service = new ClusterService(keeper, transport, groups, replicas, shardMachines, settings);
         try {
             service.root.gossip().serve(service::vouch, service::ownStoppages, service::ownFigures);
-            new Joining(service.self, configured, home.isCurrent(), service.root, service.reconciler, settings).await();
+            new Joining(service.self, configured, home, service.root, service.reconciler, settings).await();
             service.run(configured.stream()
                     .filter(node -> node.id().equals(service.self))
                     .collect(MoreCollectors.onlyElement()));

@@ -24,14 +24,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gets a node a map that it can act on: its own, that of any node that has a newer one, or a new cluster's once all say
- * that they have none.
- *
- * @param diskIsCurrent whether this node's disk is known to be no old copy
+ * that they have none, if one was asked for.
  */
 record Joining(
         String self,
         List<ClusterNode> configured,
-        boolean diskIsCurrent,
+        ClusterHome home,
         Root root,
         Reconciler reconciler,
         Settings settings) {
@@ -67,7 +65,11 @@ record Joining(
         if (hasMap && rolesHeldAlone().isEmpty()) {
             return Optional.empty();
         }
-        List<String> needed = hasMap ? witnessesAmong(silent) : silent;
+        if (!hasMap && !root.keeper().belongsToACluster() && !home.mayFound()) {
+  return Optional.of("for a member of this node's cluster to call, since its disk is empty. To found a new cluster"
+   + " instead, create the file `new-cluster` in each node's data directory");
+}
+List<String> needed = hasMap ? witnessesAmong(silent) : silent;
         if (!needed.isEmpty()) {
             return Optional.of("to hear from " + needed
                     + (hasMap
@@ -104,10 +106,10 @@ record Joining(
         Topology known = root.keeper().topology();
         Predicate<Assignment> alone = group -> group.members().equals(List.of(self));
         Set<Role> roles = EnumSet.noneOf(Role.class);
-        if (!diskIsCurrent && known.groups().stream().anyMatch(alone)) {
+        if (!home.isCurrent() && known.groups().stream().anyMatch(alone)) {
             roles.add(Role.CATALOG);
         }
-        if (!diskIsCurrent && known.placementGroups().stream().anyMatch(alone)) {
+        if (!home.isCurrent() && known.placementGroups().stream().anyMatch(alone)) {
             roles.add(Role.STORE);
         }
         return roles;

@@ -1,5 +1,7 @@
 package io.tallyhouse.membership;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,7 +60,8 @@ class ClusterServiceTest {
     private final Map<String, ReplicationService> replication = new ConcurrentHashMap<>();
     private final Map<String, ClusterService> clusters = new ConcurrentHashMap<>();
     private List<ClusterNode> configured = TestMembers.numbered(3, 7000);
-    private int shards = 6;
+    private boolean mayFound = true;
+private int shards = 6;
 
     @AfterEach
     void stopAll() {
@@ -367,13 +370,16 @@ class ClusterServiceTest {
         stop("n1", "n2", "n3");
         MoreFiles.deleteRecursively(directory.resolve("n1"), RecursiveDeleteOption.ALLOW_INSECURE);
         configured = TestMembers.numbered(1, 7000);
-        start("n1");
+        mayFound = false;
+try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor()) {
+  Future<?> started = thread.submit(() -> { start("n1"); return null; });
+  assertThatThrownBy(() -> started.get(6, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+  configured = TestMembers.numbered(3, 7000);
+  start("n2", "n3");
+  started.get();
+}
 
-        KnownBug.stillFails(
-                "the node's cluster",
-                () -> assertThat(clusters.get("n1").identity())
-                        .as("the node's cluster")
-                        .isEqualTo(real));
+assertThat(clusters.get("n1").identity()).isEqualTo(real);
     }
 
     @Test
@@ -453,7 +459,8 @@ class ClusterServiceTest {
 
     private void start(String... ids) throws Exception {
         Settings settings = new Settings(Map.of(ClusterSettings.SHARDS.key(), Integer.toString(shards)));
-        List<Callable<ClusterService>> starts = new ArrayList<>();
+        List<ClusterNode> members = configured;
+List<Callable<ClusterService>> starts = new ArrayList<>();
         for (String id : ids) {
             Transport transport = network.join(id);
             Path own = directory.resolve(id);
@@ -463,9 +470,8 @@ class ClusterServiceTest {
             starts.add(() -> clusters.put(
                     id,
                     ClusterService.start(
-                            new TestHome(own, service.diskWasProvenCurrent()),
-                            configured,
-                            transport,
+                            new TestHome(own, service.diskWasProvenCurrent(), mayFound),
+                            members, transport,
                             service.groups(),
                             service.replicas(),
                             _ -> new EchoMachine(),

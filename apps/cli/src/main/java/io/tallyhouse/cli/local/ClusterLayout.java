@@ -1,5 +1,6 @@
 package io.tallyhouse.cli.local;
 
+import io.tallyhouse.server.NewCluster;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.runtime.PortRange;
 import io.tallyhouse.server.config.ConfigFile;
@@ -108,7 +109,8 @@ record ClusterLayout(Path directory) {
             var _ = new NodeConfig(file, lines).httpListenAddress();
             files.put(file, lines);
         }
-        for (var file : files.entrySet()) {
+        if (!exists()) { for (String id : ids(nodes)) { NewCluster.askFor(directory.resolve(id)); } }
+for (var file : files.entrySet()) {
             ConfigFile.write(file.getKey(), file.getValue());
         }
     }

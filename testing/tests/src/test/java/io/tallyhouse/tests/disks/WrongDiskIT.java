@@ -1,5 +1,6 @@
 package io.tallyhouse.tests.disks;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -113,8 +114,12 @@ class WrongDiskIT {
         String old = signIn(node, cluster.admin().createTenant("acme"));
         node.kill();
         node.wipeDisk();
-        cluster.restartAndSettle();
-        TenantCredentials heir = cluster.admin().createTenant("acme");
+node.start();
+await().atMost(TestCluster.PATIENCE).until(() -> Files.readString(node.directory().resolveSibling("node1.log")).contains("create the file `new-cluster`"));
+Path word = Files.createFile(node.directory().resolve("new-cluster"));
+cluster.restartAndSettle();
+assertThat(word).doesNotExist();
+TenantCredentials heir = cluster.admin().createTenant("acme");
 
         assertThat(RawHttp.send("GET", namespaces, old, "").statusCode()).isEqualTo(401);
         assertThat(RawHttp.send("GET", namespaces, signIn(node, heir), "").statusCode())
