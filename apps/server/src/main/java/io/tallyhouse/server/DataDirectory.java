@@ -34,11 +34,11 @@ final class DataDirectory implements AutoCloseable {
     static void create(Path path) throws IOException {
         Files.createDirectories(
                 path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        }
+    }
 
-static DataDirectory open(Path path, String node) throws IOException {
-create(path);
-DataDirectory directory = new DataDirectory(path, node, FileChannel.open(path.resolve("lock"), CREATE, WRITE));
+    static DataDirectory open(Path path, String node) throws IOException {
+        create(path);
+        DataDirectory directory = new DataDirectory(path, node, FileChannel.open(path.resolve("lock"), CREATE, WRITE));
         try {
             if (!directory.tryLock()) {
                 throw new IOException("another node is running on the data directory " + path);
@@ -54,9 +54,11 @@ DataDirectory directory = new DataDirectory(path, node, FileChannel.open(path.re
         }
     }
 
-    Path path() { return path; }
+    Path path() {
+        return path;
+    }
 
-Path replicas() {
+    Path replicas() {
         return path.resolve("replicas");
     }
 
@@ -75,7 +77,7 @@ Path replicas() {
     void enter(String id) throws IOException {
         requireCluster(id, mapFile());
         stamp(Optional.of(id));
-NewCluster.withdraw(path);
+        NewCluster.withdraw(path);
         cluster = Optional.of(id);
     }
 

@@ -21,7 +21,9 @@ public final class NewCluster {
 
     /** A file that lists a whole replicated cluster asks for one too, by naming a directory that has yet to be made. */
     static void askIfConfigured(NodeConfig config) throws IOException {
-        long catalogNodes = config.members().stream().filter(node -> node.roles().contains(Role.CATALOG)).count();
+        long catalogNodes = config.members().stream()
+                .filter(node -> node.roles().contains(Role.CATALOG))
+                .count();
         if (catalogNodes >= REPLICATED_SIZE && Files.notExists(config.directory())) {
             askFor(config.directory());
         }

@@ -116,7 +116,7 @@ public final class Node implements AutoCloseable {
     private NettyTransport start(boolean vouched) throws IOException, InterruptedException {
         String id = config.self().id();
         NewCluster.askIfConfigured(config);
-DataDirectory directory = own(DataDirectory.open(config.directory(), id));
+        DataDirectory directory = own(DataDirectory.open(config.directory(), id));
         boolean hasRun = Files.exists(directory.mapFile());
         Ballast.adjust(config.directory(), config.directory().toFile().getUsableSpace());
         // They are opened last, perhaps after a long wait for the other nodes.

@@ -18,9 +18,13 @@ record NodeHome(DataDirectory directory, NettyTransport transport, boolean isCur
         return directory.cluster();
     }
 
-    @Override public boolean mayFound() { return NewCluster.isAskedFor(directory.path()); }
+    @Override
+    public boolean mayFound() {
+        return NewCluster.isAskedFor(directory.path());
+    }
 
-@Override public void enter(String cluster) throws IOException {
+    @Override
+    public void enter(String cluster) throws IOException {
         directory.enter(cluster);
         transport.setCluster(cluster);
     }

@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.retention;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.RefRetention;
 import io.tallyhouse.model.catalog.Retention;
 import java.time.Duration;
@@ -48,10 +49,7 @@ public final class Retentions {
         if (main.hasMinSnapshotsToKeep()) {
             retention.setMinSnapshots(main.getMinSnapshotsToKeep());
         }
-        // Iceberg takes any other value for false.
-        if (!Boolean.parseBoolean(definition
-                .getPropertiesOrDefault(TableProperties.GC_ENABLED, "true")
-                .strip())) {
+        if (!Definitions.allowsExpiry(definition)) {
             retention.setMinSnapshots(FOR_EVER);
         }
         return capped(retention.build());

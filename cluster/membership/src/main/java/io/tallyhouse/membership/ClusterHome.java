@@ -12,9 +12,9 @@ public interface ClusterHome {
     Optional<String> cluster();
 
     /** Whether an operator has said that this disk is for a new cluster, and not one that replaces a lost disk. */
-boolean mayFound();
+    boolean mayFound();
 
-/** Binds the disk to this cluster for good. It fails if the disk is another's. */
+    /** Binds the disk to this cluster for good. It fails if the disk is another's. */
     void enter(String cluster) throws IOException;
 
     /** Whether the disk is known to be no old copy, by proof or by an operator's word. */

@@ -66,10 +66,11 @@ record Joining(
             return Optional.empty();
         }
         if (!hasMap && !root.keeper().belongsToACluster() && !home.mayFound()) {
-  return Optional.of("for a member of this node's cluster to call, since its disk is empty. To found a new cluster"
-   + " instead, create the file `new-cluster` in each node's data directory");
-}
-List<String> needed = hasMap ? witnessesAmong(silent) : silent;
+            return Optional.of(
+                    "for a member of this node's cluster to call, since its disk is empty. To found a new cluster"
+                            + " instead, create the file `new-cluster` in each node's data directory");
+        }
+        List<String> needed = hasMap ? witnessesAmong(silent) : silent;
         if (!needed.isEmpty()) {
             return Optional.of("to hear from " + needed
                     + (hasMap

@@ -1,7 +1,5 @@
 package io.tallyhouse.membership;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,6 +39,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -61,7 +61,7 @@ class ClusterServiceTest {
     private final Map<String, ClusterService> clusters = new ConcurrentHashMap<>();
     private List<ClusterNode> configured = TestMembers.numbered(3, 7000);
     private boolean mayFound = true;
-private int shards = 6;
+    private int shards = 6;
 
     @AfterEach
     void stopAll() {
@@ -371,15 +371,18 @@ private int shards = 6;
         MoreFiles.deleteRecursively(directory.resolve("n1"), RecursiveDeleteOption.ALLOW_INSECURE);
         configured = TestMembers.numbered(1, 7000);
         mayFound = false;
-try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor()) {
-  Future<?> started = thread.submit(() -> { start("n1"); return null; });
-  assertThatThrownBy(() -> started.get(6, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-  configured = TestMembers.numbered(3, 7000);
-  start("n2", "n3");
-  started.get();
-}
+        try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> started = thread.submit(() -> {
+                start("n1");
+                return null;
+            });
+            assertThatThrownBy(() -> started.get(6, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            configured = TestMembers.numbered(3, 7000);
+            start("n2", "n3");
+            started.get();
+        }
 
-assertThat(clusters.get("n1").identity()).isEqualTo(real);
+        assertThat(clusters.get("n1").identity()).isEqualTo(real);
     }
 
     @Test
@@ -460,7 +463,7 @@ assertThat(clusters.get("n1").identity()).isEqualTo(real);
     private void start(String... ids) throws Exception {
         Settings settings = new Settings(Map.of(ClusterSettings.SHARDS.key(), Integer.toString(shards)));
         List<ClusterNode> members = configured;
-List<Callable<ClusterService>> starts = new ArrayList<>();
+        List<Callable<ClusterService>> starts = new ArrayList<>();
         for (String id : ids) {
             Transport transport = network.join(id);
             Path own = directory.resolve(id);
@@ -471,7 +474,8 @@ List<Callable<ClusterService>> starts = new ArrayList<>();
                     id,
                     ClusterService.start(
                             new TestHome(own, service.diskWasProvenCurrent(), mayFound),
-                            members, transport,
+                            members,
+                            transport,
                             service.groups(),
                             service.replicas(),
                             _ -> new EchoMachine(),

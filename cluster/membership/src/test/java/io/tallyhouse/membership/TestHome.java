@@ -6,7 +6,10 @@ import java.nio.file.Path;
 import java.util.Optional;
 
 record TestHome(Path directory, boolean isCurrent, boolean mayFound) implements ClusterHome {
-TestHome(Path directory, boolean isCurrent) { this(directory, isCurrent, false); }
+    TestHome(Path directory, boolean isCurrent) {
+        this(directory, isCurrent, false);
+    }
+
     @Override
     public Path mapFile() {
         return directory.resolve("cluster/map");

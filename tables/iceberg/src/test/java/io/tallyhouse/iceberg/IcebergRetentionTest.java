@@ -32,6 +32,22 @@ class IcebergRetentionTest {
     private final MemoryLake lake = new MemoryLake();
     private final TableRef table = lake.create(Map.of("history.expire.max-snapshots-to-keep", "5"));
 
+    /** Java's library refuses this itself, and PyIceberg does not. */
+    @Test
+    void aClientsExpiryIsRefusedWhileCollectionIsOff() {
+        IntStream.range(0, 2).forEach(id -> lake.append(table, id));
+        lake.engine(table).updateProperties().set("gc.enabled", "false").commit();
+        List<MetadataUpdate> expiry = List.of(new MetadataUpdate.RemoveSnapshots(1));
+
+        assertThatThrownBy(() -> EngineOperations.of(lake.engine(table)).send(List.of(), expiry))
+                .hasMessageContaining("gc.enabled");
+        assertThat(lake.engine(table).snapshots()).hasSize(2);
+
+        lake.engine(table).updateProperties().remove("gc.enabled").commit();
+        EngineOperations.of(lake.engine(table)).send(List.of(), expiry);
+        assertThat(lake.engine(table).snapshots()).hasSize(1);
+    }
+
     @Test
     void aClientsExpiryKeepsTaggedSnapshotsAndCanReadWhatItExpired() {
         IntStream.range(0, 5).forEach(id -> lake.append(table, id));

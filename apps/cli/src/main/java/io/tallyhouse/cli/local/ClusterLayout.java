@@ -1,8 +1,8 @@
 package io.tallyhouse.cli.local;
 
-import io.tallyhouse.server.NewCluster;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.runtime.PortRange;
+import io.tallyhouse.server.NewCluster;
 import io.tallyhouse.server.config.ConfigFile;
 import io.tallyhouse.server.config.Members;
 import io.tallyhouse.server.config.NodeConfig;
@@ -109,8 +109,12 @@ record ClusterLayout(Path directory) {
             var _ = new NodeConfig(file, lines).httpListenAddress();
             files.put(file, lines);
         }
-        if (!exists()) { for (String id : ids(nodes)) { NewCluster.askFor(directory.resolve(id)); } }
-for (var file : files.entrySet()) {
+        if (!exists()) {
+            for (String id : ids(nodes)) {
+                NewCluster.askFor(directory.resolve(id));
+            }
+        }
+        for (var file : files.entrySet()) {
             ConfigFile.write(file.getKey(), file.getValue());
         }
     }

@@ -115,4 +115,11 @@ public final class Definitions {
     private static DefinitionPart part(DefinitionPart.Kind kind, int id, String json) {
         return DefinitionPart.newBuilder().setKind(kind).setId(id).setJson(json).build();
     }
+
+    /** Iceberg takes any value but true for false. */
+    public static boolean allowsExpiry(DefinitionOrBuilder definition) {
+        return Boolean.parseBoolean(definition
+                .getPropertiesOrDefault(TableProperties.GC_ENABLED, "true")
+                .strip());
+    }
 }

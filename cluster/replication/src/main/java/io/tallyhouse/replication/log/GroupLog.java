@@ -150,11 +150,11 @@ public final class GroupLog {
     }
 
     /** In one step, since an entry that is dropped meanwhile contradicts nothing. */
-public synchronized boolean hasAnotherTermAt(long index, int term) {
- return firstIndex() <= index && termAt(index) != term;
-}
+    public synchronized boolean hasAnotherTermAt(long index, int term) {
+        return firstIndex() <= index && termAt(index) != term;
+    }
 
-/** Also knows the last entry that this run dropped, at which a follower of an idle group stands. Else zero. */
+    /** Also knows the last entry that this run dropped, at which a follower of an idle group stands. Else zero. */
     public synchronized int termBefore(long index) {
         return records.entries().termBefore(index);
     }
@@ -227,19 +227,26 @@ public synchronized boolean hasAnotherTermAt(long index, int term) {
             position = records.entries().position(index);
             length = records.entries().length(index);
         }
-        if (position >= writer.syncedEnd()) { writer.sync(); }
-try { return read(index, position, length); } catch (IOException | DamagedException problem) {
-  if (wasMoved(index, position)) { return read(index); }
-  throw problem;
-} }
+        if (position >= writer.syncedEnd()) {
+            writer.sync();
+        }
+        try {
+            return read(index, position, length);
+        } catch (IOException | DamagedException problem) {
+            if (wasMoved(index, position)) {
+                return read(index);
+            }
+            throw problem;
+        }
+    }
 
-/** Its earlier segment may then have been dropped under the reader. */
-private synchronized boolean wasMoved(long index, long position) {
-  return records.entries().contains(index) && records.entries().position(index) != position;
-}
+    /** Its earlier segment may then have been dropped under the reader. */
+    private synchronized boolean wasMoved(long index, long position) {
+        return records.entries().contains(index) && records.entries().position(index) != position;
+    }
 
-private Entry read(long index, long position, int length) throws IOException {
-LogRecord record = LogFrame.recordAt(segments.read(position, length), 0);
+    private Entry read(long index, long position, int length) throws IOException {
+        LogRecord record = LogFrame.recordAt(segments.read(position, length), 0);
         if (record.getGroup() != group || record.getEntry().getIndex() != index) {
             throw new DamagedException("another record lies where entry " + index + " should");
         }

@@ -117,15 +117,16 @@ class SharedLogTest {
     }
 
     /** Tidying moves a group's entries forward whenever it likes, also while its replica reads them to open. */
-@Test
-void anEntryThatIsNotWrittenYetIsNotTakenForDamage() throws IOException {
-  append(1, 1, 1);
-  log.group(1).appendUnhurried(List.of(entry(1, 1, 1000)), 0);
+    @Test
+    void anEntryThatIsNotWrittenYetIsNotTakenForDamage() throws IOException {
+        append(1, 1, 1);
+        log.group(1).appendUnhurried(List.of(entry(1, 1, 1000)), 0);
 
-  assertThat(log.group(1).read(1, 1, Long.MAX_VALUE)).containsExactly(entry(1, 1, 1000));
-}
+        assertThat(log.group(1).read(1, 1, Long.MAX_VALUE)).containsExactly(entry(1, 1, 1000));
+    }
 
-@Test void aHoldKeepsEntriesUpToItsLimit() throws IOException {
+    @Test
+    void aHoldKeepsEntriesUpToItsLimit() throws IOException {
         log.group(1).hold("peer", 10);
         append(1, 1, 300);
         log.group(1).flushedThrough(300);

@@ -131,6 +131,10 @@ final class Translation {
         }
         List<Long> expired = refs.expired(Set.copyOf(next.getTagsMap().values()));
         if (!expired.isEmpty()) {
+            if (!Definitions.allowsExpiry(next)) {
+                throw Failure.INVALID.because(
+                        "no snapshot can be expired while the table's property gc.enabled is false");
+            }
             commit.setRaiseFloorTo(expired.getLast() + 1);
         }
         return new Result(commit.build(), seen.get(), expired);

@@ -1,6 +1,5 @@
 package io.tallyhouse.tests.disks;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -17,6 +16,7 @@ import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
 import io.tallyhouse.model.Failure;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -114,12 +114,13 @@ class WrongDiskIT {
         String old = signIn(node, cluster.admin().createTenant("acme"));
         node.kill();
         node.wipeDisk();
-node.start();
-await().atMost(TestCluster.PATIENCE).until(() -> Files.readString(node.directory().resolveSibling("node1.log")).contains("create the file `new-cluster`"));
-Path word = Files.createFile(node.directory().resolve("new-cluster"));
-cluster.restartAndSettle();
-assertThat(word).doesNotExist();
-TenantCredentials heir = cluster.admin().createTenant("acme");
+        node.start();
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> node.log().toString().contains("create the file `new-cluster`"));
+        Path word = Files.createFile(node.disk().resolve("new-cluster"));
+        cluster.restartAndSettle();
+        assertThat(word).doesNotExist();
+        TenantCredentials heir = cluster.admin().createTenant("acme");
 
         assertThat(RawHttp.send("GET", namespaces, old, "").statusCode()).isEqualTo(401);
         assertThat(RawHttp.send("GET", namespaces, signIn(node, heir), "").statusCode())
