@@ -15,6 +15,7 @@ import io.tallyhouse.harness.RawHttp;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.server.NewCluster;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ class WrongDiskIT {
         first.stop();
         first.saveDisk();
         first.wipeDisk();
+        NewCluster.askFor(first.disk());
         cluster.restartAndSettle();
         grow();
         Table table = tableThrough("node2");
