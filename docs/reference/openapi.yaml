@@ -656,6 +656,7 @@ paths:
       tags: [history]
       summary: Create or move a tag, by default to the head
       parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
         - $ref: '#/components/parameters/expected-uuid'
       requestBody:
         content:
@@ -678,6 +679,7 @@ paths:
       tags: [history]
       summary: Remove a tag if it exists
       parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
         - $ref: '#/components/parameters/expected-uuid'
       responses:
         '204': {description: It is gone}

@@ -159,4 +159,4 @@ The commit was rightly refused. But compaction took that refusal for a lasting o
 The seed passes with that change alone, and `CompactionTest#aMergeWhoseFileWasSweptBeforeItsCommitIsMadeAgain` guards it.
 
 Seed 7053764 then logged the same error for a file that a merge had to read. The merge had waited through an outage, and its pin lasts only six seconds there, so we take it that the file was rightly collected.
-In a trial, calling `job.keepAlive()` in `Compactor.runOrGiveUp` before it logs made it pass, and also seed 8011474, which failed in the same way. Seed 7090813 has the same symptom. That change is not made yet, and needs a test.
+In a trial, calling `job.keepAlive()` in `Compactor.runOrGiveUp` before it logs made it pass, and also seed 8011474, which failed in the same way. Seed 7090813 has the same symptom. [That change has since been made](../bugs/merge-outlives-its-pin.md).

@@ -148,6 +148,30 @@ class HistoryRoutesTest extends GatewayTestBase {
     }
 
     @Test
+    void aLateCopyOfAChangeToATagUndoesNoLaterOne() {
+        String tag = table.path() + "/tags/good";
+        table.append("a");
+        acme.caller.keyed("absent").delete(tag).ok();
+        acme.caller.keyed("set").send("PUT", tag, "").ok();
+        acme.caller.keyed("same").send("PUT", tag, "{'snapshot-id':1}").ok();
+        acme.caller.keyed("early").send("PUT", tag, "{'snapshot-id':3}").refused(404, "");
+        acme.caller.keyed("drop").delete(tag).ok();
+        table.append("b");
+        acme.caller.send("PUT", tag, "").ok();
+        table.append("c");
+
+        acme.caller.keyed("absent").delete(tag).ok();
+        acme.caller.keyed("drop").delete(tag).ok();
+        assertThat(acme.caller.keyed("set").send("PUT", tag, "").snapshotId()).isEqualTo(1);
+        acme.caller.keyed("same").send("PUT", tag, "{'snapshot-id':1}").ok();
+        acme.caller.keyed("early").send("PUT", tag, "{'snapshot-id':3}").refused(404, "");
+
+        assertThat(table.files("tag=good")).containsExactlyInAnyOrder("a", "b");
+        acme.caller.keyed("set").delete(tag).refused(400, "different request");
+        acme.caller.keyed("set").send("PUT", tag + "2", "").refused(400, "different request");
+    }
+
+    @Test
     void aRestoreUndoesALoadOnceHoweverOftenItIsSent() {
         table.append("a");
         acme.caller.send("PUT", table.path() + "/tags/good", "").ok();

@@ -50,6 +50,7 @@ public final class Committer implements Commits {
     private final Pins pins;
     private final RandomGenerator random;
     private final BooleanSupplier othersCommit;
+    private final RunningRestores restores = new RunningRestores();
 
     public Committer(
             ShardClient shards,
@@ -101,9 +102,17 @@ public final class Committer implements Commits {
 
     @Override
     public CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys) {
-        return firstAnswer(table.id(), keys)
-                .orElseGet(() -> new Restore(shards, tables, pins, random, othersCommit)
-                        .run(table, snapshotId, keys, new WriterPause(pause -> pauseWriters(table.id(), pause))));
+        return restores.runOrJoin(
+                table,
+                snapshotId,
+                keys,
+                () -> firstAnswer(table.id(), keys)
+                        .orElseGet(() -> new Restore(shards, tables, pins, random, othersCommit)
+                                .run(
+                                        table,
+                                        snapshotId,
+                                        keys,
+                                        new WriterPause(pause -> pauseWriters(table.id(), pause)))));
     }
 
     @Override

@@ -5,18 +5,23 @@ import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.WriterPause;
+import io.tallyhouse.replication.Groups;
+import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,6 +64,36 @@ class BusyRestoreTest {
 
         assertThat(table.paths(restored)).containsExactlyInAnyOrder("kept", "removed");
         assertThat(Futures.await(appends) + 4L).isEqualTo(table.head().getSnapshotId());
+    }
+
+    @Test
+    void copiesOfARestoreThatIsUnderWayJoinIt() {
+        long wanted = table.append(table.data("a"));
+        table.append(table.data("b"));
+        AtomicInteger commands = new AtomicInteger();
+        CompletableFuture<Void> answering = new CompletableFuture<>();
+        Groups slow = Reflection.newProxy(Groups.class, (_, method, arguments) -> {
+            if (method.getName().equals("propose")) {
+                commands.incrementAndGet();
+                answering.join();
+            }
+            return method.invoke(table.memory.groups(), arguments);
+        });
+        Commits commits = new TableShards(slow, () -> MemoryCatalog.SHARDS, table.memory.store(), Settings.DEFAULTS)
+                .catalog()
+                .commits();
+        List<Long> answers = new CopyOnWriteArrayList<>();
+        for (int copy = 0; copy < 3; copy++) {
+            Thread sender = Thread.startVirtualThread(
+                    () -> answers.add(commits.restore(table.ref, wanted, List.of(EventsTable.key("k")))
+                            .getSnapshotId()));
+            await().until(() -> sender.getState() == Thread.State.WAITING && commands.get() > 0);
+        }
+        int begun = commands.get();
+        answering.complete(null);
+
+        assertThat(begun).isEqualTo(1);
+        await().untilAsserted(() -> assertThat(answers).containsExactly(3L, 3L, 3L));
     }
 
     @Test

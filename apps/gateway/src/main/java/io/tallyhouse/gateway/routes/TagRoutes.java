@@ -3,9 +3,13 @@ package io.tallyhouse.gateway.routes;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
@@ -15,11 +19,16 @@ import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
+import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongBiFunction;
 import java.util.function.UnaryOperator;
 
 /** Tags: named pins with no end. They are part of a table's definition, and Iceberg engines see the same ones. */
@@ -56,35 +65,38 @@ public record TagRoutes(Backend backend) implements RouteSet {
         Fields body = new Fields(request.json());
         SnapshotChoice choice = SnapshotChoice.inBody(body, KEEP_EXISTING);
         boolean keepsExisting = body.flag(KEEP_EXISTING);
-        return backend.onTable(
+        long tagged = once(
                 request,
-                table -> SnapshotChoice.following(
+                "set",
+                (table, keys) -> SnapshotChoice.following(
                         () -> choice.resolve(tables(), table)
                                 .orElseGet(() -> tables().head(table).getSnapshotId()),
-                        snapshotId -> set(table, name, snapshotId, keepsExisting)));
+                        snapshotId -> set(table, keys, name, snapshotId, keepsExisting)));
+        return Response.json(describe(name, tagged));
     }
 
-    private Response set(TableRef table, String name, long snapshotId, boolean keepsExisting) {
+    private long set(TableRef table, List<RequestKey> keys, String name, long snapshotId, boolean keepsExisting) {
         if (snapshotId == 0) {
             throw Failure.INVALID.because("snapshot 0 is the empty table, which cannot be tagged");
         }
-        change(table, next -> {
+        return change(table, keys, snapshotId, next -> {
             long tagged = next.getTagsOrDefault(name, snapshotId);
             if (keepsExisting && tagged != snapshotId) {
                 throw Failure.ALREADY_EXISTS.because("the tag %s keeps snapshot %d".formatted(name, tagged));
             }
             return withoutAge(next, name).putTags(name, snapshotId);
         });
-        return Response.json(describe(name, snapshotId));
     }
 
     /** Removing a tag that is not there succeeds, so that a resend does. */
     private Response remove(Request request) {
         String name = request.path("tag");
-        return backend.onTable(request, table -> {
-            change(table, next -> withoutAge(next, name).removeTags(name));
-            return Response.noContent();
-        });
+        once(
+                request,
+                "remove",
+                (table, keys) ->
+                        change(table, keys, 0, next -> withoutAge(next, name).removeTags(name)));
+        return Response.noContent();
     }
 
     /** An engine's expiry would drop the next tag of that name by the age that this one was given. */
@@ -95,24 +107,50 @@ public record TagRoutes(Backend backend) implements RouteSet {
         return next;
     }
 
-    private void change(TableRef table, UnaryOperator<Definition.Builder> edit) {
+    /** Returns the snapshot that the first copy of this request tagged. A refusal holds for every copy. */
+    private long once(Request request, String action, ToLongBiFunction<TableRef, List<RequestKey>> change) {
+        // The bodies of two requests for different changes can be the same.
+        long subject = Hashing.farmHashFingerprint64()
+                .hashString(action + " " + request.path("tag"), UTF_8)
+                .asLong();
+        List<RequestKey> keys = request.requestKey().stream()
+                .map(key -> key.toBuilder()
+                        .setFingerprint(key.getFingerprint() ^ subject)
+                        .build())
+                .toList();
+        return backend.onTable(request, table -> {
+            try {
+                return change.applyAsLong(table, keys);
+            } catch (RequestException refusal) {
+                return keptSnapshot(backend.catalog().commits().firstAnswerOrRefuse(table, keys, refusal))
+                        .orElseThrow();
+            }
+        });
+    }
+
+    private static Optional<Long> keptSnapshot(CommitResult result) {
+        return result.getKnownRepliesMap().values().stream()
+                .findAny()
+                .map(reply -> Longs.fromByteArray(reply.toByteArray()));
+    }
+
+    /** A key is kept even if nothing changes, since a late copy may find something to change. */
+    private long change(
+            TableRef table, List<RequestKey> keys, long snapshotId, UnaryOperator<Definition.Builder> edit) {
+        ByteString reply = ByteString.copyFrom(Longs.toByteArray(snapshotId));
         for (int attempt = 1; ; attempt++) {
             Definition present = tables().describe(table).getDefinition();
             Definition next = edit.apply(present.toBuilder()).build();
-            if (next.equals(present)) {
-                return;
+            Commit.Builder commit = Commit.newBuilder().setDefinitionVersion(present.getVersion());
+            keys.forEach(key -> commit.addKeys(key.toBuilder().setReply(reply)));
+            if (!next.equals(present)) {
+                commit.setDefinitionChange(DefinitionChange.newBuilder().setNext(next));
+            } else if (keys.isEmpty()) {
+                return snapshotId;
             }
             try {
-                backend.catalog()
-                        .commits()
-                        .commit(
-                                table,
-                                Commit.newBuilder()
-                                        .setDefinitionVersion(present.getVersion())
-                                        .setDefinitionChange(
-                                                DefinitionChange.newBuilder().setNext(next))
-                                        .build());
-                return;
+                return keptSnapshot(backend.catalog().commits().commit(table, commit.build()))
+                        .orElse(snapshotId);
             } catch (RequestException refusal) {
                 if (refusal.failure() != Failure.CONFLICT || attempt == MAX_ATTEMPTS) {
                     throw refusal;

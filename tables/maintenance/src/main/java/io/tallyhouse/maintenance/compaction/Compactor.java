@@ -170,7 +170,7 @@ public final class Compactor {
         Instant turnEnds = context.clock().instant().plus(TURN);
         PartitionCompaction compaction = new PartitionCompaction(job, lister, tiers, quietAfter, turnEnds);
         for (Map.Entry<PartitionId, Long> partition : touched.lastChange().entrySet()) {
-            Outcome outcome = runOrGiveUp(job.table(), () -> compaction.run(partition.getKey()));
+            Outcome outcome = runOrGiveUp(job, () -> compaction.run(partition.getKey()));
             overall = Comparators.max(overall, outcome);
             // With more changes waiting, holding back for a quiet spell would keep them out of sight.
             if (outcome != Outcome.SETTLED && !(behind && outcome == Outcome.UNSETTLED)) {
@@ -188,7 +188,7 @@ public final class Compactor {
                 job, lister, tiers, quietAfter, context.clock().instant().plus(TURN));
         Outcome overall = Outcome.SETTLED;
         for (PartitionId partition : Erasure.partitionsWithDeletes(job)) {
-            overall = Comparators.max(overall, runOrGiveUp(job.table(), () -> compaction.erase(partition, erasure)));
+            overall = Comparators.max(overall, runOrGiveUp(job, () -> compaction.erase(partition, erasure)));
         }
         if (overall.compareTo(Outcome.UNSETTLED) <= 0) {
             erasure.looked(job.table());
@@ -200,7 +200,7 @@ public final class Compactor {
         return isDisabled(job.layout())
                 ? Outcome.SETTLED
                 : new Retyping(job, lister, tiers, context.clock().instant().plus(TURN))
-                        .run(left, work -> runOrGiveUp(job.table(), work));
+                        .run(left, work -> runOrGiveUp(job, work));
     }
 
     private Outcome refileIfDue(TableId table, Head head) {
@@ -216,7 +216,7 @@ public final class Compactor {
     }
 
     private Outcome refile(Job job) {
-        return refiling.run(job, context.clock().instant().plus(TURN), work -> runOrGiveUp(job.table(), work));
+        return refiling.run(job, context.clock().instant().plus(TURN), work -> runOrGiveUp(job, work));
     }
 
     private static boolean isDisabled(TableLayout layout) {
@@ -224,14 +224,16 @@ public final class Compactor {
     }
 
     /** A failure that waiting will not cure must not hold up other partitions, or be retried until this one changes. */
-    private Outcome runOrGiveUp(TableId table, Supplier<Outcome> work) {
+    private Outcome runOrGiveUp(Job job, Supplier<Outcome> work) {
         try {
             return work.get();
         } catch (RuntimeException problem) {
             if (problem instanceof RequestException refusal && !isLasting(refusal)) {
                 throw refusal;
             }
-            LOG.error("Cannot compact a partition of table {}", table, problem);
+            // If the pin has run out, that explains a missing file, and the next turn takes a new one.
+            job.keepAlive();
+            LOG.error("Cannot compact a partition of table {}", job.table(), problem);
             context.metrics().counter("tallyhouse.compaction.failed.partitions").increment();
             return Outcome.SETTLED;
         }

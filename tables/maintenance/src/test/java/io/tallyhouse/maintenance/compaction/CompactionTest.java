@@ -346,6 +346,22 @@ class CompactionTest {
     }
 
     @Test
+    void aMergeWhosePinRanOutInAnOutageIsMadeAgain() {
+        table.appendEach(0, 70);
+        worker.calls.once("before commit", () -> {
+            warehouse.memory.advance(Duration.ofMinutes(5));
+            throw Failure.NOT_FOUND.because("a file of the pinned snapshot has been collected");
+        });
+
+        assertThatThrownBy(() -> worker.compactor.compact(table.id)).hasMessageContaining("pin");
+        warehouse.advance(TestWorker.LEASE.multipliedBy(2));
+        warehouse.maintain();
+
+        assertThat(worker.counted("compaction.failed.partitions")).isZero();
+        assertThat(table.dataFiles()).hasSize(1);
+    }
+
+    @Test
     void leavesATableAloneUntilCompactionIsEnabled() {
         StockTable disabled = warehouse.createTable(Map.of("compaction.enabled", "false"));
         disabled.appendEach(0, 70);
