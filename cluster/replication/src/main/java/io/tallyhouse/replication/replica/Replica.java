@@ -50,7 +50,7 @@ public final class Replica {
 
     /** Done to a replica's files between two sessions. */
     @FunctionalInterface
-    private interface Step {
+    interface Step {
         void run() throws IOException;
     }
 
@@ -314,10 +314,6 @@ public final class Replica {
         });
     }
 
-    void reopen() {
-        reopenAfter(() -> {});
-    }
-
     void installIncoming() {
         reopenAfter(files::accept);
     }
@@ -363,7 +359,7 @@ public final class Replica {
         }
     }
 
-    private void reopenAfter(Step step) {
+    void reopenAfter(Step step) {
         if (closed) {
             return;
         }
@@ -470,7 +466,7 @@ public final class Replica {
                     .schedule(
                             () -> {
                                 if (session == null && !opening) {
-                                    reopen();
+                                    reopenAfter(() -> {});
                                 }
                             },
                             DISK_RETRY);

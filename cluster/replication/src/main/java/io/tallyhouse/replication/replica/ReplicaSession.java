@@ -115,7 +115,7 @@ final class ReplicaSession {
                 && envelope.getGeneration() == stored.rows().applied().getGeneration()) {
             running.receive(fromNode, envelope);
             if (running.isSoleVoterBelowFloor()) {
-                replica.reopen();
+                replica.reopenAfter(() -> {});
             } else if (envelope.getAppend().getCopyBelow() > running.commitIndex()
                     && envelope.getToIncarnation() == context.self().getIncarnation()) {
                 copyFrom(fromNode);
