@@ -137,6 +137,13 @@ public final class Chores {
         }
     }
 
+    /** Turning it off forgot the next look, which may have been for erasure or for a quiet partition. */
+    public static void resumeCompaction(TableEdit table) {
+        if (table.follows(CommandRules.RELEASE_0_5) && table.head().getSnapshotId() > 0) {
+            table.row.setCompactDueMs(table.now.logTimeMs() + PAUSE_MS);
+        }
+    }
+
     public static void planCompaction(TableEdit table) {
         TableRow.Builder row = table.row;
         long nowMs = table.now.logTimeMs();

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.table;
 
 import io.tallyhouse.catalog.CommandRules;
+import io.tallyhouse.catalog.retention.Chores;
 import io.tallyhouse.catalog.retention.HeldSnapshots;
 import io.tallyhouse.catalog.retention.Retentions;
 import io.tallyhouse.catalog.retention.TableTimers;
@@ -85,6 +86,9 @@ public final class DefinitionVersions {
                 : options.getRetention();
         if (version > 0 && !table.row.getRetention().equals(retention)) {
             table.tidySoon();
+        }
+        if (table.row.getCompactionDisabled() && !options.getCompactionDisabled()) {
+            Chores.resumeCompaction(table);
         }
         table.row
                 .setRetention(retention)

@@ -214,6 +214,19 @@ class RowDeletesTest {
     }
 
     @Test
+    void aDeletedRowLeavesThoughCompactionWasOffForAMoment() {
+        appendFull();
+        deletePositions(true, 7);
+        maintainForDays(2);
+        table.alter(next -> next.putProperties("compaction.enabled", "false"));
+        table.alter(next -> next.putProperties("compaction.enabled", "true"));
+
+        maintainForDays(10);
+
+        assertThat(table.head().getTotals().getRecords()).isEqualTo(1999);
+    }
+
+    @Test
     void aDeletedRowLeavesAFileOfManyTimesTheTargetSize() {
         FileEntry large = table.append(
                 range(0, 25_000).stream().map(id -> table.row(id, noise(id))).toList());
