@@ -53,3 +53,6 @@ The fix belongs in `SparkV2Filters`, which adds a test for null to `NOT IN` but 
 **Tests.** `SparkNullsContract#aDeleteOfOldPartitionsKeepsTheNullOne` failed without the fix. So did `#norDoesItBringBackThatPartitionsDeletedRows` without the rule for delete files. `NullPartitionsTest` covers merged manifests, delete files and 600 mixtures.
 `SparkNullsContract#aDeleteByAnyConditionKeepsTheNullPartition` and `#andTheNullsOfAFileWhoseOtherRowsAllMatch` cover the second fix, as does `#generatedStatementsDoWhatTheyDoWithoutIceberg`.
 `#withTheManualsSettingEachOfThemKeepsTheNulls` covers the setting.
+
+**Why the server does not check drops under `selects` or `none`.** Without `excludedRules`, `DELETE WHERE a <> 7` then commits a `delete` that drops a file with a NULL. With that line, as in the manual's set-up, `TRUNCATE` or
+`DELETE WHERE a IS NULL` drops the same file by the same kind of commit, and no request tells of Spark's settings. The check would refuse those, and any delete of an old day that has a NULL in some column. This was reasoned, and not built.

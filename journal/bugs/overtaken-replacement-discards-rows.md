@@ -77,7 +77,7 @@ Writing the requests down showed two more ways to the same loss.
 - A table whose slot had been taken by another could get a fresh one from a second replacement. A load that makes room now leaves a mark, which a thirty-second of the names share, and which counts as a load of
   the empty table. `#isRefusedThoughItsCookiesMadeRoomForOthersAndASecondBegan` covers that, but it also passed before, so the old hole is known only by reading.
 
-### What is left, and why no rule over these requests closes it
+### The last order of requests, which is now refused
 Let replacement *a* stall after its question until all of *b* has been answered. Rows are then added, *c* begins, and *a* commits.
 
 | | requests |
@@ -86,8 +86,10 @@ Let replacement *a* stall after its question until all of *b* has been answered.
 | A plain job, which must land | `viewExists`, a replacement, a `loadTable` to read or fill the table, new rows, a replacement |
 
 Both are Q Q L L C L, new rows, Q L L C. Each request is sent after the last one's reply, so both carry the same cookies, whatever the server sets. The commits' bodies are equal too, since they name
-nothing of their load. A server therefore answers both alike. Refusing both would stop the plain job for an hour, and we let both land. The rows that go are ones that *c* has loaded and means to discard, and the table ends as
-if *c* had committed. `#andThoughItSentItsLoadOnlyAfterTheSecondHadEnded` is the expected failure, and `#landsEachTimeThoughItsClientAsksForAViewFirst` is the plain job.
+nothing of their load. A server therefore answers both alike. At first we let both land. Now both get 409: two questions make the table shared at once.
+Reading the rule again showed that a replacement which stalled for over an hour lost its cookies, and was then checked against a later one's load. So the cookies no longer lapse, and a question that makes room leaves a mark too.
+The cost is that a client which has abandoned a replacement, or called `viewExists` itself, must empty the table before later replacements with no query.
+`#andThoughItSentItsLoadOnlyAfterTheSecondHadEnded` was the expected failure, and `#andThoughItStalledForLongerThanAnyCookiesAge` is new.
 
 Only a token for each load would make the two differ. We left that unbuilt, because the client stops renewing a table's token when its cache drops it, which could fail any long job.
 

@@ -59,3 +59,13 @@ It takes the counts from the manifests that the commit replaces. Those are read 
 
 **What is left.** An `overwrite` by `!=` that drops every file still loses the equal rows, as `test_so_does_an_overwrite` shows. An independent tester (a model) lost them also by a `delete` and an `append` in one transaction (`test_and_a_delete_that_an_append_follows`). PyIceberg's `overwrite` consists of those two steps, so the commit is the same. And every release, 0.12.0 included, drops the null rows of a file whose statistics rule out the constant,
 as `test_a_delete_by_inequality_keeps_a_file_of_nulls` shows. That follows Iceberg's rule that a null differs from any value, though PyIceberg keeps such rows when it reads the file. We ran 0.12.0 once by hand: it kept the equal rows, and was not refused.
+
+## Why the remaining losses are not refused
+
+Each makes the same commit as an ordinary correct request, because a commit lists files and has no condition. This was reasoned from the entries that each one writes, and not run again.
+
+| the commit that loses rows | what the server gets | the correct request that sends the same |
+|---|---|---|
+| `delete("s != 'keep'")` on a file with nulls and no `'keep'` | a `delete` that drops a file with a null | `delete("day < '2027-01-01'")`, on any table with an optional column |
+| `overwrite(rows, "s != 'keep'")` before 0.12 | a `delete` of every file, then an `append` | `overwrite(rows)` |
+| `delete("s = 'a' or (s is null and id = 7)")` | a rewrite without the `'a'` and null rows | `delete("s = 'a' or s is null")` |

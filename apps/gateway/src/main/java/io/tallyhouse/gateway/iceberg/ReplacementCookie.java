@@ -24,7 +24,7 @@ import org.apache.iceberg.TableProperties;
  * <p>Iceberg's Java client asks whether a view has the name, loads the table, and loads it again before each attempt to
  * commit. The cookies count those requests. While they could be those of two replacements, the oldest load counts for all.
  * Each fact is a cookie with a name of its own, and a reply removes only those that its request brought, so replies may
- * arrive in any order.
+ * arrive in any order. None lapses while its client lives, since a replacement may stall for any time.
  */
 public final class ReplacementCookie {
     /** Keeps a client's requests to about 6 KB. */
@@ -33,7 +33,6 @@ public final class ReplacementCookie {
     /** Tables share this many marks of forgotten loads. */
     private static final int MARKS = 32;
 
-    private static final int LIFE_SECONDS = 3600;
     private static final Pattern FACT =
             Pattern.compile("tallyhouse-load-(asked|loaded|shared|retries|forgot)-([0-9a-f]{1,16})-\\w+=(\\d{1,18})");
 
@@ -42,11 +41,11 @@ public final class ReplacementCookie {
         ASKED,
         /** A load gave this snapshot. */
         LOADED,
-        /** The oldest load of several replacements. It only lapses, as one that was abandoned looks like one that runs. */
+        /** The oldest load of several replacements. It stays, as one that was abandoned looks like one that runs. */
         SHARED,
         /** How many more times the client will send a refused commit. */
         RETRIES,
-        /** The load of a table with this mark made room for others. */
+        /** The facts of a table with this mark made room for others. */
         FORGOT
     }
 
@@ -93,12 +92,12 @@ public final class ReplacementCookie {
     /** A noted snapshot that is newer than this one was of an earlier table with the name. */
     Response noteLoad(Response load, long snapshotId, Map<String, String> properties) {
         long oldest = loadedSnapshotId().orElse(Long.MAX_VALUE);
-        int questions = own(Kind.ASKED).size();
-        if (questions < 2 && (snapshotId >= oldest || about(table).isEmpty())) {
-            return load;
-        }
-        if (questions >= 2 && own(Kind.LOADED).size() >= 2) {
+
+        if (own(Kind.ASKED).size() > 1) {
             return share(load, Math.min(oldest, snapshotId));
+        }
+        if (snapshotId >= oldest || about(table).isEmpty()) {
+            return load;
         }
         makeRoom(load);
         if (own(Kind.RETRIES).isEmpty()) {
@@ -139,10 +138,9 @@ public final class ReplacementCookie {
                 : about(table).stream().filter(Fact::isLoad).map(Fact::number).min(Long::compare);
     }
 
-    /** A commit accounts for one question and two loads. */
+    /** A commit accounts for one question. The load of another may be yet to come. */
     private boolean anotherMayRun() {
-        return !own(Kind.SHARED).isEmpty()
-                || (own(Kind.ASKED).size() > 1 && own(Kind.LOADED).size() > 2);
+        return !own(Kind.SHARED).isEmpty() || own(Kind.ASKED).size() > 1;
     }
 
     private Response share(Response response, long oldestLoad) {
@@ -166,9 +164,7 @@ public final class ReplacementCookie {
                 .limit(excess + 1L)
                 .toList()) {
             remove(response, about(other));
-            if (wasLoaded(other)) {
-                set(response, "tallyhouse-load-forgot-%x-0".formatted(mark(other)), 0, LIFE_SECONDS);
-            }
+            set(response, "tallyhouse-load-forgot-%x-0".formatted(mark(other)), 0);
         }
     }
 
@@ -195,14 +191,14 @@ public final class ReplacementCookie {
     private Response add(Response response, Kind kind, long number) {
         int distinction = ThreadLocalRandom.current().nextInt();
         String name = "tallyhouse-load-%s-%x-%x".formatted(Ascii.toLowerCase(kind.name()), table, distinction);
-        return set(response, name, number, LIFE_SECONDS);
+        return set(response, name, number);
     }
 
     private static void remove(Response response, List<Fact> outdated) {
-        outdated.forEach(fact -> set(response, fact.cookie(), 0, 0));
+        outdated.forEach(fact -> response.cookie(fact.cookie() + "=0; Path=/; Max-Age=0"));
     }
 
-    private static Response set(Response response, String name, long value, int lifeSeconds) {
-        return response.cookie("%s=%d; Path=/; Max-Age=%d".formatted(name, value, lifeSeconds));
+    private static Response set(Response response, String name, long value) {
+        return response.cookie("%s=%d; Path=/".formatted(name, value));
     }
 }
