@@ -10,6 +10,7 @@ from datetime import UTC, date, datetime
 from pathlib import Path
 from typing import Any
 
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -19,7 +20,7 @@ from pyiceberg.types import DoubleType, StringType
 
 from cluster import LAUNCHER, Cluster
 from storage import Storage
-from tenants import NAMESPACE, NativeTable, Tenant, ids_in
+from tenants import NAMESPACE, NativeTable, Tenant, ids_in, parquet
 from test_files import ROWS, SCHEMA
 
 NAME = f"{NAMESPACE}.moved"
@@ -146,6 +147,71 @@ def test_a_dropped_column_does_not_come_back_under_its_reused_name(commands: Com
     commands.run("import", NAME, table.load().metadata_location)
 
     assert by_id(commands.table().scan().to_arrow()) == [{"id": 1, "kind": None}, {"id": 2, "kind": None}]
+
+
+def by_old_spark(value: date, note: str = "legacyDateTime") -> Any:
+    return pa.table({"v": [value]}).replace_schema_metadata({f"org.apache.spark.{note}": ""})
+
+
+def load(commands: Commands, way: str, rows: Any, file: Path) -> None:
+    file.write_bytes(parquet(rows))
+    if way != "post":
+        commands.run(way, NAME, file, *(["--create", "-o", "partition-by=none"] if way == "ingest" else []))
+        return
+    bare = pq.read_schema(pa.BufferReader(parquet(rows, store_schema=False)))
+    commands.tenant.pyiceberg().create_table_if_not_exists(NAME, bare)
+    NativeTable(commands.tenant, "moved").call("POST", "files", data=file.read_bytes())
+
+
+@pytest.mark.parametrize("way", ["import", "ingest", "post"])
+@pytest.mark.parametrize(
+    ("rows", "problem"),
+    [
+        (pa.table(pd.DataFrame({"v": [1, 2]}, pd.RangeIndex(101, 103, name="id"))), "index 'id' as a range"),
+        (pa.table({"v": pa.array([[5]], pa.list_(pa.duration("ms")))}), "'v' holds durations"),
+        (by_old_spark(date(1582, 10, 4)), "old calendar"),
+    ],
+)
+def test_no_value_loses_the_note_that_it_depends_on(
+    commands: Commands, way: str, rows: Any, problem: str, tmp_path: Path
+) -> None:
+    with pytest.raises(AssertionError, match=problem):
+        load(commands, way, rows, tmp_path / "noted.parquet")
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        pa.table(pd.DataFrame({"v": [pd.Period("2027-01")]})),
+        pa.table({"v": [5]}).replace_schema_metadata(
+            {"org.apache.spark.sql.parquet.row.metadata": '{"fields": [{"name": "v", "type": "interval second"}]}'}
+        ),
+        by_old_spark(datetime(1899, 12, 31, tzinfo=UTC), "legacyINT96"),
+    ],
+)
+def test_nor_does_one_with_a_rarer_note(commands: Commands, rows: Any, tmp_path: Path) -> None:
+    with pytest.raises(AssertionError, match=r"holds durations|old calendar"):
+        load(commands, "post", rows, tmp_path / "noted.parquet")
+
+
+@pytest.mark.parametrize("way", ["import", "ingest", "post"])
+def test_notes_that_change_no_value_do_no_harm(commands: Commands, way: str, tmp_path: Path) -> None:
+    row = {"id": 7, "v": date(1582, 10, 15)}
+    rows = pa.table(pd.DataFrame([row], pd.RangeIndex(7, 8, name="id")))
+    notes = rows.schema.metadata | {b"org.apache.spark.version": b"2.4.8"}
+
+    load(commands, way, rows.replace_schema_metadata(notes), tmp_path / "noted.parquet")
+
+    assert by_id(commands.table().scan().to_arrow()) == [row]
+
+
+def test_nulls_survive_raw_csv(commands: Commands, tmp_path: Path) -> None:
+    text, _ = commands.start("sql", "--format=raw-csv", r"FROM (VALUES ('a'), ('\N'), (NULL)) t(v)").communicate()
+    (tmp_path / "rows.csv").write_text(text)
+
+    commands.run("ingest", NAME, tmp_path / "rows.csv", "--create", "-o", "partition-by=none")
+
+    assert commands.table().scan().to_arrow()["v"].to_pylist() == ["a", r"\N", None]
 
 
 def test_no_row_comes_twice_when_the_command_and_a_node_are_killed(

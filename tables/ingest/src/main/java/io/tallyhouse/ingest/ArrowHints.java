@@ -1,14 +1,19 @@
 package io.tallyhouse.ingest;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhouse.data.parquet.PostedFooter;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Base64;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Int;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.Schema;
@@ -17,6 +22,8 @@ import org.apache.arrow.flatbuf.Type;
 
 /** The Arrow types that a writer notes in a footer. PyIceberg reads by them, and fails on those that it does not know. */
 final class ArrowHints {
+    static final String KEY = "ARROW:schema";
+
     private static final int MESSAGE_MARK = -1;
     private static final int DECIMAL_BITS = 128;
     private static final int MOST_NOTES = 8;
@@ -47,24 +54,47 @@ final class ArrowHints {
     static boolean arePlain(PostedFooter footer) {
         ArrowHints hints = new ArrowHints(footer.schema().size());
         try {
-            return footer.notes("ARROW:schema").stream().allMatch(hints::isPlain);
+            return footer.notes(KEY).stream().allMatch(note -> columns(note).allMatch(hints::isPlain));
         } catch (RuntimeException | StackOverflowError undecodable) {
             return false;
         }
     }
 
-    private boolean isPlain(String encoded) {
+    /** Those that Parquet stores as bare numbers or bytes, so that only the note says what they count. */
+    static List<String> columnsWithUnits(String encoded) {
+        ArrowHints hints = new ArrowHints(encoded.length());
+        try {
+            return columns(encoded).filter(hints::hasUnit).map(hints::name).toList();
+
+        } catch (RuntimeException | StackOverflowError undecodable) {
+            return List.of();
+        }
+    }
+
+    private static Stream<Field> columns(String encoded) {
         ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(encoded)).order(ByteOrder.LITTLE_ENDIAN);
-        if (bytes.getInt() != MESSAGE_MARK || bytes.getInt() > bytes.remaining()) {
-            return false;
-        }
+        checkArgument(bytes.getInt() == MESSAGE_MARK && bytes.getInt() <= bytes.remaining());
         Message message = Message.getRootAsMessage(bytes);
+        checkArgument(message.headerType() == MessageHeader.Schema);
         Schema schema = (Schema) message.header(new Schema());
-        boolean isPlain = message.headerType() == MessageHeader.Schema;
-        for (int index = 0; isPlain && index < schema.fieldsLength(); index++) {
-            isPlain = isPlain(schema.fields(index));
-        }
-        return isPlain;
+        return IntStream.range(0, schema.fieldsLength()).mapToObj(schema::fields);
+    }
+
+    /** Its length counts too, since many fields may share one long name. */
+    private String name(Field field) {
+        ByteBuffer name = field.nameAsByteBuffer();
+        fieldsLeft -= name.remaining();
+        return UTF_8.decode(name).toString();
+    }
+
+    private boolean hasUnit(Field field) {
+        checkArgument(--fieldsLeft >= 0);
+        return field.typeType() == Type.Duration
+                || field.typeType() == Type.Interval
+                || (field.typeType() == Type.Int && ((Int) field.type(new Int())).bitWidth() > Long.SIZE)
+                || IntStream.range(0, Math.min(field.customMetadataLength(), MOST_NOTES))
+                        .anyMatch(index -> is(field.customMetadata(index).valueAsByteBuffer(), "pandas.period"))
+                || IntStream.range(0, field.childrenLength()).anyMatch(index -> hasUnit(field.children(index)));
     }
 
     private boolean isPlain(Field field) {

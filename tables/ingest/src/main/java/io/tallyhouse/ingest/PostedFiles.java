@@ -118,12 +118,18 @@ final class PostedFiles implements AutoCloseable {
     /** Empty if the footer shows that the file must be rewritten. */
     private static Optional<Described> describe(
             TableLayout layout, FileShape shape, PostedFooter footer, String location, boolean trustFooter) {
+        WriterNotes notes = new WriterNotes(footer::notes);
+        notes.requireDispensable(footer.columnNames()::contains, _ -> true);
         // The Java client writes narrow columns until it has seen a widening, and a rewrite's limits could refuse its
         // file.
         if (shape.hasNarrowColumn() && !(trustFooter && footer.isByJava())) {
             return Optional.empty();
         }
-        boolean isTrusted = trustFooter && footer.hasChecksums() && !footer.mayHideNans() && !footer.mayRepeatKeys();
+        boolean isTrusted = trustFooter
+                && footer.hasChecksums()
+                && !footer.mayHideNans()
+                && !footer.mayRepeatKeys()
+                && !notes.hasOldTimestamps();
         return shape.describe(footer, location)
                 .filter(_ -> ArrowHints.arePlain(footer))
                 .map(file -> isTrusted
@@ -140,7 +146,7 @@ final class PostedFiles implements AutoCloseable {
         // The file's size bounds the memory for its indexes.
         FooterAudit audit = shape.audit(footer, _ -> {});
         try {
-            rows.forEach(new ValueRules(layout.schema())::check);
+            rows.forEach(new ValueRules(layout.schema(), new WriterNotes(footer::notes))::check);
             rows.forEach(audit::add);
         } catch (RuntimeException refusal) {
             return Optional.empty();

@@ -36,7 +36,7 @@ final class PostedRows {
         this.layout = layout;
         this.memory = memory;
         this.footer = PostedFooter.of(content);
-        this.rules = new ValueRules(layout.schema());
+        this.rules = new ValueRules(layout.schema(), new WriterNotes(footer::notes));
     }
 
     static RequestException tooLarge(String contents) {

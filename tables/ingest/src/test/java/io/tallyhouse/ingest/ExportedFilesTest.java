@@ -50,14 +50,7 @@ class ExportedFilesTest {
             strings = {
                 "id,region\n1,'Thanks\n'",
                 "id|region\n1|'Thanks\r\n\r\n'",
-                "region,id\n'\nThanks',1",
-                "id,region,n\n1,'12 Main St, Apt 4\nSpringfield, IL',5",
-                "id,region,n\n1,'[[1, 2\n3, 4]]',5",
-                "id,region,n\n1,'Jan, 20\nFeb, 30',5",
-                "id,region\n1,'Rooms\n12, 14'",
-                "region,id\n'Hi,\nthanks',1",
-                "region,note\neu,'Paid\n$1,200'",
-                "region,note\neu,'Tags\nred,green\nblue'",
+                "id,region,n\n1,'12 Main St, Apt 4\nSpringfield',5",
                 "'region','note'\n'eu','1 Main St\nBoston,MA'"
             })
     void aCellOfSeveralLinesThatAreNoRecordsNeedsNoOption(String events) {
@@ -68,7 +61,7 @@ class ExportedFilesTest {
     void quotesThatAProgramPutAroundCellsNeedNoOption() {
         send("id\tregion\n1\t'a\nb'\n2\t'a\tb'\n3\t'27\"\"'\n4\t'a, b'", "");
         send("'id'\t'region'\n5\t'a'\n6\t'a\n\tb'", "");
-        send("id,region\n7,'Hello\nthanks, Al'", "");
+        send("'id','region'\n7,'Hello\nthanks, Al'", "");
 
         assertThat(Sender.rows(table))
                 .containsExactlyInAnyOrder(
@@ -137,6 +130,11 @@ class ExportedFilesTest {
             strings = {
                 "id,region\n1,'red\n2,27'",
                 "region;id\n'red;1\n27';20",
+                "region\n'red\n27'",
+                "region,note\neu,'Great app\nThanks, Bob'",
+                "region,note\n'Hi,\nthanks',x",
+                "region,note\neu,'Paid\n$1,200'",
+                "region,note\neu,'a ''b\nus,27'",
                 "id|a|region|b\n1|x|'red|y\n2|x|27'|z",
                 "region,note\neu,'great\nus,bad'",
                 "note;region\r\n'great;eu\r\nbad';us",
@@ -156,6 +154,7 @@ class ExportedFilesTest {
 
     @Test
     void aStrayQuoteHidesNoLineOfAnotherWidth() {
+        sender.refuses(table, "id,region\n1,'red, I think\n2,blue\n3,27'", "line 2", "quote=none");
         sender.refuses(table, "id,region\n1,'red\n2,big, blue\n3,27'", "line 2", "quote=none");
     }
 

@@ -73,9 +73,9 @@ class TextTest {
 
     @Test
     void cellsKeepTheirSpacesQuotesAndLineBreaks() {
-        sender.send(table, "name,id\n a ,1\n'',2\n'x,''y''\r\nz',3\n#c,4");
+        sender.send(table, "'name',id\n a ,1\n'',2\n'x,''y''\r\nz',3\n#c,4");
         assertThat(Sender.rows(table)).containsExactly("1| a |null", "2||null", "3|x,\"y\"\r\nz|null", "4|#c|null");
-        sender.refuses(table, "name,id\n'a\nb',1\n\nc,x", "line 5, field 'id'");
+        sender.refuses(table, "'name',id\n'a\nb',1\n\nc,x", "line 5, field 'id'");
     }
 
     @Test

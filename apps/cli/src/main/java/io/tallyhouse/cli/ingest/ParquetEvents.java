@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import io.tallyhouse.cli.transfer.LocalParquet;
 import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.data.parquet.PageCodecs;
+import io.tallyhouse.ingest.WriterNotes;
 import io.tallyhouse.ingest.rows.ExactValues;
 import io.tallyhouse.ingest.text.Event;
 import io.tallyhouse.ingest.text.JsonSyntax;
@@ -67,6 +69,11 @@ final class ParquetEvents implements Closeable {
                         .filter(column -> !ignored.contains(column.getName().toLowerCase(Locale.ROOT)))
                         .toList());
         file.setRequestedSchema(columns);
+        WriterNotes notes = WriterNotes.of(file.getFileMetaData().getKeyValueMetaData());
+        notes.requireDispensable(all::containsField, name -> !ignored.contains(name.toLowerCase(Locale.ROOT)));
+        if (notes.hasOldTimestamps()) {
+            LocalParquet.checkValues(path, schema());
+        }
     }
 
     /** A pipe is not looked into, since that would use up its first bytes. */

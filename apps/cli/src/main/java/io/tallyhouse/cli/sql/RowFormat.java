@@ -10,6 +10,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Range;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.http.RestJson;
+import io.tallyhouse.model.events.EventOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -64,8 +65,11 @@ public enum RowFormat {
                 row -> cells(row, ",", (index, value) -> header.get(index) + ":" + value)
                         .transform("{%s}"::formatted);
             case CSV, RAW_CSV ->
-                row -> cells(
-                        row, ",", (index, value) -> csv(value, isNumeric(columns.get(index)) && !row.equals(header)));
+                row -> nullRowMark(row)
+                        + cells(
+                                row,
+                                ",",
+                                (index, value) -> csv(value, isNumeric(columns.get(index)) && !row.equals(header)));
         };
         if (this != JSON) {
             out.println(line.apply(header));
@@ -111,6 +115,11 @@ public enum RowFormat {
         return value.isNull() ? "NULL" : printable(text(value), "");
     }
 
+    /** Readers skip a line that has only empty cells. */
+    private String nullRowMark(JsonNode row) {
+        return this == RAW_CSV && row.valueStream().allMatch(JsonNode::isNull) ? EventOptions.NULL_MARKER : "";
+    }
+
     /** An empty string is quoted and a null is not, which tells them apart. */
     private String csv(JsonNode value, boolean numeric) {
         String text = value.isNull() ? "" : text(value);
@@ -119,7 +128,7 @@ public enum RowFormat {
         }
         boolean plain = text.isEmpty()
                 ? value.isNull()
-                : CharMatcher.anyOf("\",;\t\r\n").matchesNoneOf(text);
+                : CharMatcher.anyOf("\",;\t\r\n").matchesNoneOf(text) && !text.equals(EventOptions.NULL_MARKER);
         return plain ? text : '"' + text.replace("\"", "\"\"") + '"';
     }
 

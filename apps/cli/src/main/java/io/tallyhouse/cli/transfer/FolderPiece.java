@@ -78,6 +78,7 @@ record FolderPiece(SourceFooter footer, String version, Map<String, String> fold
 
     @Override
     public void requireFit(Schema table) {
+        footer.notes().requireDispensable(footer.columns()::containsField, name -> !folders.containsKey(name));
         for (Types.NestedField stored : footer.types().fields()) {
             Type wanted = column(table, stored.name()).type();
             checkArgument(

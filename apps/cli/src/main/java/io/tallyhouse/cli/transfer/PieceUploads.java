@@ -38,14 +38,14 @@ final class PieceUploads {
     private final Table table;
     private final Schema schema;
     private final TableLayout layout;
-    private final ValueRules rules;
+
     private final long maxCopiedBytes;
     private final AtomicInteger copied = new AtomicInteger();
 
     PieceUploads(Table table, int threads) {
         this.table = table;
         this.schema = table.schema();
-        this.rules = new ValueRules(schema);
+
         Definition definition = Definition.newBuilder()
                 .setDefaultSpecId(table.spec().specId())
                 .setLastColumnId(schema.highestFieldId())
@@ -72,7 +72,7 @@ final class PieceUploads {
             return copy;
         }
         return table.writeStored(each ->
-                batch.forEach(piece -> piece.naming(() -> piece.forEachRow(schema, checked(each)))));
+                batch.forEach(piece -> piece.naming(() -> piece.forEachRow(schema, checked(piece, each)))));
     }
 
     /** By the rules for a posted file. Empty if the file must be written anew. */
@@ -95,7 +95,7 @@ final class PieceUploads {
         }
         FooterAudit audit = shape.audit(footer, _ -> {});
         StoredRows.byName(SourceFooter.of(held(piece.footer().file().location(), content)), schema)
-                .forEach(checked(audit::add));
+                .forEach(checked(piece, audit::add));
         Optional<DataFile> described = shape.describeIfTrue(footer, location, audit);
         described.ifPresent(_ -> table.storage().put(location, content));
         return described;
@@ -113,7 +113,8 @@ final class PieceUploads {
         }
     }
 
-    private Consumer<StructLike> checked(Consumer<StructLike> each) {
+    private Consumer<StructLike> checked(ImportSource.Piece piece, Consumer<StructLike> each) {
+        ValueRules rules = new ValueRules(schema, piece.footer().notes());
         return row -> {
             rules.check(row);
             each.accept(row);

@@ -7,10 +7,12 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
 import io.tallyhouse.cli.ingest.ParquetTypes;
+import io.tallyhouse.ingest.WriterNotes;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.SeekableInputStream;
@@ -29,11 +31,13 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /** What an import keeps of a Parquet file's footer. */
-record SourceFooter(InputFile file, MessageType columns, long rows, String writer) {
+record SourceFooter(InputFile file, MessageType columns, long rows, String writer, WriterNotes notes) {
     private static final int NANOS_PER_MICRO = 1000;
 
     /** Most files of a source have the same columns. */
     private static final Interner<MessageType> SHARED = Interners.newWeakInterner();
+
+    private static final Interner<Map<String, String>> SHARED_NOTES = Interners.newWeakInterner();
 
     static SourceFooter of(InputFile file) {
         try (ParquetFileReader reader = open(file)) {
@@ -41,7 +45,8 @@ record SourceFooter(InputFile file, MessageType columns, long rows, String write
                     file,
                     SHARED.intern(reader.getFileMetaData().getSchema()),
                     reader.getRecordCount(),
-                    Strings.nullToEmpty(reader.getFileMetaData().getCreatedBy()));
+                    Strings.nullToEmpty(reader.getFileMetaData().getCreatedBy()),
+                    WriterNotes.of(SHARED_NOTES.intern(reader.getFileMetaData().getKeyValueMetaData())));
         } catch (IOException | RuntimeException problem) {
             throw Failure.INVALID.because(
                     "cannot read %s as Parquet: %s".formatted(file.location(), problem.getMessage()), problem);

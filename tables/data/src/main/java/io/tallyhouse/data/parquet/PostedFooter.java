@@ -61,6 +61,7 @@ public final class PostedFooter {
     private final FileMetaData metadata = new FileMetaData();
     private final List<RowGroup> groups = new ArrayList<>();
     private final List<SchemaElement> leaves = new ArrayList<>();
+    private Set<String> columnNames = Set.of();
     private long values;
     private int pageCount;
     private long pageBytes;
@@ -105,6 +106,11 @@ public final class PostedFooter {
     /** Each group comes before its children. Files whose lists are equal have the same columns. */
     public List<SchemaElement> schema() {
         return metadata.schema;
+    }
+
+    /** Of the top level. */
+    public Set<String> columnNames() {
+        return columnNames;
     }
 
     /** Whether every page has a checksum. Otherwise only decoding can show that they are sound. */
@@ -228,7 +234,7 @@ public final class PostedFooter {
             throw Failure.TOO_LARGE.because("a file has at most %d rows".formatted(Integer.MAX_VALUE));
         }
         Iterator<SchemaElement> nodes = metadata.schema.iterator();
-        checkChildren(nodes.next(), nodes, new ArrayList<>(), Levels.ROOT);
+        columnNames = checkChildren(nodes.next(), nodes, new ArrayList<>(), Levels.ROOT);
         require(!nodes.hasNext(), "its schema has columns outside the root");
         for (RowGroup group : groups) {
             require(group.columns.size() == leaves.size(), "a row group has other columns than the schema");
@@ -236,8 +242,9 @@ public final class PostedFooter {
         }
     }
 
-    private void checkChildren(SchemaElement parent, Iterator<SchemaElement> nodes, List<String> path, Levels outer)
-            throws TException {
+    /** Returns their names. */
+    private Set<String> checkChildren(
+            SchemaElement parent, Iterator<SchemaElement> nodes, List<String> path, Levels outer) throws TException {
         require(parent.num_children > 0 && !parent.isSetType(), "its schema has a group with no columns");
         require(path.size() < MAX_DEPTH, "its columns are nested too deep");
         Set<String> names = new HashSet<>();
@@ -258,6 +265,7 @@ public final class PostedFooter {
             }
             path.removeLast();
         }
+        return names;
     }
 
     private void checkChunk(RowGroup group, SchemaElement leaf, List<String> path, Levels levels) throws TException {

@@ -40,8 +40,6 @@ final class CsvRecords implements Closeable {
     private static final Pattern NUMBER = Pattern.compile("\\d[\\d.]*+");
     /** A date or a time of day, once its numbers are zeros. */
     private static final Pattern TIME_FORM = Pattern.compile("0[-/]0[-/]0|0:0");
-    /** Those that end a line of prose or group thousands. */
-    private static final Pattern PUNCTUATION = Pattern.compile("[,;][\r\n]|(?<=\\d),\\d{3}(?!\\d)");
 
     private final Parser parser;
     private final char delimiter;
@@ -121,9 +119,12 @@ final class CsvRecords implements Closeable {
             if (parser.isQuoted()) {
                 lastHadQuotes = true;
                 headerHasQuotes |= header.isEmpty();
-                spansLines |= LINE_BREAK.matchesAnyOf(cell);
-                writerQuotesCells |=
-                        headerHasQuotes || cell.indexOf('"') >= 0 || (!spansLines && cell.indexOf(delimiter) >= 0);
+                boolean isOneLine = LINE_BREAK.matchesNoneOf(cell);
+                spansLines |= !isOneLine;
+                writerQuotesCells |= isOneLine
+                        && (header.isEmpty()
+                                || cell.indexOf('"') >= 0
+                                || (header.size() > 1 && cell.indexOf(delimiter) >= 0));
                 nextLine += CharMatcher.is('\n').countIn(cell);
                 if (delimiter == '\t' && options.quoted().isEmpty() && !headerHasQuotes) {
                     checkBetweenTabs(record, name, cell, header.size());
@@ -149,15 +150,25 @@ final class CsvRecords implements Closeable {
         }
     }
 
-    /** Two stray quotes make valid CSV of the lines between them, so only the look of those lines can tell. */
+    /**
+     * Two stray quotes make valid CSV of the lines between them. If a swallowed line could be a record by itself, only a file that
+     * has shown that it quotes cells is believed, and only while the lines look unlike records.
+     */
     private boolean mayBeSeveralRecords(Event record) {
         List<String> cells = record.fields().stream()
                 .map(cell -> cell.value() == null ? "" : cell.value().text())
                 .toList();
         int delimiters = cells.size() - 1;
+        String text = String.join(String.valueOf(delimiter), cells);
+        if (!writerQuotesCells
+                && (delimiters == 0
+                        || text.lines()
+                                .skip(1)
+                                .anyMatch(line -> CharMatcher.is(delimiter).countIn(line) >= delimiters))) {
+            return true;
+        }
         Predicate<String> isFull = line -> CharMatcher.is(delimiter).countIn(line) == delimiters;
-        List<String> lines = String.join(String.valueOf(delimiter), cells)
-                .lines()
+        List<String> lines = text.lines()
                 .filter(line -> !line.isBlank() || isFull.test(line))
                 .limit(SAMPLE_LINES)
                 .toList();
@@ -170,13 +181,7 @@ final class CsvRecords implements Closeable {
             return true;
         }
         return lines.stream().allMatch(isFull)
-                && (delimiter == '|'
-                        || (lines.size() - 1) * delimiters >= TELLING_DELIMITERS
-                        || (!isProse && !writerQuotesCells && cells.stream().anyMatch(this::hasBareDelimiter)));
-    }
-
-    private boolean hasBareDelimiter(String cell) {
-        return PUNCTUATION.matcher(cell).replaceAll("").indexOf(delimiter) >= 0;
+                && (delimiter == '|' || (lines.size() - 1) * delimiters >= TELLING_DELIMITERS || !writerQuotesCells);
     }
 
     /** Of cells in the same place that differ at most in their numbers, as the ids or times of records do. */
