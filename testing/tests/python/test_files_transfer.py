@@ -205,6 +205,47 @@ def test_notes_that_change_no_value_do_no_harm(commands: Commands, way: str, tmp
     assert by_id(commands.table().scan().to_arrow()) == [row]
 
 
+def in_folder(folder: Path) -> Path:
+    folder.mkdir(parents=True)
+    pq.write_table(pa.table({"id": [1]}), folder / "a.parquet")
+    return folder
+
+
+@pytest.mark.parametrize("log", ["_delta_log/0.json", "metadata/v1.metadata.json"])
+def test_a_partition_of_a_table_with_a_log_is_refused(commands: Commands, log: str, tmp_path: Path) -> None:
+    (tmp_path / log).parent.mkdir()
+    (tmp_path / log).write_text("{}")
+
+    with pytest.raises(AssertionError, match="has a log"):
+        commands.run("import", NAME, in_folder(tmp_path / "data/region=eu"))
+
+
+def test_a_folders_number_is_kept_exactly_or_refused(commands: Commands, tmp_path: Path) -> None:
+    table = commands.tenant.pyiceberg().create_table(NAME, pa.schema([("id", pa.int64()), ("k", pa.float64())]))
+    table.update_spec().add_identity("k").commit()
+    for text in ["02134", "7d", "9007199254740993"]:
+        with pytest.raises(AssertionError, match="cannot be read as double"):
+            commands.run("import", NAME, in_folder(tmp_path / f"k={text}"))
+    for text in ["09", "NaN", "-inf"]:
+        in_folder(tmp_path / f"in/k={text}")
+
+    commands.run("import", NAME, tmp_path / "in")
+
+    assert sorted(map(str, commands.table().scan().to_arrow()["k"].to_pylist())) == ["-inf", "9.0", "nan"]
+
+
+def test_again_does_not_repeat_a_commit_whose_key_is_forgotten(commands: Commands, tmp_path: Path) -> None:
+    words = ["import", NAME, in_folder(tmp_path / "in"), "--again", "--progress-dir", tmp_path / "progress"]
+    commands.run(*words)
+    [log] = (tmp_path / "progress").iterdir()
+    unanswered = json.loads(log.read_text().splitlines()[-2])
+    unanswered["attempt"]["key"] = "01700000-0000-7000-8000-000000000000"
+    log.write_text(json.dumps(unanswered) + "\n")
+
+    assert commands.run(*words)["snapshot-id"] == 1
+    assert ids_in(commands.table()) == [1]
+
+
 def test_nulls_survive_raw_csv(commands: Commands, tmp_path: Path) -> None:
     text, _ = commands.start("sql", "--format=raw-csv", r"FROM (VALUES ('a'), ('\N'), (NULL)) t(v)").communicate()
     (tmp_path / "rows.csv").write_text(text)

@@ -275,6 +275,11 @@ class ExportedFilesTest {
     }
 
     @Test
+    void oneBadNumberDoesNotTurnTheOthersToText() {
+        sender.refuses(table, "id,n\n1,5\n2,1O\n3,300", "line 3", "types=n:string");
+    }
+
+    @Test
     void oneBadDateDoesNotTurnTheOthersToText() {
         sender.refuses(
                 table, "id,day\n1,2027-01-05\n2,2027-01-06\n3,2027-02-30", "line 4", "FEBRUARY", "types=day:string");

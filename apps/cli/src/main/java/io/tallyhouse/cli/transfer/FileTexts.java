@@ -1,7 +1,10 @@
 package io.tallyhouse.cli.transfer;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.google.common.collect.Lists;
 import io.tallyhouse.model.catalog.TableLayout;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,10 +22,26 @@ final class FileTexts {
     }
 
     static List<DataFile> parse(List<String> texts, PartitionSpec spec) {
-        Map<Integer, PartitionSpec> specs = Map.of(spec.specId(), spec);
         return texts.stream()
-                .map(text -> JsonUtil.parse(text, json -> (DataFile) ContentFileParser.fromJson(json, specs)))
+                .map(text -> JsonUtil.parse(text, json -> file(json, spec)))
                 .toList();
+    }
+
+    /** Iceberg writes a partition's NaN or infinity as a string, which it then refuses to read. */
+    private static DataFile file(JsonNode json, PartitionSpec spec) {
+        Map<Integer, Object> notFinite = new HashMap<>();
+        for (int position = 0; position < json.path("partition").size(); position++) {
+            ArrayNode values = json.withArrayProperty("partition");
+            String text = values.get(position).textValue();
+            Class<?> type = spec.javaClasses()[position];
+            if (text != null && (type == Float.class || type == Double.class)) {
+                notFinite.put(position, JsonUtil.mapper().convertValue(text, type));
+                values.set(position, 0.0);
+            }
+        }
+        DataFile file = (DataFile) ContentFileParser.fromJson(json, Map.of(spec.specId(), spec));
+        notFinite.forEach((position, value) -> file.partition().set(position, value));
+        return file;
     }
 
     /** Leaves out the statistics of the last columns, as far as that is needed to stay within the length. */

@@ -11,10 +11,13 @@ import io.tallyhouse.model.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
@@ -36,11 +39,15 @@ record FolderPiece(SourceFooter footer, String version, Map<String, String> fold
 
     static ImportSource source(SourceFiles files, String location) {
         Set<String> listed = files.list(location);
-        listed.stream().filter(TABLE_FORMAT.asPredicate()).findFirst().ifPresent(log -> {
-            throw Failure.INVALID.because(
-                    "%s has a log that says which of its files count (%s); name an Iceberg table by its newest .metadata.json file, and export any other to plain Parquet first"
-                            .formatted(location, log));
-        });
+        listed.stream()
+                .filter(TABLE_FORMAT.asPredicate())
+                .findFirst()
+                .or(() -> logAbove(files, location))
+                .ifPresent(log -> {
+                    throw Failure.INVALID.because(
+                            "%s has a log that says which of its files count (%s); name an Iceberg table by its newest .metadata.json file, and export any other to plain Parquet first"
+                                    .formatted(location, log));
+                });
         List<String> paths = files.isFile(location, listed)
                 ? List.of("")
                 : listed.stream()
@@ -58,6 +65,20 @@ record FolderPiece(SourceFooter footer, String version, Map<String, String> fold
         return new ImportSource(
                 () -> spec(pieces),
                 pieces.stream().filter(piece -> piece.footer.rows() > 0).toList());
+    }
+
+    /** A partition, or one file, has its table's log in a folder above it. */
+    private static Optional<String> logAbove(SourceFiles files, String location) {
+        String path = SourceFiles.withoutLinks(location) + "/";
+        return IntStream.range(path.startsWith("s3://") ? "s3://".length() : 0, path.length() - 1)
+                .filter(end -> path.charAt(end) == '/')
+                .boxed()
+                .flatMap(end -> Stream.of("_delta_log", "_spark_metadata", ".hoodie", "metadata")
+                        .filter(log -> !log.equals("metadata") || path.startsWith("/data/", end))
+                        .map(log -> path.substring(0, end + 1) + log))
+                .filter(log -> files.listIfAllowed(log).stream()
+                        .anyMatch(name -> TABLE_FORMAT.matcher(log + "/" + name).find()))
+                .findFirst();
     }
 
     /** Has the columns of all the files, and is partitioned as the folders are. */

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
+import io.tallyhouse.ingest.rows.Numbers;
 import io.tallyhouse.model.Failure;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -20,7 +21,10 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,6 +40,9 @@ final class HiveColumns {
 
     /** These versions name the folder of nulls {@code key=NULL}. To any other writer, that is text. */
     private static final Pattern WRITES_PLAIN_NULL = Pattern.compile("DuckDB($| version v(0\\.|1\\.[0-4]\\.))");
+
+    /** A number would lose its first character. The two digits of a month or an hour are no code. */
+    private static final Pattern CODE = Pattern.compile("(\\+|-?0\\d\\d)[\\d.]*");
 
     private HiveColumns() {}
 
@@ -79,12 +86,15 @@ final class HiveColumns {
             return null;
         }
         try {
-            return switch (column.type()) {
+            Object value = switch (column.type()) {
                 case Types.StringType _ -> ByteBuffer.wrap(text.getBytes(UTF_8));
                 case Types.IntegerType _ -> Integer.valueOf(text);
                 case Types.LongType _ -> Long.valueOf(text);
-                case Types.FloatType _ -> Float.valueOf(text);
-                case Types.DoubleType _ -> Double.valueOf(text);
+                case Types.FloatType _ ->
+                    notFinite(text).map(Double::floatValue).orElseGet(() -> Numbers.toFloat(text));
+                case Types.DoubleType _ -> notFinite(text).orElseGet(() -> Numbers.toDouble(text));
+                case Types.UUIDType _
+                when UUID.fromString(text).toString().equalsIgnoreCase(text) -> UUID.fromString(text);
                 case Types.DecimalType decimal ->
                     new BigDecimal(text).setScale(decimal.scale(), RoundingMode.UNNECESSARY);
                 case Types.TimestampType time
@@ -95,10 +105,21 @@ final class HiveColumns {
                 case Types.BooleanType _ when text.matches("(?i)true|false") -> Boolean.valueOf(text);
                 default -> throw new IllegalArgumentException("no folder holds this type");
             };
+            checkArgument(!(value instanceof Number) || !CODE.matcher(text).matches());
+            return value;
         } catch (IllegalArgumentException | DateTimeException | ArithmeticException unfit) {
             throw Failure.INVALID.because(
                     "the folder %s=%s cannot be read as %s".formatted(column.name(), text, column.type()), unfit);
         }
+    }
+
+    private static Optional<Double> notFinite(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "nan", "-nan" -> Optional.of(Double.NaN);
+            case "inf", "infinity" -> Optional.of(Double.POSITIVE_INFINITY);
+            case "-inf", "-infinity" -> Optional.of(Double.NEGATIVE_INFINITY);
+            default -> Optional.empty();
+        };
     }
 
     private static long micros(OffsetDateTime time) {

@@ -44,6 +44,7 @@ record IcebergPiece(BaseTable source, FileScanTask task, SourceFooter footer) im
             return new ImportSource(
                     source::spec,
                     Streams.stream(tasks)
+                            .map(new UuidDeletes(source)::complete)
                             .sorted(Comparator.comparing(
                                             (FileScanTask task) -> task.file().location())
                                     .thenComparing(task -> task.file().dataSequenceNumber()))

@@ -32,9 +32,16 @@ final class ImportLog implements AutoCloseable {
      *
      * @param pieces the ids of the source's files that it holds
      * @param files as Iceberg's JSON, so that a resend has the same body
+     * @param headBefore the table's snapshot before it was sent; null in the log of an earlier release
      */
-    record Attempt(UUID key, List<String> pieces, int specId, List<String> files) {}
+    record Attempt(
+            UUID key,
+            List<String> pieces,
+            int specId,
+            List<String> files,
+            @Nullable Long headBefore) {}
 
+    private final Path path;
     private final RandomAccessFile file;
     private final Map<String, List<String>> uploaded = new HashMap<>();
     private final Map<String, Long> snapshotsByPiece = new HashMap<>();
@@ -42,7 +49,7 @@ final class ImportLog implements AutoCloseable {
     private @Nullable Attempt inDoubt;
 
     ImportLog(Path directory, UUID table, String source) throws IOException {
-        Path path = Files.createDirectories(directory).resolve(table + "-" + digest(source) + ".jsonl");
+        path = Files.createDirectories(directory).resolve(table + "-" + digest(source) + ".jsonl");
         file = new RandomAccessFile(path.toFile(), "rwd");
         try (FileChannel folder = FileChannel.open(directory)) {
             checkArgument(file.getChannel().tryLock() != null, "the same import is running in another process");
@@ -62,6 +69,10 @@ final class ImportLog implements AutoCloseable {
             file.close();
             throw Failure.INVALID.because("cannot use %s: %s".formatted(path, problem.getMessage()), problem);
         }
+    }
+
+    Path path() {
+        return path;
     }
 
     static String digest(String text) {

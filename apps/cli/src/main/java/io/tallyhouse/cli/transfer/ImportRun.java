@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tallyhouse.cli.UnfinishedException;
 import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.Snapshot;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.model.Failure;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.util.UUIDUtil;
 
 /** One run of an import. It uploads what earlier runs did not, and commits it all at most once. */
@@ -52,12 +54,12 @@ final class ImportRun {
     /**
      * Returns the totals to print.
      *
-     * @param again whether to add files that an earlier run has added, or may have
+     * @param again whether to add files that an earlier run has added
      */
     Map<String, Number> finish(boolean again) {
         Optional<ImportLog.Attempt> earlier = log.inDoubt();
         if (earlier.isPresent()) {
-            Optional<Map<String, Number>> totals = settle(earlier.get(), again);
+            Optional<Map<String, Number>> totals = settle(earlier.get());
             if (totals.isPresent()) {
                 checkArgument(
                         earlier.get().pieces().equals(pieces),
@@ -85,23 +87,46 @@ final class ImportRun {
         }
     }
 
-    /** Empty if the attempt has been given up. */
-    private Optional<Map<String, Number>> settle(ImportLog.Attempt earlier, boolean again) {
+    /** Empty if the attempt never landed, and has been given up. */
+    private Optional<Map<String, Number>> settle(ImportLog.Attempt earlier) {
         try {
             return Optional.of(commit(earlier));
         } catch (RequestException failed) {
             if (failed.failure() == Failure.UNAVAILABLE || failed.failure() == Failure.UNKNOWN) {
                 throw Failure.UNKNOWN.because(failed.getMessage() + "; run the same command again to finish", failed);
             }
-            if (!again) {
-                throw Failure.UNKNOWN.because(
-                        "cannot finish an earlier run's commit: %s; if the table lacks the rows, run the command with --again"
-                                .formatted(failed.getMessage()),
-                        failed);
-            }
-            log.addFailure();
-            return Optional.empty();
+            return settleByHistory(earlier, failed);
         }
+    }
+
+    /** For an attempt whose key the cluster has forgotten. Its files may have been compacted, so their absence proves nothing. */
+    private Optional<Map<String, Number>> settleByHistory(ImportLog.Attempt earlier, RequestException failed) {
+        Long before = earlier.headBefore();
+        List<DataFile> files = FileTexts.parse(earlier.files(), table.spec(earlier.specId()));
+        long rows = files.stream().mapToLong(DataFile::recordCount).sum();
+        boolean isWhole = true;
+        long checked = before == null ? 0 : before;
+        for (Snapshot snapshot : table.snapshots().toList()) {
+            long id = snapshot.snapshotId();
+            if (id > checked
+                    && Long.toString(rows).equals(snapshot.summary().get("added-records"))
+                    && table.files(id, Expressions.alwaysTrue())
+                            .paths()
+                            .contains(files.getFirst().location())) {
+                log.addSuccess(id);
+                return Optional.of(totals(id, rows));
+            }
+            checked += id == checked + 1 ? 1 : 0;
+            isWhole = id <= checked;
+        }
+        if (!isWhole) {
+            throw Failure.UNKNOWN.because(
+                    "cannot finish an earlier run's commit: %s; if the table lacks the rows, delete %s and run the command again"
+                            .formatted(failed.getMessage(), log.path()),
+                    failed);
+        }
+        log.addFailure();
+        return Optional.empty();
     }
 
     private void requireNew() {
@@ -147,7 +172,11 @@ final class ImportRun {
                 .flatMap(name -> log.uploaded(name).orElseThrow().stream())
                 .toList();
         return new ImportLog.Attempt(
-                UUIDUtil.generateUuidV7(), pieces, spec.specId(), FileTexts.shortened(files, spec, MAX_COMMIT_CHARS));
+                UUIDUtil.generateUuidV7(),
+                pieces,
+                spec.specId(),
+                FileTexts.shortened(files, spec, MAX_COMMIT_CHARS),
+                table.head().snapshotId());
     }
 
     private static void requireFewFiles(int count) {

@@ -2,6 +2,7 @@ package io.tallyhouse.cli.transfer;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Throwables;
 import io.tallyhouse.backup.repository.BucketStorage;
 import io.tallyhouse.backup.repository.FileStorage;
 import io.tallyhouse.cli.PlaceOptions;
@@ -9,6 +10,8 @@ import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.model.Failure;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -20,6 +23,7 @@ import java.util.regex.Pattern;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Reads files on this machine or in S3, with the caller's own keys. It writes nothing. */
 @SuppressWarnings("serial") // Iceberg's interface is serializable, but this never leaves the process.
@@ -52,6 +56,29 @@ final class SourceFiles implements FileIO {
     Set<String> list(String folder) {
         try (FileStorage storage = places.open(folder)) {
             return storage.list("").keySet();
+        }
+    }
+
+    /** The caller's keys may reach only the source itself. */
+    Set<String> listIfAllowed(String folder) {
+        try {
+            return IN_BUCKET.matcher(folder).matches() || Files.isDirectory(local(folder)) ? list(folder) : Set.of();
+        } catch (UncheckedIOException failed) {
+            if (Throwables.getRootCause(failed) instanceof S3Exception refusal
+                    && refusal.statusCode() == HttpURLConnection.HTTP_FORBIDDEN) {
+                return Set.of();
+            }
+            throw failed;
+        }
+    }
+
+    static String withoutLinks(String location) {
+        try {
+            return IN_BUCKET.matcher(location).matches()
+                    ? location
+                    : local(location).toRealPath().toString();
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
         }
     }
 

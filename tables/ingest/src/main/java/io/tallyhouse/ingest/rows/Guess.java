@@ -56,6 +56,8 @@ final class Guess {
     private final List<Type> numberTypes;
 
     private long timesLessOthers;
+    private long numbersLessOthers;
+    private boolean hasCode;
     private boolean countsDays;
     private boolean hasTextString;
 
@@ -93,6 +95,9 @@ final class Guess {
         }
         shapes.add(shape);
         timesLessOthers += TIMES.contains(shape) ? 1 : -1;
+        numbersLessOthers += shape == ValueShape.NUMBER ? 1 : -1;
+        hasCode = hasCode
+                || (shape == ValueShape.TEXT && Scalars.isCode(value.text().strip()));
         hasTextString = hasTextString || (value.kind() == Value.Kind.STRING && !isUsualTime(value, shape));
         countsDays = countsDays
                 && value.kind() == Value.Kind.CELL
@@ -189,9 +194,19 @@ final class Guess {
         if (NUMBERS.containsAll(shapes) && shapes.contains(ValueShape.UNREADABLE_NUMBER)) {
             return Types.DoubleType.get();
         }
-        return NUMBERS.containsAll(shapes) && shapes.contains(ValueShape.NUMBER) && !numberTypes.isEmpty()
+        return (NUMBERS.containsAll(shapes) || isMostlyNumbers())
+                        && shapes.contains(ValueShape.NUMBER)
+                        && !numberTypes.isEmpty()
                 ? numberTypes.getFirst()
                 : Types.StringType.get();
+    }
+
+    /** The rest are then taken for mistakes, unless a name or a leading zero shows that these are ids or codes. */
+    private boolean isMostlyNumbers() {
+        return isCsv()
+                && numbersLessOthers > 0
+                && !hasCode
+                && !ID_NAME.matcher(name).matches();
     }
 
     /** Never {@code JSON}, even for objects: a later string would get quotes, which no comparison with it expects. */

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import org.apache.iceberg.types.Types;
 
 /** Reads numbers exactly. One that a type would change is an {@link IllegalArgumentException}. */
-final class Numbers {
+public final class Numbers {
     /** The exponent is short, so that no number takes long to expand. */
     private static final Pattern NUMBER =
             Pattern.compile("[-+]?(\\d{1,400}(\\.\\d{0,400})?|\\.\\d{1,400})([eE][-+]?\\d{1,3})?");
@@ -66,7 +66,7 @@ final class Numbers {
         return (int) value;
     }
 
-    static double toDouble(String text) {
+    public static double toDouble(String text) {
         if (isPlainAndWhole(text)) {
             return Math.copySign((double) Long.parseLong(text), text.charAt(0) == '-' ? -1 : 1);
         }
@@ -78,7 +78,7 @@ final class Numbers {
         return value;
     }
 
-    static float toFloat(String text) {
+    public static float toFloat(String text) {
         requireNumber(text);
         float value = Float.parseFloat(text);
         requireSame(text, value, Float.toString(value));
