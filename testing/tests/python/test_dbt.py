@@ -31,6 +31,12 @@ class Project:
         self.sql("CREATE TABLE app.events (user_id BIGINT, name VARCHAR, happened TIMESTAMPTZ)")
 
     def dbt(self, *arguments: str, succeeds: bool = True) -> str:
+        process = self.start(*arguments)
+        output = process.communicate()[0]
+        assert (process.returncode == 0) == succeeds, output
+        return output
+
+    def start(self, *arguments: str) -> subprocess.Popen[str]:
         environment = os.environ | {
             "PYTHONPATH": str(ADAPTER),
             "TALLYHOUSE_URLS": ",".join(node.url for node in reversed(self.tenant.cluster.nodes)),
@@ -40,9 +46,14 @@ class Project:
             "DO_NOT_TRACK": "1",
         }
         command = [LAUNCHER.parent / ".tools/dbt/bin/dbt", *arguments, "--vars", f"first_day: '{FIRST_DAY.date()}'"]
-        done = subprocess.run(command, cwd=self.directory, env=environment, capture_output=True, text=True, check=False)
-        assert (done.returncode == 0) == succeeds, done.stdout + done.stderr
-        return done.stdout
+        # A test run in a shell's background would otherwise hand dbt an ignored Ctrl-C.
+        command = ["env", "--default-signal=INT", *command]
+        return subprocess.Popen(
+            command, cwd=self.directory, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
+
+    def model(self, name: str, config: str, query: str) -> None:
+        self.write(f"models/{name}.sql", f"{{{{ config({config}) }}}} {query}")
 
     def sql(self, statement: str) -> list[list[Any]]:
         query = self.tenant.call("POST", "queries", json={"sql": statement})
@@ -93,7 +104,7 @@ def test_the_example_builds_while_events_stream_and_while_its_node_dies(project:
         project.post(1, late=35)
 
         building = threads.submit(project.dbt, "build")
-        while not (building.done() or is_changing_rows(project.tenant)):
+        while not (building.done() or is_running(project.tenant, "delete from")):
             time.sleep(0.02)
         assert not building.done(), building.result()
         os.kill(project.tenant.cluster.nodes[-1].pid, signal.SIGKILL)
@@ -144,5 +155,84 @@ def test_a_large_seed_a_merge_and_a_snapshot_follow_changes_and_survive_a_bad_ro
     assert project.sql(history) == [["free", False], ["pro", True]]
 
 
-def is_changing_rows(tenant: Tenant) -> bool:
-    return any("delete from" in query["sql"] for query in tenant.call("GET", "queries?open=true")["queries"])
+def test_a_retry_of_a_full_refresh_keeps_the_batches_that_had_finished(project: Project) -> None:
+    project.post(1, visit=0)
+    project.post(2, bad=24 * 60)
+    project.sql("CREATE SCHEMA marts")
+    project.sql("CREATE TABLE marts.daily AS SELECT 9 AS user_id, TIMESTAMPTZ '2020-01-01' AS happened")
+    batches = f"incremental_strategy='microbatch', event_time='happened', batch_size='day', begin='{FIRST_DAY.date()}'"
+    query = "select if(name = 'bad', error('bad'), user_id) as user_id, happened from {{ ref('source') }}"
+    project.model("source", "materialized='view', event_time='happened'", "from app.events")
+    project.model("daily", f"materialized='incremental', {batches}", query)
+    project.dbt("run", "--full-refresh", "--select", "+daily", succeeds=False)
+    project.sql("UPDATE app.events SET name = 'visit'")
+
+    project.dbt("retry")
+
+    assert project.sql("SELECT user_id FROM marts.daily ORDER BY ALL") == [[1], [2]]
+
+
+def test_a_table_is_found_under_any_database_and_any_case_of_an_unquoted_name(project: Project) -> None:
+    places = {"elsewhere": "database='other'", "upper_schema": "schema='MARTS'", "upper_name": "alias='UPPER_NAME'"}
+    settings = (project.directory / "dbt_project.yml").read_text()
+    project.write("dbt_project.yml", settings + "\nquoting: {schema: false, identifier: false}\n")
+    project.write("macros/name.sql", "{% macro generate_schema_name(name, node) %}{{ name or 'marts' }}{% endmacro %}")
+    for name, place in places.items():
+        project.model(name, f"materialized='incremental', {place}", "select 1 as id")
+
+    project.dbt("run", "--select", *places)
+    project.dbt("run", "--select", *places)
+
+    assert [project.sql(f"FROM marts.{name}") for name in places] == [[[1], [1]]] * len(places)
+
+
+def test_a_failed_change_of_columns_or_of_kind_leaves_the_old_rows(project: Project) -> None:
+    synced = "materialized='incremental', unique_key='id', on_schema_change='sync_all_columns'"
+    names = ["orders", "codes", "totals"]
+    for name, config in zip(names, [synced, "materialized='view'", "materialized='table'"], strict=True):
+        project.model(name, config, "select 1 as id, 10 as amount")
+    project.dbt("run", "--select", *names)
+    project.model("orders", synced, "select 1 as id, unnest([20, 30]) as revenue")
+    project.model("codes", "materialized='table'", "select unnest(['7', 'none'])::int as id")
+    project.model("totals", "materialized='view', contract={'enforced': true}", "select 1 as id")
+    project.write("models/totals.yml", "models: [{name: totals, columns: [{name: id, data_type: date}]}]")
+
+    assert "ERROR=3" in project.dbt("run", "--select", *names, succeeds=False)
+    assert [project.sql(f"SELECT id, amount FROM marts.{name}") for name in names] == [[[1, 10]]] * len(names)
+
+    for name, config in zip(names, [synced, "materialized='table'", "materialized='view'"], strict=True):
+        project.model(name, config, "select 1 as id, 20 as revenue")
+    project.dbt("run", "--select", *names)
+    assert [project.sql(f"FROM marts.{name}") for name in names] == [[[1, 20]]] * len(names)
+    kinds = "SELECT table_name, table_type = 'VIEW' FROM information_schema.tables WHERE table_schema = 'marts'"
+    assert dict(project.sql(kinds)) == {"orders": False, "codes": False, "totals": True}
+
+
+def test_an_interrupt_cancels_a_statement_that_has_just_begun(project: Project) -> None:
+    project.model("slow", "materialized='table'", "select 1 as id from range(1) where sleep_ms(9000) is null")
+    run = project.start("run", "--select", "slow")
+    while not is_running(project.tenant, "sleep_ms"):
+        assert run.poll() is None, run.communicate()[0]
+        time.sleep(0.02)
+
+    run.send_signal(signal.SIGINT)
+
+    assert "CANCEL" in run.communicate()[0]
+    queries = project.tenant.call("GET", "queries")["queries"]
+    assert [query["state"] for query in queries if "sleep_ms" in query["sql"]] == ["cancelled"]
+
+
+def test_a_seed_keeps_offsets_and_edited_values_and_survives_a_failed_refresh(project: Project) -> None:
+    project.write("seeds/prices.csv", "price,since\n10.00,2027-01-05\n")
+    project.dbt("seed", "--select", "prices")
+    project.write("seeds/prices.csv", "price,since\n9.99,2027-01-05T10:00:00+02:00\n")
+    project.dbt("seed", "--select", "prices")
+    assert project.sql("SELECT price, hour(since) FROM marts.prices") == [[9.99, 8]]
+
+    project.write("seeds/prices.yml", "seeds: [{name: prices, config: {column_types: {price: date}}}]")
+    project.dbt("seed", "--full-refresh", "--select", "prices", succeeds=False)
+    assert project.sql("SELECT price FROM marts.prices") == [[9.99]]
+
+
+def is_running(tenant: Tenant, text: str) -> bool:
+    return any(text in query["sql"] for query in tenant.call("GET", "queries?open=true")["queries"])

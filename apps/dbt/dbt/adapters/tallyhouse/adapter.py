@@ -4,8 +4,9 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import agate
+from dateutil.parser import isoparse
 from dbt.adapters.base import BaseRelation, available
-from dbt.adapters.contracts.relation import Policy
+from dbt.adapters.contracts.relation import ComponentName, Policy
 from dbt.adapters.sql import SQLAdapter
 
 from .connections import TallyhouseConnections
@@ -21,6 +22,11 @@ class TallyhouseRelation(BaseRelation):
 
     include_policy: Policy = field(default_factory=lambda: Policy(database=False))
     require_alias: bool = False
+
+    def stored(self, part: str) -> str:
+        """The schema or identifier as the catalog has it, which is in lower case unless it is quoted."""
+        name = self.path.get_part(ComponentName(part)) or ""
+        return name if self.quote_policy.get_part(ComponentName(part)) else name.lower()
 
 
 class TallyhouseAdapter(SQLAdapter):
@@ -39,11 +45,22 @@ class TallyhouseAdapter(SQLAdapter):
     def convert_integer_type(cls, agate_table: agate.Table, col_idx: int) -> str:
         return "bigint"
 
+    @classmethod
+    def convert_datetime_type(cls, agate_table: agate.Table, col_idx: int) -> str:
+        has_offset = any(value and value.tzinfo for value in agate_table.columns[col_idx])
+        return "timestamptz" if has_offset else "timestamp"
+
     def valid_incremental_strategies(self) -> list[str]:
         return ["append", "merge", "delete+insert", "microbatch"]
 
     def expand_column_types(self, goal: BaseRelation, current: BaseRelation) -> None:
         """Text has no length to expand."""
+
+    @available
+    def is_later(self, time: object, other: object) -> bool:
+        """dbt takes the bounds of batches for UTC, whatever offset they were written with."""
+        first, second = (isoparse(str(each)).replace(tzinfo=None) for each in (time, other))
+        return bool(first > second)
 
     @available
     def seed_batches(self, seed: agate.Table) -> list[list[Any]]:

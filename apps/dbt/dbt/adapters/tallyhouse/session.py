@@ -1,6 +1,7 @@
 """The part of Python's database API that dbt uses, on the HTTP routes for queries."""
 
 import re
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from datetime import date
 from decimal import Decimal
@@ -34,6 +35,8 @@ class Session:
         self.nodes = nodes
         self._fields = {"namespace": "", "time-zone": "UTC", "transaction": ""}
         self._latest_query = ""
+        self._cancelled = False
+        self._submitting = threading.Lock()
 
     def cursor(self) -> "Cursor":
         return Cursor(self)
@@ -52,7 +55,7 @@ class Session:
             self._fields["transaction"] = ""
         if parameters:
             body["parameters"] = [None if value is None else str(value) for value in parameters]
-        query = self._finished(self.nodes.call("POST", "queries", WAIT, body))
+        query = self._finished(self._submit(verb, body))
         self._fields["transaction"] = query["result"].get("transaction", "")
         if verb in ("SET", "RESET", "USE"):
             [[self._fields["namespace"], self._fields["time-zone"]]] = next(self.pages(query))["rows"]
@@ -70,14 +73,24 @@ class Session:
         self.run("ROLLBACK", "ROLLBACK", None)
 
     def cancel(self) -> None:
+        with self._submitting:
+            self._cancelled = True
         if self._latest_query:
             self.nodes.call("DELETE", f"queries/{self._latest_query}")
 
     def close(self) -> None:
         self.nodes.close()
 
+    def _submit(self, verb: str, body: dict[str, Any]) -> dict[str, Any]:
+        """It does not wait for the statement, because cancelling needs the id that the reply brings."""
+        with self._submitting:
+            if self._cancelled and verb != "ROLLBACK":
+                raise TallyhouseError("the statement was cancelled")
+            query: dict[str, Any] = self.nodes.call("POST", "queries", {"wait-ms": 0}, body)
+            self._latest_query = query["query-id"]
+            return query
+
     def _finished(self, query: dict[str, Any]) -> dict[str, Any]:
-        self._latest_query = query["query-id"]
         while query["state"] in ("queued", "running"):
             query = self.nodes.call("GET", f"queries/{self._latest_query}", WAIT)
         if query["state"] != "finished":

@@ -2,13 +2,13 @@
 
 {% materialization table, adapter='tallyhouse' %}
   {% set target = tallyhouse_start_build('table') %}
-  {% call statement('main') %}{{ get_create_table_as_sql(false, target, sql) }}{% endcall %}
+  {% do tallyhouse_replace(target) %}
   {{ return(tallyhouse_finish_build(target)) }}
 {% endmaterialization %}
 
 {% materialization view, adapter='tallyhouse' %}
   {% set target = tallyhouse_start_build('view') %}
-  {% call statement('main') %}{{ get_create_view_as_sql(target, sql) }}{% endcall %}
+  {% do tallyhouse_replace(target) %}
   {{ return(tallyhouse_finish_build(target)) }}
 {% endmaterialization %}
 
@@ -16,20 +16,29 @@
   {% set strategy = adapter.get_incremental_strategy_macro(context, config.get('incremental_strategy') or 'default') %}
   {% set existing = load_cached_relation(this) %}
   {% set target = tallyhouse_start_build('table') %}
-  {% if existing is none or not existing.is_table or should_full_refresh() %}
-    {% call statement('main') %}{{ get_create_table_as_sql(false, target, sql) }}{% endcall %}
+  {% if existing is none or not existing.is_table or (should_full_refresh() and not tallyhouse_is_later_batch()) %}
+    {% do tallyhouse_replace(target) %}
   {% else %}
     {% set increment = make_temp_relation(target) %}
     {% do run_query(get_create_table_as_sql(true, increment, sql)) %}
     {% set on_change = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
+    {% set changes = check_for_schema_changes(increment, target) if on_change == 'sync_all_columns' %}
+    {% if changes %}
+      {# Columns are dropped only once the new rows have landed. #}
+      {% do sync_column_schemas(on_change, target, dict(changes, target_not_in_source=[])) %}
+    {% endif %}
+    {% set columns = changes['source_columns'] if changes else process_schema_changes(on_change, increment, target) %}
     {% set change = strategy({
       'target_relation': target,
       'temp_relation': increment,
       'unique_key': config.get('unique_key'),
-      'dest_columns': process_schema_changes(on_change, increment, target) or adapter.get_columns_in_relation(target),
+      'dest_columns': columns or adapter.get_columns_in_relation(target),
       'incremental_predicates': config.get('predicates') or config.get('incremental_predicates'),
     }) %}
     {% call statement('main') %}{{ change }}{% endcall %}
+    {% if changes %}
+      {% do alter_relation_add_remove_columns(target, [], changes['target_not_in_source']) %}
+    {% endif %}
     {% do adapter.drop_relation(increment) %}
   {% endif %}
   {{ return(tallyhouse_finish_build(target)) }}
@@ -41,13 +50,30 @@
   {% endif %}
   {{ run_hooks(pre_hooks, inside_transaction=false) }}
   {{ run_hooks(pre_hooks, inside_transaction=true) }}
-  {% set existing = load_cached_relation(this) %}
-  {% if existing is not none and existing.type != type %}
-    {# A model with a mistake must not cost the relation that it was to replace. #}
-    {% do run_query(get_empty_subquery_sql(sql, config.get('sql_header'))) %}
-    {% do adapter.drop_relation(existing) %}
-  {% endif %}
   {{ return(this.incorporate(type=type)) }}
+{% endmacro %}
+
+{# A table and a view cannot replace each other, so the new one is built aside before the old one goes. #}
+{% macro tallyhouse_replace(target) %}
+  {% set existing = load_cached_relation(target) %}
+  {% set changes_kind = existing is not none and existing.type != target.type %}
+  {% set built = make_intermediate_relation(target) if changes_kind else target %}
+  {% if changes_kind %}
+    {% do drop_relation_if_exists(load_cached_relation(built)) %}
+  {% endif %}
+  {% call statement('main') %}
+    {{ get_create_table_as_sql(false, built, sql) if target.is_table else get_create_view_as_sql(built, sql) }}
+  {% endcall %}
+  {% if changes_kind %}
+    {% do adapter.drop_relation(existing) %}
+    {% do run_query('alter ' ~ built.type ~ ' ' ~ built.render() ~ ' rename to ' ~ target.include(schema=false).render()) %}
+  {% endif %}
+{% endmacro %}
+
+{# A retry asks for a full refresh with the first batch that had failed, though earlier ones have landed. #}
+{% macro tallyhouse_is_later_batch() %}
+  {% set start = invocation_args_dict.get('event_time_start') or config.get('begin') %}
+  {{ return(model.batch and adapter.is_later(model.batch.event_time_start, start)) }}
 {% endmacro %}
 
 {% macro tallyhouse_finish_build(target) %}

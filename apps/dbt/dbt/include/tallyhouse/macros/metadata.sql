@@ -7,11 +7,13 @@
   {{ return(run_query(query)) }}
 {% endmacro %}
 
+{# Names leave the database out, so whichever one a model names has the tenant's tables. #}
 {% macro tallyhouse__list_relations_without_caching(schema_relation) %}
   {% set query %}
-    select table_catalog, table_name, table_schema, if(table_type = 'VIEW', 'view', 'table') as kind
+    select {{ tallyhouse_string(schema_relation.database) }} as table_database,
+      table_name, table_schema, if(table_type = 'VIEW', 'view', 'table') as kind
     from information_schema.tables
-    where table_schema = {{ tallyhouse_string(schema_relation.schema) }}
+    where table_schema = {{ tallyhouse_string(schema_relation.stored('schema')) }}
   {% endset %}
   {{ return(run_query(query)) }}
 {% endmacro %}
@@ -20,8 +22,8 @@
   {% set query %}
     select column_name, data_type
     from information_schema.columns
-    where table_schema = {{ tallyhouse_string(relation.schema) }}
-      and table_name = {{ tallyhouse_string(relation.identifier) }}
+    where table_schema = {{ tallyhouse_string(relation.stored('schema')) }}
+      and table_name = {{ tallyhouse_string(relation.stored('identifier')) }}
     order by ordinal_position
   {% endset %}
   {{ return(sql_convert_columns_in_relation(run_query(query))) }}

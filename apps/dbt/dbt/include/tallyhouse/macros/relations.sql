@@ -6,7 +6,8 @@
     {% set sql = get_select_subquery(sql) %}
   {% endif %}
   {{ config.get('sql_header') or '' }}
-  create or replace table {{ relation.render() }}
+  {# If dbt is wrong that the table is absent, its rows must not pay for that. #}
+  create {{ 'or replace ' if temporary or load_cached_relation(relation) }}table {{ relation.render() }}
   {% if partitioning and not temporary %}
     partitioned by ({{ partitioning if partitioning is string else partitioning | join(', ') }})
   {% endif %}
