@@ -131,13 +131,16 @@ final class Translation {
         }
         List<Long> expired = refs.expired(Set.copyOf(next.getTagsMap().values()));
         if (!expired.isEmpty()) {
-            if (!Definitions.allowsExpiry(next)) {
-                throw Failure.INVALID.because(
-                        "no snapshot can be expired while the table's property gc.enabled is false");
-            }
-            commit.setRaiseFloorTo(expired.getLast() + 1);
+            commit.setRaiseFloorTo(floorAbove(expired, next.build()));
         }
         return new Result(commit.build(), seen.get(), expired);
+    }
+
+    private static long floorAbove(List<Long> expired, Definition definition) {
+        if (!Definitions.allowsExpiry(definition)) {
+            throw Failure.INVALID.because("no snapshot can be expired while the table's property gc.enabled is false");
+        }
+        return expired.getLast() + 1;
     }
 
     /** Comparing a commit with the other series of lists would give the same changes, but read every manifest. */

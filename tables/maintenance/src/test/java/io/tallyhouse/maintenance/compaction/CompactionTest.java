@@ -352,7 +352,6 @@ class CompactionTest {
             warehouse.memory.advance(Duration.ofMinutes(5));
             throw Failure.NOT_FOUND.because("a file of the pinned snapshot has been collected");
         });
-
         assertThatThrownBy(() -> worker.compactor.compact(table.id)).hasMessageContaining("pin");
         warehouse.advance(TestWorker.LEASE.multipliedBy(2));
         warehouse.maintain();
