@@ -11,3 +11,5 @@
 **Cost.** A change of kind takes a rename in place of the trial query. It was not timed.
 
 **Test.** `test_dbt.py#test_a_failed_change_of_columns_or_of_kind_leaves_the_old_rows`.
+
+The tester's script still fails, and asks too much: it adds a source row between its two reads, and expects the surviving view not to show it.

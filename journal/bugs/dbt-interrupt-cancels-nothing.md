@@ -11,3 +11,5 @@
 **Cost.** Each statement takes one more HTTP request. It was not timed.
 
 **Test.** `test_dbt.py#test_an_interrupt_cancels_a_statement_that_has_just_begun`.
+
+The tester's script was rerun once, on a crowded machine. It gave up waiting for its model to start, for a cause that we did not trace, so it has not confirmed the fix.
