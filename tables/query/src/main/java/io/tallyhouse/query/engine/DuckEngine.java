@@ -22,7 +22,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 
-/** SQL on DuckDB, in child processes that each serve one tenant. */
+/** SQL on DuckDB, in child processes that each serve one tenant under one set of grants. */
 public final class DuckEngine implements SqlEngine {
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);
     private static final int RELEASES_AT_ONCE = 8;
@@ -104,13 +104,13 @@ public final class DuckEngine implements SqlEngine {
     }
 
     private StatementOutcome inSandbox(Statement statement, Attempt attempt, Execution.Work work) {
-        Sandbox sandbox = sandboxes.borrow(statement.tenantId());
+        Sandbox sandbox = sandboxes.borrow(statement.audience());
         try (Scans scans = new Scans(sandbox, cache, prunes);
                 Watch _ = new Watch(sandbox, scans, maxTime, attempt::progress)) {
             attempt.started(sandbox::statementCpu);
             return work.run(sandbox, scans);
         } finally {
-            sandboxes.giveBack(statement.tenantId(), sandbox);
+            sandboxes.giveBack(statement.audience(), sandbox);
         }
     }
 }

@@ -1,12 +1,12 @@
 package io.tallyhouse.query.engine;
 
+import io.tallyhouse.query.engine.sandbox.Audience;
 import java.util.UUID;
 
 /**
  * One statement, the same on every attempt.
  *
  * @param id the query's id, a UUIDv7
- * @param tenantId what keeps tenants' processes apart; unlike a name, it is never reused
  * @param namespace where tables named without one are looked for, or empty
  * @param timeZone empty if the sender keeps no session, which means UTC
  * @param readOnly whether to refuse a statement that would change anything
@@ -15,7 +15,7 @@ import java.util.UUID;
  */
 public record Statement(
         UUID id,
-        String tenantId,
+        Audience audience,
         String sql,
         String namespace,
         String timeZone,

@@ -22,6 +22,7 @@ import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.query.engine.Attempt;
 import io.tallyhouse.query.engine.Statement;
 import io.tallyhouse.query.engine.StatementOutcome;
+import io.tallyhouse.query.engine.sandbox.Audience;
 import io.tallyhouse.query.engine.statement.Statements;
 import io.tallyhouse.query.results.PageWriter;
 import java.io.OutputStream;
@@ -239,7 +240,9 @@ final class QueryRun {
                         new PageNotices(query, workshop, () -> !isOnTrial.getAsBoolean() && !abandoned.get()));
         Statement statement = new Statement(
                 UUID.fromString(query.getId().getUuid()),
-                Integer.toString(query.getId().getTenant()),
+                new Audience(
+                        Integer.toString(query.getId().getTenant()),
+                        Set.copyOf(query.getSubmitter().getGrantsList())),
                 job.getSql(),
                 job.getNamespace(),
                 job.getTimeZone(),

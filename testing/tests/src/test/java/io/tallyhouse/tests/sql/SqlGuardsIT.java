@@ -16,8 +16,12 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.query.engine.child.DrawNumbers;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -27,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
@@ -36,6 +41,41 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The guards as a tenant meets them. The two layers beneath them are tested one by one in the query module. */
 class SqlGuardsIT extends SqlTest {
+    /** A process numbers its draws, so the number tells a new process from one that has served before. */
+    @Test
+    void credentialsWhoseGrantsDifferShareNoProcess() {
+        Tenant analyst = CLUSTER.client().tenant(tenant.access().create("analyst", TenantRole.READ, "read:app"));
+        ToLongFunction<Tenant> draw = sender -> sender.queries()
+                .run("SELECT %s()".formatted(DrawNumbers.NAME))
+                .rows()
+                .rows()
+                .toList()
+                .getFirst()
+                .path(0)
+                .asLong();
+
+        long first = draw.applyAsLong(tenant);
+        assertThat(draw.applyAsLong(tenant)).isGreaterThan(first);
+        assertThat(draw.applyAsLong(analyst)).isEqualTo(first);
+    }
+
+    @Test
+    void theSlotsOfNullsHoldNothing() {
+        ByteArrayOutputStream result = new ByteArrayOutputStream();
+        long secret = Long.parseLong("53".repeat(8), 16);
+        for (int round = 0; round < 5; round++) {
+            run("SELECT (%1$s + n // 99999)::HUGEINT, %1$s + n // 99999 FROM range(20000) r(n)".formatted(secret));
+            TestEngine.Query query = engine.query(tenant, """
+                    SELECT v, v::DECIMAL(38, 2), [v::HUGEINT], {i: to_days(v)}
+                    FROM (SELECT CASE WHEN n % 100 = 0 THEN n END AS v FROM range(20000) r(n))""");
+            query.sink = result;
+            query.finish();
+        }
+
+        assertThat(result.toString(StandardCharsets.ISO_8859_1).indexOf("S".repeat(8)))
+                .isNegative();
+    }
+
     @Test
     void refusesFilesSettingsAndExtensions() throws IOException {
         Path secret = Files.writeString(scratch.resolve("secret.csv"), "word\nswordfish\n");

@@ -11,6 +11,7 @@ import io.tallyhouse.query.engine.Checkpoint;
 import io.tallyhouse.query.engine.DuckEngine;
 import io.tallyhouse.query.engine.Statement;
 import io.tallyhouse.query.engine.StatementOutcome;
+import io.tallyhouse.query.engine.sandbox.Audience;
 import io.tallyhouse.query.engine.statement.Sources;
 import io.tallyhouse.runtime.Settings;
 import java.io.ByteArrayOutputStream;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.util.UUIDUtil;
@@ -56,7 +58,15 @@ final class TestEngine implements AutoCloseable {
             try {
                 return engine.run(
                         tenant,
-                        new Statement(id, tenant.name(), sql, "app", timeZone, readOnly, describeOnly, ""),
+                        new Statement(
+                                id,
+                                new Audience(tenant.name(), Set.of()),
+                                sql,
+                                "app",
+                                timeZone,
+                                readOnly,
+                                describeOnly,
+                                ""),
                         this);
             } catch (InterruptedException stopped) {
                 throw new IllegalStateException("interrupted", stopped);

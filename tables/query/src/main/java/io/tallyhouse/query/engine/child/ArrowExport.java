@@ -139,6 +139,7 @@ final class ArrowExport implements AutoCloseable {
             bytes = buffers.computeBodyLength();
             if (bytes <= MAX_BATCH_BYTES || count == 1) {
                 new VectorLoader(batch).load(buffers);
+                batch.getFieldVectors().forEach(UnusedSlots::zero);
                 writer.writeBatch();
                 written += count;
                 rows += count;

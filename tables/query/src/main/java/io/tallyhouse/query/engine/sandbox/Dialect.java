@@ -3,20 +3,41 @@ package io.tallyhouse.query.engine.sandbox;
 import com.google.common.collect.Streams;
 import io.tallyhouse.query.engine.child.DrawNumbers;
 import io.tallyhouse.query.engine.syntax.FaultyForms;
+import io.tallyhouse.query.engine.syntax.ListTests;
+import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Settles what a tenant's SQL means, whatever DuckDB's defaults are. */
 final class Dialect {
+    private static final List<String> TRUNCATIONS = List.of("date_trunc", "datetrunc");
+    private static final String IS_UNDER_A_DAY =
+            "hour(system.main.date_trunc(part, TIMESTAMP '2000-01-01 01:00:00')) = 1";
+
     /**
      * To compare {@code date_trunc('hour', day)} with a constant, DuckDB turns it into a range of days, which is empty. That
-     * rule has no switch of its own, so it is given the unit {@code day}, which for a date means the same.
+     * rule has no switch of its own, so it is given the unit {@code day}, which for a date means the same. An overload for
+     * dates would also be chosen for the result of {@code unnest}, whatever its type.
      */
-    private static final String TRUNCATION = """
-            CREATE MACRO %s(part, value) AS system.main.date_trunc(part, value),
-            (part, value DATE) AS system.main.date_trunc(
-                CASE WHEN hour(system.main.date_trunc(part, TIMESTAMP '2000-01-01 01:00:00')) = 1 THEN 'day' ELSE part END,
-                value)""";
+    private static final String TRUNCATION =
+            "system.main.date_trunc(CASE WHEN typeof(value) = 'DATE' AND %s THEN 'day' ELSE part END, value)"
+                    .formatted(IS_UNDER_A_DAY);
+
+    /**
+     * DuckDB puts a time of a repeated hour into that hour's second run, so the change of offset is taken back. Its rule for
+     * comparisons is wrong around any such change, and does not see into a list.
+     */
+    private static final String LOCAL_TRUNCATION = """
+            CASE WHEN typeof(value) <> 'TIMESTAMP WITH TIME ZONE' THEN %s
+            WHEN %s THEN list_transform([{unit: part, instant: value}], lambda given:
+                system.main.date_trunc(given['unit'], given['instant']) - to_seconds(coalesce(
+                    date_part('timezone', given['instant']::TIMESTAMPTZ)
+                    - date_part('timezone', system.main.date_trunc(given['unit'], given['instant']::TIMESTAMPTZ)), 0)))[1]
+            ELSE [system.main.date_trunc(part, value)][1] END""".formatted(TRUNCATION, IS_UNDER_A_DAY);
+
+    /** The slice makes a list of an array, whose fixed length one NULL would not have. */
+    private static final String ELEMENTS =
+            "CREATE MACRO %s(items) AS coalesce(items[:], [NULL])".formatted(ListTests.ELEMENTS);
 
     /**
      * DuckDB turns a simple pattern into a LIKE, and anchors it by mistake at an end that has an empty part. Only a group that
@@ -40,12 +61,22 @@ final class Dialect {
 
     static final List<String> SCRIPT = Streams.concat(
                     SETTINGS.stream(),
-                    Stream.of("date_trunc", "datetrunc").map(TRUNCATION::formatted),
+                    truncations(TRUNCATION),
                     FaultyForms.DRAWS.stream().map(Dialect::draw),
-                    Stream.of(MATCHING))
+                    Stream.of(MATCHING, ELEMENTS))
             .toList();
 
     private Dialect() {}
+
+    /** For one statement in a zone other than UTC. It is undone with that statement's connection and transaction. */
+    static List<String> inTimeZone(String zone) {
+        return Stream.concat(Stream.of("SET SESSION TimeZone = " + Sql.string(zone)), truncations(LOCAL_TRUNCATION))
+                .toList();
+    }
+
+    private static Stream<String> truncations(String body) {
+        return TRUNCATIONS.stream().map(name -> "CREATE OR REPLACE MACRO %s(part, value) AS %s".formatted(name, body));
+    }
 
     /** DuckDB takes two equal tests for one, even if they draw random numbers. No two calls of this macro are equal. */
     private static String draw(String function) {

@@ -10,7 +10,6 @@ import io.tallyhouse.query.engine.child.Reply;
 import io.tallyhouse.query.engine.child.Report;
 import io.tallyhouse.query.engine.child.Script;
 import io.tallyhouse.query.engine.child.Stream;
-import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.TimeZones;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -28,7 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 
-/** One child process with its directory. It runs one statement at a time, and only ever for one tenant. */
+/** One child process with its directory. It runs one statement at a time, and only ever for one {@link Audience}. */
 public final class Sandbox {
     /** Relative to the child's directory, as its SQL names them. It can only read the first. */
     public static final String INPUTS = "inputs";
@@ -135,7 +134,7 @@ public final class Sandbox {
     public void useTimeZone(String zone) {
         isInUtc = zone.equals(TimeZones.UTC);
         if (!isInUtc) {
-            post("SET SESSION TimeZone = " + Sql.string(zone));
+            Dialect.inTimeZone(zone).forEach(this::post);
         }
     }
 

@@ -16,11 +16,11 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * A worker's children. A new one takes about a second, so a tenant gets back the one that it last used, and from the
+ * A worker's children. A new one takes about a second, so an audience gets back the one that it last used, and from the
  * first statement on there are spares that have served nobody: more of them while many are taken.
  */
 public final class Sandboxes implements AutoCloseable {
-    private record Idle(String tenantId, Sandbox sandbox, Instant since) {}
+    private record Idle(Audience audience, Sandbox sandbox, Instant since) {}
 
     private static final Duration LONGEST_BLOAT = Duration.ofSeconds(10);
 
@@ -46,8 +46,8 @@ public final class Sandboxes implements AutoCloseable {
         this.longestLife = longestLife;
     }
 
-    public Sandbox borrow(String tenantId) {
-        Optional<Sandbox> used = takeIdle(tenantId);
+    public Sandbox borrow(Audience audience) {
+        Optional<Sandbox> used = takeIdle(audience);
         Sandbox sandbox = used.orElseGet(this::takeFresh);
         try {
             sandbox.begin();
@@ -55,14 +55,14 @@ public final class Sandboxes implements AutoCloseable {
         } catch (RequestException unfit) {
             discard(sandbox);
             if (used.isPresent() && !Thread.currentThread().isInterrupted()) {
-                return borrow(tenantId);
+                return borrow(audience);
             }
             // This is no fault of the statement's.
             throw Failure.UNAVAILABLE.because("the worker cannot run SQL: " + unfit.getMessage(), unfit);
         }
     }
 
-    public void giveBack(String tenantId, Sandbox sandbox) {
+    public void giveBack(Audience audience, Sandbox sandbox) {
         if (!sandbox.isUsableAt(clock.instant())) {
             discard(sandbox);
             return;
@@ -70,7 +70,7 @@ public final class Sandboxes implements AutoCloseable {
         sandbox.reset();
         Idle surplus;
         synchronized (this) {
-            idleNewestFirst.addFirst(new Idle(tenantId, sandbox, clock.instant()));
+            idleNewestFirst.addFirst(new Idle(audience, sandbox, clock.instant()));
             surplus = idleNewestFirst.size() > maxIdle ? idleNewestFirst.removeLast() : null;
         }
         if (surplus != null) {
@@ -107,10 +107,10 @@ public final class Sandboxes implements AutoCloseable {
         left.forEach(this::discard);
     }
 
-    private synchronized Optional<Sandbox> takeIdle(String tenantId) {
+    private synchronized Optional<Sandbox> takeIdle(Audience audience) {
         Optional<Idle> found = idleNewestFirst.stream()
                 .filter(each ->
-                        each.tenantId().equals(tenantId) && each.sandbox().isUsableAt(clock.instant()))
+                        each.audience().equals(audience) && each.sandbox().isUsableAt(clock.instant()))
                 .findFirst();
         found.ifPresent(idleNewestFirst::remove);
         return found.map(Idle::sandbox);

@@ -10,6 +10,7 @@ import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
 import io.tallyhouse.query.engine.statement.Sources.Found;
 import io.tallyhouse.query.engine.syntax.FaultyForms;
+import io.tallyhouse.query.engine.syntax.ListTests;
 import io.tallyhouse.query.engine.syntax.NestedWith;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.References.Reference;
@@ -49,6 +50,7 @@ final class Binder {
     private final Sources sources;
     private final NamespaceResolver names;
     private final SystemCatalog system;
+    private final FaultyPlans plans;
     private final Map<Found, String> views = new HashMap<>();
     private final Set<String> takenInLowerCase = new HashSet<>();
     private final Set<String> namespaces = new HashSet<>();
@@ -58,6 +60,7 @@ final class Binder {
         this.system = system;
         this.names = names;
         this.sandbox = sandbox;
+        this.plans = new FaultyPlans(sandbox);
         this.scans = scans;
         this.sources = sources;
     }
@@ -70,6 +73,7 @@ final class Binder {
     private String bind(String query, Namespace home, NamespaceResolver resolver) {
         SqlTokens tokens = withoutShortForms(NestedWith.separated(
                 SystemNames.resolved(SqlTokens.of(SqlTokens.of(query).text()))));
+        tokens = ListTests.mended(tokens);
         JsonNode tree = tree(tokens);
         String text = FaultyForms.respelled(tokens, tree);
         if (!text.equals(tokens.source())) {
@@ -135,7 +139,7 @@ final class Binder {
 
     private JsonNode tree(SqlTokens query) {
         JsonNode tree = References.parseTree(query.source(), sandbox.run(References.treeOf(query.source())));
-        FaultyJoins.avoid(tree, sandbox);
+        plans.avoid(tree);
         return tree;
     }
 

@@ -1,7 +1,5 @@
 package io.tallyhouse.query.engine.syntax;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -12,9 +10,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Respells the forms that the pinned DuckDB answers wrongly. See journal/bugs/sql-inherits-duckdbs-wrong-answers.md. */
@@ -22,51 +19,71 @@ public final class FaultyForms {
     /** The functions that draw random numbers. */
     public static final List<String> DRAWS = List.of("random", "uuid", "uuidv4", "uuidv7", "gen_random_uuid");
 
-    private static final String START = "query_location";
-    private static final String LENGTH = "query_location_length";
+    private static final Pattern INFINITY = Pattern.compile("(?i)\\s*[+-]?inf(inity)?\\s*");
 
-    /** The tree counts bytes. */
-    private final byte[] source;
-
-    private final NavigableMap<Integer, String> insertions = new TreeMap<>();
+    private final Respelling text;
+    private final RowComparisons rows;
 
     private FaultyForms(SqlTokens query) {
-        this.source = query.source().getBytes(UTF_8);
+        this.text = new Respelling(query);
+        this.rows = new RowComparisons(text);
     }
 
     /** The query's own text, if it has no such form. */
     public static String respelled(SqlTokens query, JsonNode tree) {
         FaultyForms forms = new FaultyForms(query);
-        for (JsonNode node : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(tree)) {
-            if (node.path("group_sets").size() > 1) {
-                refuseTwoSpellings(node);
-            } else if (node.has("group_expressions")) {
-                forms.putAliasesFirst(node);
-            }
-            if (node.has("select_list")) {
-                Stream.of("where_clause", "having", "qualify").map(node::path).forEach(forms::hideTestsOfDraws);
-            }
-        }
-        return forms.text();
+        Traverser.<JsonNode>forTree(parent -> parent).depthFirstPostOrder(tree).forEach(forms::respell);
+        return forms.text.text();
     }
 
-    private String text() {
-        StringBuilder text = new StringBuilder();
-        int copied = 0;
-        for (Map.Entry<Integer, String> insertion : insertions.entrySet()) {
-            text.append(new String(source, copied, insertion.getKey() - copied, UTF_8))
-                    .append(insertion.getValue());
-            copied = insertion.getKey();
+    private void respell(JsonNode node) {
+        if (node.path("group_sets").size() > 1) {
+            refuseTwoSpellings(node);
+        } else if (node.has("group_expressions")) {
+            putAliasesFirst(node);
         }
-        return text + new String(source, copied, source.length - copied, UTF_8);
+        if (node.has("select_list")) {
+            Stream.of("where_clause", "having", "qualify").map(node::path).forEach(this::hideTestsOfDraws);
+        }
+        if (text.isAsWritten(node)) {
+            rows.respell(node);
+            heedNullsInList(node);
+            hideTestOfInfiniteDate(node);
+        }
     }
 
-    private void wrap(JsonNode expression, String before, String after) {
-        if (expression.has(LENGTH)) {
-            int start = expression.path(START).asInt();
-            insertions.merge(start, before, String::concat);
-            insertions.merge(start + expression.path(LENGTH).asInt(), after, String::concat);
+    /** DuckDB reads {@code x IN [1, NULL]} as a call of {@code contains}, which passes over the NULL. */
+    private void heedNullsInList(JsonNode call) {
+        List<JsonNode> arguments = Nodes.arguments(call);
+        if (!Nodes.function(call).equals("contains") || arguments.size() != 2) {
+            return;
         }
+        JsonNode list = Nodes.withoutCasts(arguments.getFirst());
+        Iterable<JsonNode> items = Nodes.function(list).equals("list_value")
+                ? Nodes.arguments(list)
+                : Nodes.type(list).equals("ARRAY_CONSTRUCTOR") ? list.path("children") : List.of();
+        if (Streams.stream(items).anyMatch(Nodes::mayBeNull) && text.follows(arguments.getFirst(), "IN")) {
+            text.replaceTest(
+                    call,
+                    "(%s = ANY(%s))".formatted(text.operand(arguments.get(1)), text.operand(arguments.getFirst())));
+        }
+    }
+
+    /** DuckDB turns {@code t::DATE = 'infinity'} into an AND of one term, which it then loses under an OR. */
+    private void hideTestOfInfiniteDate(JsonNode test) {
+        if (Nodes.type(test).matches("COMPARE_(NOT)?EQUAL")
+                && Nodes.parts(test)
+                        .anyMatch(part -> INFINITY.matcher(
+                                        part.at("/literal/text").asText())
+                                .matches())
+                && Nodes.parts(test).anyMatch(part -> part.path("child").has("column_names"))) {
+            hide(test);
+        }
+    }
+
+    /** DuckDB's rules for tests leave an operand alone. */
+    private void hide(JsonNode test) {
+        text.replace(test, "(%s > false)".formatted(text.operand(test)));
     }
 
     /** An alias that follows its own position comes to mean the number 42, which it does not if it is named first. */
@@ -80,7 +97,8 @@ public final class FaultyForms {
                 .filter(aliased::containsKey)
                 .toList();
         if (!aliases.isEmpty()) {
-            wrap(fromFirstPosition.getFirst(), " (" + Sql.list(aliases, Sql::name) + ", ", ")");
+            JsonNode first = fromFirstPosition.getFirst();
+            text.replace(first, "(%s, %d)".formatted(Sql.list(aliases, Sql::name), position(first)));
         }
     }
 
@@ -89,8 +107,8 @@ public final class FaultyForms {
         Map<String, JsonNode> aliased = aliased(select);
         // Such a name is also a column's, and in GROUP BY it means the column.
         aliased.entrySet()
-                .removeIf(item ->
-                        parts(item.getValue()).anyMatch(part -> bareName(part).equals(item.getKey())));
+                .removeIf(item -> Nodes.parts(item.getValue())
+                        .anyMatch(part -> bareName(part).equals(item.getKey())));
         Set<JsonNode> meanings = new HashSet<>();
         for (JsonNode group : select.path("group_expressions")) {
             JsonNode meant = position(group) > 0
@@ -104,7 +122,7 @@ public final class FaultyForms {
         }
     }
 
-    /** From {@code x = draw}, DuckDB derives more tests, and each draws again. It leaves an operand alone. */
+    /** From {@code x = draw}, DuckDB derives more tests, and each draws again. */
     private void hideTestsOfDraws(JsonNode test) {
         switch (test.path("type").asText()) {
             case "CONJUNCTION_AND", "CONJUNCTION_OR", "OPERATOR_NOT" ->
@@ -115,17 +133,9 @@ public final class FaultyForms {
     }
 
     private void hideIfItDraws(JsonNode test) {
-        if (parts(test)
-                .anyMatch(part -> DRAWS.contains(
-                        Ascii.toLowerCase(part.path("function_name").asText())))) {
-            wrap(test, " (", ") > false ");
+        if (Nodes.draws(test)) {
+            hide(test);
         }
-    }
-
-    /** All of an expression but its subqueries. */
-    private static Stream<JsonNode> parts(JsonNode expression) {
-        return Streams.stream(Traverser.<JsonNode>forTree(parent -> parent.has("node") ? List.of() : parent)
-                .depthFirstPreOrder(expression));
     }
 
     private static Map<String, JsonNode> aliased(JsonNode select) {
@@ -144,7 +154,7 @@ public final class FaultyForms {
 
     private static void strip(JsonNode node) {
         if (node instanceof ObjectNode object) {
-            object.remove(List.of(START, LENGTH, "alias"));
+            object.remove(List.of(Respelling.START, Respelling.LENGTH, "alias"));
         }
         node.forEach(FaultyForms::strip);
     }

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.syntax;
 
+import com.google.common.base.Strings;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.syntax.Token.Kind;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ final class Lexer {
                     "(?<string>'(?:[^']++|'')*+')",
                     "(?<name>\"(?:[^\"]++|\"\")*+\")",
                     "(?<dollars>\\$(?:" + LETTER + "(?:" + LETTER + "|\\d)*+)?\\$)",
-                    "[eE]'(?:[^'\\\\]++|''|\\\\.)*+'",
+                    "(?<escaped>[eE]'(?:[^'\\\\]++|''|\\\\.)*+')",
                     "(?<word>" + LETTER + "(?:" + LETTER + "|[\\d$])*+)",
                     DIGITS + "(?:\\.(?:" + DIGITS + ")?+)?+(?:[eE][+-]?+" + DIGITS + ")?+",
                     "(?<open>['\"\\x00])",
@@ -72,6 +73,9 @@ final class Lexer {
                 throw Failure.INVALID.because("the statement has a NUL, or a quote that is never closed");
             }
             end = next.group("comment") != null ? commentEnd(sql, start) : tokenEnd(sql, next);
+            if (next.group("escaped") != null) {
+                plain.replace(start, end, Strings.padEnd(UnicodeEscapes.resolved(next.group()), end - start, ' '));
+            }
             if (next.group("blank") == null && next.group("comment") == null) {
                 tokens.add(token(next, end));
                 continue;

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +24,7 @@ class LockdownTest {
     void duckDbAloneRefusesOtherFilesSettingsAndExtensions() throws IOException {
         Path secret = Files.writeString(directory.resolve("secret"), "swordfish");
         try (Sandboxes sandboxes = sandboxes(false)) {
-            Sandbox sandbox = sandboxes.borrow("tenant");
+            Sandbox sandbox = sandboxes.borrow(new Audience("tenant", Set.of()));
             for (String sql : new String[] {
                 "FROM read_text('%s')",
                 "FROM read_text('inputs/../../../secret')",
@@ -43,7 +44,7 @@ class LockdownTest {
     @Test
     void theKernelKeepsInputsReadOnlyWhereDuckDbDoesNot() throws IOException {
         try (Sandboxes sandboxes = sandboxes(true)) {
-            Sandbox sandbox = sandboxes.borrow("tenant");
+            Sandbox sandbox = sandboxes.borrow(new Audience("tenant", Set.of()));
             Path input = Files.writeString(sandbox.resolve("inputs/file"), "rows");
 
             assertThat(sandbox.run("SELECT content FROM read_text('inputs/file')"))
@@ -57,11 +58,11 @@ class LockdownTest {
     @Test
     void aStatementLeavesNothingDeclaredForTheNext() {
         try (Sandboxes sandboxes = sandboxes(true)) {
-            Sandbox first = sandboxes.borrow("tenant");
+            Sandbox first = sandboxes.borrow(new Audience("tenant", Set.of()));
             first.run("CREATE SCHEMA s", "CREATE VIEW s.v AS SELECT 1", "CREATE TEMP TABLE t AS SELECT 1");
-            sandboxes.giveBack("tenant", first);
+            sandboxes.giveBack(new Audience("tenant", Set.of()), first);
 
-            assertThat(sandboxes.borrow("tenant")).isSameAs(first);
+            assertThat(sandboxes.borrow(new Audience("tenant", Set.of()))).isSameAs(first);
             assertThat(first.run("SELECT count(*) FROM information_schema.tables"))
                     .isEqualTo("0");
         }
@@ -71,7 +72,7 @@ class LockdownTest {
     void theKernelRefusesABurstOfMemoryThatNobodyIsWatching() {
         try (Sandboxes sandboxes = sandboxes(true)) {
             assertThatThrownBy(() -> sandboxes
-                            .borrow("tenant")
+                            .borrow(new Audience("tenant", Set.of()))
                             .run("SELECT sum(len(range(range, 150000)))::TEXT FROM range(2048)"))
                     .hasMessageContaining("sql.memory-bytes");
         }
@@ -80,7 +81,7 @@ class LockdownTest {
     @Test
     void theKernelRefusesABurstOfWritesThatNobodyIsWatching() {
         try (Sandboxes sandboxes = sandboxes(true)) {
-            Sandbox sandbox = sandboxes.borrow("tenant");
+            Sandbox sandbox = sandboxes.borrow(new Audience("tenant", Set.of()));
 
             assertThatThrownBy(() -> sandbox.run("COPY (FROM range(500000)) TO 'scratch/rows.csv'"))
                     .hasMessageContaining("sql.disk-bytes");
@@ -90,7 +91,7 @@ class LockdownTest {
     @Test
     void theKernelRefusesABurstOfWritesToManyFiles() {
         try (Sandboxes sandboxes = sandboxes(true)) {
-            Sandbox sandbox = sandboxes.borrow("tenant");
+            Sandbox sandbox = sandboxes.borrow(new Audience("tenant", Set.of()));
             String copy = "COPY (SELECT range % 4 AS k, range FROM range(300000)) TO 'scratch/rows' (PARTITION_BY k)";
 
             KnownBug.stillFails(
@@ -101,7 +102,7 @@ class LockdownTest {
     @Test
     void onlyALongStatementRunsAtALowPriority() throws IOException {
         try (Sandboxes sandboxes = sandboxes(true)) {
-            Sandbox sandbox = sandboxes.borrow("tenant");
+            Sandbox sandbox = sandboxes.borrow(new Audience("tenant", Set.of()));
             ProcessHandle child = childIn(sandbox.resolve(""));
             sandbox.enforceLimits();
             assertThat(niceness(child)).isEqualTo(niceness(ProcessHandle.current()));

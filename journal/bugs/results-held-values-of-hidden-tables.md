@@ -1,0 +1,17 @@
+# Results held values of tables outside the reader's grants
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After an admin had read a table of pay, an analyst with a grant on another namespace found 7,900 of its 50,000 tax numbers under
+the nulls of its own Arrow pages.
+
+**Cause.** A query process was reused for any credential of its tenant, and DuckDB's export to Arrow does not write the slot of a null.
+
+**Fix.** Processes are kept by tenant and grants (`Audience`). `UnusedSlots` zeroes the slots of nulls at every depth, and the lone offset of an empty
+vector. The cache of files stays shared: it holds only ranges of tables' own files, and a process sees one only while its statement has a pin on that
+table.
+
+**Cost.** A credential whose set of grants has no idle process takes a spare one or waits for a new one. A column with nulls is walked once more.
+Neither was timed.
+
+**Test.** `SqlGuardsIT#credentialsWhoseGrantsDifferShareNoProcess` and `#theSlotsOfNullsHoldNothing`.

@@ -1,0 +1,151 @@
+package io.tallyhouse.query.engine.syntax;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Utf8;
+import io.tallyhouse.model.Failure;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A query's text while parts of it are replaced. An inner part must be replaced before the part that holds it. */
+final class Respelling {
+    /** The tokens from one index up to, but not including, another. */
+    record Span(int from, int to) {}
+
+    static final String START = "query_location";
+    static final String LENGTH = "query_location_length";
+
+    private final String source;
+    private final List<Token> tokens;
+
+    /** The syntax tree counts bytes. */
+    private final int[] byteOffsets;
+
+    private final NavigableMap<Span, String> replacements = new TreeMap<>(Comparator.comparingInt(Span::from));
+    private long replacedChars;
+
+    Respelling(SqlTokens query) {
+        this.source = query.source();
+        this.tokens = query.rest();
+        this.byteOffsets = new int[tokens.size()];
+        for (int index = 0, chars = 0, bytes = 0; index < tokens.size(); index++) {
+            bytes +=
+                    Utf8.encodedLength(source.substring(chars, tokens.get(index).start()));
+            chars = tokens.get(index).start();
+            byteOffsets[index] = bytes;
+        }
+    }
+
+    /** The tree's place of a cast, an IN or a BETWEEN leaves out the operand, and none includes parentheses around it. */
+    Span span(JsonNode expression) {
+        IntSummaryStatistics bytes = new IntSummaryStatistics();
+        addPlaces(expression, bytes);
+        if (bytes.getCount() == 0) {
+            throw Failure.UNSUPPORTED.because("DuckDB gives wrong rows for this form of expression");
+        }
+        int from = tokenAt(bytes.getMin());
+        int to = tokenAt(bytes.getMax());
+        int depth = 0;
+        int least = 0;
+        for (Token token : tokens.subList(from, to)) {
+            depth += token.nesting();
+            least = Math.min(least, depth);
+        }
+        return new Span(from + least, to + depth - least);
+    }
+
+    /** With the replacements so far, in parentheses. */
+    String operand(JsonNode expression) {
+        return "(" + text(span(expression)) + ")";
+    }
+
+    void replace(JsonNode expression, String text) {
+        replace(span(expression), text);
+    }
+
+    void replace(Span span, String text) {
+        Map<Span, String> inner = within(span);
+        replacedChars += text.length()
+                - inner.values().stream().mapToLong(String::length).sum();
+        if (replacedChars > Sql.MAX_JSON_CHARS / 4) {
+            throw Failure.TOO_LARGE.because("with its comparisons written out, the statement takes over 4 MiB");
+        }
+        inner.clear();
+        replacements.put(span, text);
+    }
+
+    String text() {
+        return replacements.isEmpty()
+                ? source
+                : text(new Span(0, tokens.size())).strip();
+    }
+
+    String text(Span span) {
+        StringBuilder text = new StringBuilder();
+        int copied = tokens.get(span.from()).start();
+        for (Map.Entry<Span, String> part : within(span).entrySet()) {
+            text.append(source, copied, tokens.get(part.getKey().from()).start());
+            text.append(' ').append(part.getValue()).append(' ');
+            copied = tokens.get(part.getKey().to() - 1).end();
+        }
+        return text.append(source, copied, tokens.get(span.to() - 1).end()).toString();
+    }
+
+    /** False if the parser made it up, or if it was replaced already: the tree repeats parts such as the operand of a CASE. */
+    boolean isAsWritten(JsonNode expression) {
+        if (!expression.has(LENGTH)) {
+            return false;
+        }
+        int start = expression.path(START).asInt();
+        Span own =
+                new Span(tokenAt(start), tokenAt(start + expression.path(LENGTH).asInt()));
+        Span before = replacements.floorKey(own);
+        return before == null || before.to() < own.to();
+    }
+
+    boolean follows(JsonNode expression, String word) {
+        int from = span(expression).from();
+        return from > 0 && tokens.get(from - 1).is(word);
+    }
+
+    /** In the tree, the NOT of NOT IN and NOT BETWEEN is outside the test. In the text it is inside, so it is put back. */
+    void replaceTest(JsonNode test, String text) {
+        replace(test, negatedAsWritten(test, text));
+    }
+
+    /** What the tree means by the test, which is without such a NOT. */
+    String test(JsonNode test) {
+        return negatedAsWritten(test, operand(test));
+    }
+
+    private String negatedAsWritten(JsonNode test, String text) {
+        int own = tokenAt(test.path(START).asInt());
+        boolean hasNot = own > span(test).from()
+                && tokens.get(own - (tokens.get(own - 1).is("IN") ? 2 : 1)).is("NOT");
+        return hasNot ? "(NOT " + text + ")" : text;
+    }
+
+    private Map<Span, String> within(Span span) {
+        return replacements.subMap(span, new Span(span.to(), span.to()));
+    }
+
+    private int tokenAt(int byteOffset) {
+        int index = Arrays.binarySearch(byteOffsets, byteOffset);
+        return index < 0 ? -index - 1 : index;
+    }
+
+    private static void addPlaces(JsonNode node, IntSummaryStatistics bytes) {
+        if (node.has(LENGTH)) {
+            bytes.accept(node.path(START).asInt());
+            bytes.accept(node.path(START).asInt() + node.path(LENGTH).asInt());
+        }
+        // A window's parts may stand in a WINDOW clause.
+        if (!node.path("class").asText().equals("WINDOW")) {
+            node.forEach(part -> addPlaces(part, bytes));
+        }
+    }
+}
