@@ -9,7 +9,6 @@ import io.tallyhouse.backup.wire.BackupManifest;
 import io.tallyhouse.backup.wire.SavedObject;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectVersion;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,7 +25,6 @@ import java.util.concurrent.atomic.LongAdder;
  * rest, so erased rows leave the repository with the last backup that had them. It is safe to stop at any point.
  */
 public final class BackupPruning {
-    private static final Duration LEASE = Duration.ofMinutes(2);
     private static final int PACKS_AT_ONCE = 4;
 
     private final Repository repository;
@@ -41,10 +39,12 @@ public final class BackupPruning {
         this.progress = progress;
     }
 
-    /** Keeps this many of the newest finished backups, and also any whose moment is after {@code keptSince}. */
+    /**
+     * Keeps this many of the newest finished backups, and also any whose moment is after {@code keptSince}. If the oldest
+     * of them lacks objects that the cluster had lost, it keeps the last one from before each such loss.
+     */
     public Result keep(int count, Instant keptSince) {
-        try (RepositoryLock lock = repository.lock(RepositoryLock.Purpose.PRUNE, LEASE);
-                Renewal _ = new Renewal(LEASE, lock::renew)) {
+        try (RenewedLock lock = new RenewedLock(repository, RepositoryLock.Purpose.PRUNE, progress)) {
             Runnable requireLock = () -> {
                 if (!lock.isHeld()) {
                     throw Failure.UNAVAILABLE.because(
@@ -69,9 +69,16 @@ public final class BackupPruning {
     /** Nothing is given up for backups that could not be restored. */
     private Map<Backup, BackupManifest> choose(List<Backup> all, int count, Instant keptSince) {
         Map<Backup, BackupManifest> kept = new HashMap<>();
+        Set<SavedObject> lacking = Set.of();
         for (Backup backup : all.reversed()) {
-            if (backup.isFinished() && (kept.size() < count || backup.moment().isAfter(keptSince))) {
-                kept.put(backup, backup.refusingDamage(backup::manifest));
+            boolean wanted = kept.size() < count || backup.namedTime().isAfter(keptSince);
+            if ((wanted || !lacking.isEmpty()) && backup.isFinished()) {
+                BackupManifest manifest = backup.refusingDamage(backup::manifest);
+                Set<SavedObject> lost = Set.copyOf(manifest.getLostList());
+                if (wanted || !lost.containsAll(lacking)) {
+                    kept.put(backup, manifest);
+                    lacking = lost;
+                }
             }
         }
         int shards = kept.values().stream()

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One backup, as the operator sees it.
  *
- * @param state {@code finished}, {@code verified}, {@code unfinished} or {@code damaged}
+ * @param state {@code finished}, {@code verified}, {@code unfinished}, {@code damaged}, or {@code incomplete} if it
+ *     lacks objects that the cluster had lost
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record BackupSummary(
@@ -38,7 +39,7 @@ public record BackupSummary(
             check.accept(manifest);
             return new BackupSummary(
                     backup.name(),
-                    stateIfSound,
+                    manifest.getLostCount() == 0 ? stateIfSound : "incomplete",
                     moment(manifest),
                     manifest.getTenants(),
                     objects(manifest),

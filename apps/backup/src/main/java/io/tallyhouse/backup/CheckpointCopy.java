@@ -22,12 +22,12 @@ record CheckpointCopy(ClusterSteps cluster, long id, Backup backup, CopyProgress
     private static final int ROW_FILE_BYTES = 4 << 20;
     private static final int OBJECTS_PER_FILE = 20_000;
 
-    List<TenantAccess> saveAccess(List<SavedShard> shards) {
+    List<TenantAccess> saveAccess(List<SavedShard> shards, Instant moment) {
         List<TenantAccess> tenants = shards.stream()
                 .gather(Gatherers.mapConcurrent(SHARDS_AT_ONCE, this::access))
                 .flatMap(List::stream)
                 .toList();
-        backup.writeAccess(tenants);
+        backup.writeAccess(tenants, moment);
         return tenants;
     }
 

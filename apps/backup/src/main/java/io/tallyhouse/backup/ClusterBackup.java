@@ -77,24 +77,24 @@ public final class ClusterBackup {
 
     private Result underHold(long id) {
         long finishedMs = 0;
-        try (RepositoryLock lock = repository.lock(RepositoryLock.Purpose.BACKUP, lease);
-                Renewal _ = new Renewal(lease, lock::renew);
+        try (RenewedLock lock = new RenewedLock(repository, RepositoryLock.Purpose.BACKUP, progress);
                 Renewal _ = new Renewal(lease, () -> cluster.once(step(id).setKeepHoldMs(lease.toMillis())))) {
+            List<Backup> earlier = repository.backups();
+            long askedMs = System.currentTimeMillis();
             List<SavedShard> checkpoints =
                     cluster.take(step(id).setBeginBackupMs(lease.toMillis())).getShardsList();
             // The first was taken before any other.
-            Instant moment =
-                    Instant.ofEpochMilli(checkpoints.getFirst().getCheckpoint().getWallTimeMs());
-            Backup backup = repository.newBackup(moment);
+            long shardMs = checkpoints.getFirst().getCheckpoint().getWallTimeMs();
+            // A shard's time never goes back, so it stays ahead after a fast clock has been corrected.
+            Instant moment = Instant.ofEpochMilli(shardMs > System.currentTimeMillis() ? askedMs : shardMs);
+            Backup backup = repository.newBackup(moment, earlier);
             try {
-                BackupManifest manifest = copy(id, backup, checkpoints)
-                        .setMomentMs(moment.toEpochMilli())
-                        .build();
-                if (!lock.isHeld()) {
-                    throw Failure.EXPIRED.because("this process stalled for so long that a prune may have run");
-                }
+                BackupManifest manifest = copy(id, backup, checkpoints, moment).build();
+                requireHeld(lock);
                 backup.finish(manifest);
-                finishedMs = manifest.getMomentMs();
+                requireHeld(lock);
+                // One that lacks objects must not quiet the alert about old backups.
+                finishedMs = manifest.getLostCount() == 0 ? shardMs : 0;
                 return describe(backup, manifest);
             } catch (RequestException failure) {
                 if (failure.failure() == Failure.EXPIRED) {
@@ -107,14 +107,20 @@ public final class ClusterBackup {
         }
     }
 
-    private BackupManifest.Builder copy(long id, Backup backup, List<SavedShard> checkpoints) {
+    private static void requireHeld(RenewedLock lock) {
+        if (!lock.isHeld()) {
+            throw Failure.EXPIRED.because("this backup's lock has lapsed, so that a prune may have run");
+        }
+    }
+
+    private BackupManifest.Builder copy(long id, Backup backup, List<SavedShard> checkpoints, Instant moment) {
         BackupManifest.Builder manifest =
-                BackupManifest.newBuilder().setRules(rules).setHoldId(id);
+                BackupManifest.newBuilder().setRules(rules).setHoldId(id).setMomentMs(moment.toEpochMilli());
         progress.say("Making backup " + backup.name());
         progress.begin("Saving", checkpoints.size(), "shards");
         try (Renewal _ = new Renewal(lease, () -> cluster.once(step(id).setKeepCheckpointsMs(lease.toMillis())))) {
             CheckpointCopy rows = new CheckpointCopy(cluster, id, backup, progress);
-            manifest.setTenants((int) rows.saveAccess(checkpoints).stream()
+            manifest.setTenants((int) rows.saveAccess(checkpoints, moment).stream()
                             .filter(tenant -> !tenant.getDeleted())
                             .count())
                     .addAllShards(rows.saveShards(checkpoints));

@@ -17,15 +17,30 @@ public final class DurableFiles {
     /** The file is readable by its owner alone. */
     public static void replace(Path file, byte[] content) throws IOException {
         Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
-        Path draft = Files.createTempFile(Files.createDirectories(directory), ".", ".draft");
+        Path draft = Files.createTempFile(createDirectories(directory), ".", ".draft");
         // Files.write with SYNC would wait for the disk after every 8 KiB.
         try (FileChannel out = FileChannel.open(draft, WRITE)) {
             Channels.newOutputStream(out).write(content);
             out.force(true);
         }
         Files.move(draft, file, ATOMIC_MOVE);
-        try (FileChannel entries = FileChannel.open(directory)) {
-            entries.force(true);
+        sync(directory);
+    }
+
+    /** A new directory outlives a loss of power only once its parent has been synced. */
+    public static Path createDirectories(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            sync(parent);
+        }
+        return directory;
+    }
+
+    public static void sync(Path fileOrDirectory) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
+            channel.force(true);
         }
     }
 }

@@ -35,13 +35,19 @@ public final class Backup {
         this.name = name;
     }
 
-    /** Names sort by the backups' moments. */
+    /** Names sort in the order in which the backups began, whatever the clocks did. */
     public String name() {
         return name;
     }
 
-    public Instant moment() {
+    /** The time in its name, which is its moment or later. */
+    public Instant namedTime() {
         return Repository.NAME_TIME.parse(name.substring(0, name.indexOf('-')), Instant::from);
+    }
+
+    public Instant moment() {
+        long momentMs = files.read(path(ACCESS), SavedAccess.parser()).getMomentMs();
+        return momentMs == 0 ? namedTime() : Instant.ofEpochMilli(momentMs);
     }
 
     public boolean isFinished() {
@@ -73,9 +79,13 @@ public final class Backup {
         return files.read(path(ACCESS), SavedAccess.parser()).getTenantsList();
     }
 
-    public void writeAccess(List<TenantAccess> tenants) {
+    public void writeAccess(List<TenantAccess> tenants, Instant moment) {
         files.write(
-                path(ACCESS), SavedAccess.newBuilder().addAllTenants(tenants).build());
+                path(ACCESS),
+                SavedAccess.newBuilder()
+                        .addAllTenants(tenants)
+                        .setMomentMs(moment.toEpochMilli())
+                        .build());
     }
 
     public List<ExportedRow> rows(int shard, int file) {

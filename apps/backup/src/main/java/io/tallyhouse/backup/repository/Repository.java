@@ -1,8 +1,8 @@
 package io.tallyhouse.backup.repository;
 
+import com.google.common.collect.Comparators;
 import io.tallyhouse.model.Failure;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
@@ -107,11 +107,18 @@ public final class Repository {
                         .formatted(candidates.getFirst().name())));
     }
 
-    /** It has no file yet. */
-    public Backup newBackup(Instant moment) {
+    /**
+     * It has no file yet.
+     *
+     * @param earlier the backups that had begun before this one, oldest first
+     */
+    public Backup newBackup(Instant moment, List<Backup> earlier) {
+        Instant named = earlier.isEmpty()
+                ? moment
+                : Comparators.max(moment, earlier.getLast().namedTime().plusMillis(1));
         return new Backup(
                 storage,
-                NAME_TIME.format(moment) + "-" + UUID.randomUUID().toString().substring(0, 4));
+                NAME_TIME.format(named) + "-" + UUID.randomUUID().toString().substring(0, 4));
     }
 
     /** Reads the index of each of the shard's packs. */
@@ -123,8 +130,8 @@ public final class Repository {
         return namesIn(PACKS, PACK_FILE).map(Integer::valueOf).toList();
     }
 
-    public RepositoryLock lock(RepositoryLock.Purpose purpose, Duration lease) {
-        return new RepositoryLock(storage, purpose, lease, InstantSource.system());
+    public RepositoryLock lock(RepositoryLock.Purpose purpose) {
+        return new RepositoryLock(storage, purpose, InstantSource.system());
     }
 
     private Stream<String> namesIn(String directory, Pattern file) {

@@ -10,31 +10,36 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Keeps a prune from deleting what a running backup counts on. Each writes its own file and then looks for the others', so
+ * Keeps a prune from deleting what a running backup or restore counts on. Each writes its own file and then looks for the others', so
  * at least one of two sees the other. A file holds the end of its lease, so that of a dead process stops counting.
  */
 public final class RepositoryLock implements AutoCloseable {
-    private static final String LOCKS = "locks/";
-    private static final Pattern FILE = Pattern.compile(LOCKS + "(backup|prune)-[-0-9a-f]{36}");
+    /** With its frequent renewals, this leaves over a minute for clocks that differ. */
+    public static final Duration LEASE = Duration.ofMinutes(2);
 
-    /** Any number of backups can run together, and a prune only alone. */
+    private static final String LOCKS = "locks/";
+    private static final Pattern FILE = Pattern.compile(LOCKS + "(backup|restore|verification|prune)-[-0-9a-f]{36}");
+
+    /** A prune runs only alone, and the others together. */
     public enum Purpose {
         BACKUP,
+        RESTORE,
+        VERIFICATION,
         PRUNE
     }
 
     private final FileStorage storage;
     private final String file;
-    private final Duration lease;
     private final InstantSource clock;
+    private final boolean written;
     private volatile long endMs;
+    private volatile boolean lapsed;
 
-    RepositoryLock(FileStorage storage, Purpose purpose, Duration lease, InstantSource clock) {
+    RepositoryLock(FileStorage storage, Purpose purpose, InstantSource clock) {
         this.storage = storage;
         this.file = LOCKS + purpose.name().toLowerCase(Locale.ROOT) + "-" + UUID.randomUUID();
-        this.lease = lease;
         this.clock = clock;
-        endMs = write();
+        this.written = tryFirstWrite(purpose);
         storage.list(LOCKS).keySet().stream()
                 .filter(other -> !other.equals(file))
                 .map(FILE::matcher)
@@ -42,9 +47,12 @@ public final class RepositoryLock implements AutoCloseable {
                 .forEach(other -> meet(other.group(), other.group(1), purpose));
     }
 
-    /** False for good once the lease has run out, since another may have taken its turn then. */
+    /** False for good once the lease has run out here, or by the clock of another, which then removes the file. */
     public boolean isHeld() {
-        return clock.millis() < endMs;
+        if (endMs != 0 && (storage.get(file).isEmpty() || clock.millis() >= endMs)) {
+            lapsed = true;
+        }
+        return endMs != 0 && !lapsed;
     }
 
     public synchronized void renew() {
@@ -57,11 +65,26 @@ public final class RepositoryLock implements AutoCloseable {
     @Override
     public synchronized void close() {
         endMs = 0;
-        storage.delete(file);
+        if (written) {
+            storage.delete(file);
+        }
+    }
+
+    /** A place that can only be read must still give its backups. */
+    private boolean tryFirstWrite(Purpose purpose) {
+        try {
+            endMs = write();
+            return true;
+        } catch (UncheckedIOException refusal) {
+            if (purpose == Purpose.BACKUP || purpose == Purpose.PRUNE) {
+                throw refusal;
+            }
+            return false;
+        }
     }
 
     private long write() {
-        long untilMs = clock.millis() + lease.toMillis();
+        long untilMs = clock.millis() + LEASE.toMillis();
         storage.put(file, Longs.toByteArray(untilMs));
         return untilMs;
     }
@@ -73,7 +96,9 @@ public final class RepositoryLock implements AutoCloseable {
                         .orElse(0L)
                 - clock.millis();
         if (leftMs <= 0) {
-            storage.delete(other);
+            if (ours == Purpose.PRUNE || (written && theirs.equals("prune"))) {
+                storage.delete(other);
+            }
         } else if (ours == Purpose.PRUNE || theirs.equals("prune")) {
             close();
             throw Failure.UNAVAILABLE.because("a %s is using %s; if it has died, its lock ends in %d s"

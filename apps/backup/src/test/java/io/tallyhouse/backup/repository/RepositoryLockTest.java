@@ -5,8 +5,9 @@ import static io.tallyhouse.backup.repository.RepositoryLock.Purpose.PRUNE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,16 +26,16 @@ class RepositoryLockTest {
         }
         try (RepositoryLock _ = lock(PRUNE)) {
             assertThatThrownBy(() -> lock(BACKUP)).hasMessageContaining("a prune is using");
-            assertThatThrownBy(() -> lock(PRUNE)).hasMessageContaining("ends in 60 s");
+            assertThatThrownBy(() -> lock(PRUNE)).hasMessageContaining("ends in 120 s");
         }
     }
 
     @Test
     void aLockThatHasLapsedIsNotRevived() {
         RepositoryLock stalled = lock(BACKUP);
-        now = now.plusSeconds(59);
+        now = now.plusSeconds(119);
         stalled.renew();
-        now = now.plusSeconds(59);
+        now = now.plusSeconds(119);
         assertThatThrownBy(() -> lock(PRUNE)).hasMessageContaining("ends in 1 s");
 
         now = now.plusSeconds(1);
@@ -43,7 +44,27 @@ class RepositoryLockTest {
         assertThat(stalled.isHeld()).isFalse();
     }
 
+    @Test
+    void norIsOneThatAPruneWithAFastClockHasRemoved() {
+        RepositoryLock running = lock(BACKUP);
+
+        new RepositoryLock(new DirectoryStorage(directory), PRUNE, () -> now.plusSeconds(3600)).close();
+
+        running.renew();
+        assertThat(running.isHeld()).isFalse();
+    }
+
+    @Test
+    void aPlaceThatTakesNoLockCanStillBeRead() throws IOException {
+        Files.createFile(directory.resolve("locks"));
+
+        try (RepositoryLock reading = lock(RepositoryLock.Purpose.RESTORE)) {
+            assertThat(reading.isHeld()).isFalse();
+        }
+        assertThatThrownBy(() -> lock(BACKUP)).hasMessageContaining("cannot write");
+    }
+
     private RepositoryLock lock(RepositoryLock.Purpose purpose) {
-        return new RepositoryLock(new DirectoryStorage(directory), purpose, Duration.ofMinutes(1), () -> now);
+        return new RepositoryLock(new DirectoryStorage(directory), purpose, () -> now);
     }
 }

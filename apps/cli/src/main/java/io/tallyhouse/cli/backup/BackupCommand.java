@@ -5,11 +5,13 @@ import io.tallyhouse.backup.BackupSummary;
 import io.tallyhouse.backup.ClusterBackup;
 import io.tallyhouse.backup.ClusterSteps;
 import io.tallyhouse.backup.CopyProgress;
+import io.tallyhouse.backup.RenewedLock;
 import io.tallyhouse.backup.Verification;
 import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.repository.DamagedBackupException;
 import io.tallyhouse.backup.repository.FileStorage;
 import io.tallyhouse.backup.repository.Repository;
+import io.tallyhouse.backup.repository.RepositoryLock;
 import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.ClusterConnection;
 import io.tallyhouse.cli.ExitCodes;
@@ -96,10 +98,13 @@ public final class BackupCommand extends ClientCommand {
             @Option(names = "--from", required = true, paramLabel = "PLACE", description = StorageOptions.PLACE)
                     String from,
             @Option(names = "--backup", paramLabel = "NAME", description = "Only this one.") Optional<String> name) {
-        try (FileStorage files = storage.open(from)) {
+        CopyProgress progress = storage.progress(spec);
+        try (FileStorage files = storage.open(from);
+                RenewedLock _ =
+                        new RenewedLock(Repository.open(files), RepositoryLock.Purpose.VERIFICATION, progress)) {
             Repository repository = Repository.open(files);
             Backup chosen = repository.choose(name);
-            Verification verification = new Verification(repository, storage.progress(spec));
+            Verification verification = new Verification(repository, progress);
             boolean sound = true;
             for (Backup backup : name.isPresent() ? List.of(chosen) : repository.backups()) {
                 BackupSummary verdict = verification.judge(backup);

@@ -4,9 +4,11 @@ import io.tallyhouse.backup.ClusterRestore;
 import io.tallyhouse.backup.ClusterSteps;
 import io.tallyhouse.backup.CopyProgress;
 import io.tallyhouse.backup.PartialRestore;
+import io.tallyhouse.backup.RenewedLock;
 import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.repository.FileStorage;
 import io.tallyhouse.backup.repository.Repository;
+import io.tallyhouse.backup.repository.RepositoryLock;
 import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.ClusterConnection;
 import io.tallyhouse.cli.DottedNames;
@@ -83,7 +85,8 @@ public final class RestoreCommand extends ClientCommand {
         checkOptions();
         CopyProgress progress = storage.progress(spec);
         try (Tallyhouse house = connection.open();
-                FileStorage files = storage.open(from)) {
+                FileStorage files = storage.open(from);
+                RenewedLock _ = new RenewedLock(Repository.open(files), RepositoryLock.Purpose.RESTORE, progress)) {
             ClusterSteps cluster = new ClusterSteps(house.admin(connection.cluster.adminToken()));
             Repository repository = Repository.open(files);
             Backup backup = repository.choose(Optional.ofNullable(name));

@@ -223,6 +223,10 @@ class BackupIT {
                         "backup %s is unfinished"
                                 .formatted(unfinished.required("backup").asText()));
 
+        // The dead backup's lock outlasts its short hold, which has lapsed by now.
+        CommandRun.of("backup prune --keep 1 --from", backups).failsWith(4, "a backup is using");
+        Files.delete(filesUnder(backups.resolve("locks")).getFirst());
+
         JsonNode made = backUp();
         assertThat(made.required("copied-bytes").asLong())
                 .isLessThan(made.required("bytes").asLong() - 4_200_000);
@@ -230,6 +234,7 @@ class BackupIT {
         try (CommandProcess restore =
                 new CommandProcess(scratch, "restore", "--from", backups, "--dir", target.directory(), "--rate", 4)) {
             restore.awaitProgress("Restoring: ");
+            CommandRun.of("backup prune --keep 1 --from", backups).failsWith(4, "a restore is using");
         }
         assertThat(RawHttp.send(
                                 "POST",

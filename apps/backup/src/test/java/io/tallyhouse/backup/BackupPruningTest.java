@@ -1,0 +1,67 @@
+package io.tallyhouse.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhouse.backup.repository.Backup;
+import io.tallyhouse.backup.repository.DirectoryStorage;
+import io.tallyhouse.backup.repository.Repository;
+import io.tallyhouse.backup.wire.BackupManifest;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupPruningTest {
+    private Repository repository;
+
+    @BeforeEach
+    void open(@TempDir Path directory) {
+        repository = Repository.openFor("ours", new DirectoryStorage(directory));
+    }
+
+    @Test
+    void theLastBackupIsTheNewestThoughTimeStandsStillOrGoesBack() {
+        for (int number = 0; number < 20; number++) {
+            int second = 100 - number / 10;
+            String last = backUp(second);
+
+            assertThat(prune()).containsExactly(last);
+            assertThat(repository.choose(Optional.empty()).moment()).isEqualTo(Instant.ofEpochSecond(second));
+        }
+    }
+
+    @Test
+    void theLastBackupBeforeEachLossStaysUntilAWholeOneFollows() {
+        backUp(1);
+        String whole = backUp(2);
+        backUp(3, "x");
+        String beforeTheSecondLoss = backUp(4, "x");
+        backUp(5, "x", "y");
+        String newest = backUp(6, "x", "y");
+
+        assertThat(prune()).containsExactly(whole, beforeTheSecondLoss, newest);
+        assertThat(BackupSummary.of(repository.backups().getLast()).state()).isEqualTo("incomplete");
+
+        String mended = backUp(7);
+        assertThat(prune()).containsExactly(mended);
+    }
+
+    private String backUp(int second, String... lostKeys) {
+        Instant moment = Instant.ofEpochSecond(second);
+        Backup backup = repository.newBackup(moment, repository.backups());
+        BackupManifest.Builder manifest = BackupManifest.newBuilder().setMomentMs(moment.toEpochMilli());
+        List.of(lostKeys).forEach(key -> manifest.addLostBuilder().setKey(key));
+        backup.writeAccess(List.of(), moment);
+        backup.finish(manifest.build());
+        return backup.name();
+    }
+
+    private List<String> prune() {
+        return new BackupPruning(repository, new CopyProgress(1 << 30, _ -> {}))
+                .keep(1, Instant.MAX)
+                .kept();
+    }
+}
