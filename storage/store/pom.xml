@@ -40,6 +40,11 @@
       <version>2.59.7</version>
     </dependency>
     <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.gaul</groupId>
       <artifactId>s3proxy</artifactId>
     </dependency>
@@ -69,6 +74,9 @@
             <goals>
               <goal>test-jar</goal>
             </goals>
+            <configuration>
+              <excludes>logback-test.xml</excludes>
+            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -13,11 +13,13 @@ import io.tallyhouse.store.bucket.BucketClient;
 import io.tallyhouse.store.bucket.BucketCollector;
 import io.tallyhouse.store.bucket.BucketDuties;
 import io.tallyhouse.store.bucket.BucketMover;
+import io.tallyhouse.store.bucket.BucketOwnership;
 import io.tallyhouse.store.bucket.CopyFreer;
 import io.tallyhouse.store.disk.DiskThreads;
 import io.tallyhouse.store.disk.LocalCopies;
 import io.tallyhouse.store.disk.PackCompactor;
 import io.tallyhouse.store.disk.StoreDisk;
+import io.tallyhouse.store.format.BucketTitle;
 import io.tallyhouse.store.repair.AbsenceRecords;
 import io.tallyhouse.store.repair.Acknowledgements;
 import io.tallyhouse.store.repair.Arrivals;
@@ -94,7 +96,15 @@ final class Holder {
         Repairer repairer = new Repairer(disk, coordinator, holdings, movedRows);
         arrivals = new Arrivals(disk, coordinator, holdings, repairer);
         absences = new AbsenceRecords(disk, coordinator, holdings, poller, repairer);
-        reporter = new Reporter(disk, coordinator, poller, recovery, absences);
+        Optional<BucketOwnership> ownership =
+                bucket.map(client -> keepBucket(new BucketDuties(disk, coordinator, poller, client), settings, meters));
+        reporter = new Reporter(
+                disk,
+                coordinator,
+                poller,
+                recovery,
+                absences,
+                () -> ownership.map(BucketOwnership::title).orElse(BucketTitle.NO_TITLE));
         Requests requests = new Requests(
                 disk,
                 coordinator,
@@ -129,8 +139,9 @@ final class Holder {
         keepStanding(poller);
         keepDisk(refiller, sweeper);
         keepPacks(copies, coordinator, strained, settings);
-        bucket.map(client -> new BucketDuties(disk, coordinator, poller, client))
-                .ifPresentOrElse(duties -> keepBucket(duties, settings, meters), metrics::watchNoBucket);
+        if (bucket.isEmpty()) {
+            metrics.watchNoBucket();
+        }
     }
 
     private void keepDisk(Refiller refiller, TombstoneSweeper sweeper) {
@@ -141,15 +152,20 @@ final class Holder {
         onceCaughtUp("sweep", sweeper::deleteLooseFiles);
     }
 
-    private void keepBucket(BucketDuties duties, Settings settings, MeterRegistry meters) {
-        BucketCollector collector = new BucketCollector(duties, settings, meters);
-        BucketMover mover = resources.register(new BucketMover(duties, collector, settings));
+    private BucketOwnership keepBucket(BucketDuties duties, Settings settings, MeterRegistry meters) {
+        BucketOwnership ownership = new BucketOwnership(duties, settings);
+        duties.bucket().allowChangesIf(ownership::isOwner);
+        BucketCollector collector = new BucketCollector(duties, ownership, settings, meters);
+        BucketMover mover = resources.register(new BucketMover(duties, ownership, collector, settings));
         resources.register(() -> jobs.stop("bucket-move"));
         new StoreMetrics(meters, duties.coordinator().clock()).watchBucket(disk.index(), mover);
+        meters.gauge("store.bucket.owned", ownership, own -> own.isOwner() ? 1 : 0);
+        jobs.repeat("bucket-own", pause, ownership::keepUp);
         onceCaughtUp("bucket-move", mover::moveAll);
         onceCaughtUp("bucket-free", new CopyFreer(duties, meters)::freeAll);
         onceCaughtUp("bucket-delete", collector::collectDropped);
         onceCaughtUp("bucket-sweep", collector::sweepIfDue);
+        return ownership;
     }
 
     /** Repair reads the partners' disks, and writes this one. */

@@ -7,8 +7,10 @@ import io.tallyhouse.model.Stoppage.Cause;
 import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.store.agreement.Coordinator;
 import io.tallyhouse.store.agreement.Placement;
+import io.tallyhouse.store.disk.DiskSpace;
 import io.tallyhouse.store.disk.Index;
 import io.tallyhouse.store.disk.StoreDisk;
+import io.tallyhouse.store.format.BucketTitle;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Report;
 import io.tallyhouse.store.format.Response;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Tells other nodes and the operator how this holder stands. It reads only memory. */
@@ -35,6 +38,8 @@ public final class Reporter {
     private final PartnerPoller poller;
     private final StoreRecovery recovery;
     private final AbsenceRecords absences;
+    private final DiskSpace space;
+    private final Supplier<BucketTitle> bucketTitle;
     private final String self;
     private volatile Stop stop = Stop.getDefaultInstance();
 
@@ -43,7 +48,10 @@ public final class Reporter {
             Coordinator coordinator,
             PartnerPoller poller,
             StoreRecovery recovery,
-            AbsenceRecords absences) {
+            AbsenceRecords absences,
+            Supplier<BucketTitle> bucketTitle) {
+        this.space = disk.space();
+        this.bucketTitle = bucketTitle;
         this.index = disk.index();
         this.health = disk.health();
         this.coordinator = coordinator;
@@ -58,6 +66,7 @@ public final class Reporter {
         // Before the state, which then has whatever an examination found.
         Set<String> examinedBy = recovery.examinedBy();
         Set<String> absent = absences.absent();
+        BucketTitle title = bucketTitle.get();
         DiskState state = index.state();
         Report.Builder report = Report.newBuilder()
                 .setRun(poller.run())
@@ -72,6 +81,9 @@ public final class Reporter {
                 .addAllAbsent(absent)
                 .setWaiting(recovery.waiting().isPresent())
                 .setNewestWriteMs(state.getNewestWriteMs())
+                .setBucketTitle(title)
+                .setHasMovedObjects(state.getMovedBytes() > 0)
+                .setNearlyFull(space.isNearlyFull())
                 .setHasVoted(state.getVotes() > 0);
         state.getPactsList().stream()
                 .filter(pact ->

@@ -68,14 +68,21 @@ public final class StoreSettings {
     public static final Setting<Instant> BUCKET_GIVEN_UP = new Setting<>(
             "store.bucket.give-up-before",
             Instant.EPOCH.toString(),
-            "Objects that a rebuild or vouch may have lost track of are deleted only if they went to the bucket before this time",
+            "Objects that a rebuild or vouch may have lost track of are deleted only if they went to the bucket before this time, and it was set after that event",
             StoreSettings::time);
+
+    public static final Setting<String> BUCKET_TAKE_OVER = new Setting<>(
+            "store.bucket.take-over",
+            "",
+            "The code from a node's log with which copied or rebuilt directories become the owners of the bucket's files. It works once",
+            String::strip);
 
     public static final List<Setting<?>> ALL = List.of(
             BUCKET,
             BUCKET_ENDPOINT,
             BUCKET_AFTER,
             BUCKET_GIVEN_UP,
+            BUCKET_TAKE_OVER,
             REQUEST_TIMEOUT,
             ABSENCE,
             RELAY_GAP,

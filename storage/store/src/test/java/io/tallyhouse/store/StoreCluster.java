@@ -73,7 +73,7 @@ public final class StoreCluster implements AutoCloseable {
             // Small, so that faults meet checkpoints.
             StoreSettings.LOG_BYTES.key(), "1000000",
             StoreSettings.RESERVED_BYTES.key(), "1"));
-    final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
+    public final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
 
     private final Path root;
     private volatile ClusterMap map;

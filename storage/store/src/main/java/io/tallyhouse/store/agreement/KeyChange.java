@@ -32,7 +32,12 @@ public final class KeyChange {
 
     /** Each attempt takes a new id, since an earlier one may have been completed and deleted by others meanwhile. */
     static KeyChange create(String key, StagedBytes staged) {
-        return new KeyChange(key, current -> current.or(() -> Optional.of(withNewId(staged.write()))), false, staged);
+        return new KeyChange(
+                key,
+                current -> current.map(write -> broughtBack(write, staged))
+                        .or(() -> Optional.of(withNewId(staged.write()))),
+                false,
+                staged);
     }
 
     public static KeyChange delete(String key, Set<Long> writeIds) {
@@ -156,6 +161,13 @@ public final class KeyChange {
 
     private boolean carriesOwnBytes(Proposal proposal) {
         return own != null && proposal.hasPayload() && own.matches(proposal.getWrite());
+    }
+
+    /** The bucket may have lost or damaged its copy, so the holders take bytes that are sent again, and move them anew. */
+    private static Write broughtBack(Write write, StagedBytes staged) {
+        return write.getInBucket() && staged.matches(write)
+                ? write.toBuilder().clearInBucket().clearClaim().build()
+                : write;
     }
 
     /** A write that is being restored keeps its id. */

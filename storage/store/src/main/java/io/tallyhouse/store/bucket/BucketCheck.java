@@ -39,14 +39,23 @@ public record BucketCheck(BucketClient bucket, boolean hasMovedObjects) {
     /** Needs each right that the store does. */
     void run() {
         bucket.requireListable();
-        if (bucket.find(MARK).isEmpty() && hasMovedObjects) {
+        if (!isInUse() && hasMovedObjects) {
             throw new IllegalArgumentException(
-                    ("this node has moved objects to a bucket, but %s is missing: correct %s,"
+                    ("this cluster has moved objects to a bucket, but %s is missing: correct %s,"
                                     + " or create that empty object to go on with this bucket")
                             .formatted(bucket.urlOf(MARK), StoreSettings.BUCKET.key()));
         }
-        bucket.putEmpty(MARK);
-        bucket.delete("probe");
+        bucket.requireWritable();
+    }
+
+    /** Only a node that is about to move an object marks the place, since it knows whether any have moved before. */
+    void beforeMoving() {
+        run();
+        bucket.writeText(MARK, "");
+    }
+
+    boolean isInUse() {
+        return bucket.find(MARK).isPresent();
     }
 
     private static boolean isOutage(Throwable cause) {

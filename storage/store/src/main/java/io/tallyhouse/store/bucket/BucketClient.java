@@ -18,15 +18,19 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -36,6 +40,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 
 /** The requests to this cluster's part of the bucket. Each failure is {@code UNAVAILABLE}, and is logged here. */
 public final class BucketClient implements Closeable {
@@ -45,6 +50,11 @@ public final class BucketClient implements Closeable {
     private static final int MAX_CONNECTIONS = 10_000;
 
     private static final Duration UPLOAD_SILENCE = Duration.ofMinutes(1);
+    /** A socket's timeout bounds no write, and no answer that trickles. */
+    private static final Duration ATTEMPT_LIMIT = Duration.ofMinutes(1);
+
+    private static final long SLOWEST_BYTES_PER_SECOND = 128 << 10;
+    private static final String PROBE = "probe";
     private static final int ATTEMPTS = 2;
     private static final double WARNINGS_PER_SECOND = 0.1;
     private static final long LEAST_PART_BLOCKS = 512;
@@ -52,7 +62,7 @@ public final class BucketClient implements Closeable {
     private static final String KEY_METADATA = "key";
 
     /** @param key of the object that this is a copy of; empty in one that no node wrote */
-    record Found(long framedSize, String key) {}
+    record Found(long framedSize, String key, Instant storedAt) {}
 
     /** The framed blocks of part of an object. */
     @FunctionalInterface
@@ -66,6 +76,7 @@ public final class BucketClient implements Closeable {
     private final S3Client chores;
     private final Counter failures;
     private final RateLimiter warnings = RateLimiter.create(WARNINGS_PER_SECOND);
+    private volatile BooleanSupplier isOwner = () -> false;
 
     public BucketClient(
             BucketAddress address, Supplier<ClusterIdentity> identity, Settings settings, MeterRegistry meters) {
@@ -75,6 +86,11 @@ public final class BucketClient implements Closeable {
         Optional<URI> endpoint = settings.get(StoreSettings.BUCKET_ENDPOINT);
         this.reads = client(endpoint, settings.get(StoreSettings.REQUEST_TIMEOUT));
         this.chores = client(endpoint, UPLOAD_SILENCE);
+    }
+
+    /** No copy is made, deleted or aborted without this. */
+    public void allowChangesIf(BooleanSupplier owner) {
+        isOwner = owner;
     }
 
     BucketAddress address() {
@@ -91,17 +107,28 @@ public final class BucketClient implements Closeable {
                 request.bucket(address.bucket()).prefix(address.prefix()).maxKeys(1)));
     }
 
+    void requireWritable() {
+        writeText(PROBE, "");
+        remove(PROBE);
+    }
+
     Optional<Found> find(Object name) {
         return call(() -> {
             try {
                 HeadObjectResponse head = reads.headObject(
                         request -> request.bucket(address.bucket()).key(keyOf(name)));
-                String key = head.metadata().getOrDefault(KEY_METADATA, "");
+                // A proxy may change the case of a header's name, and the SDK keeps it.
+                String key = head.metadata().entrySet().stream()
+                        .filter(entry -> entry.getKey().equalsIgnoreCase(KEY_METADATA))
+                        .map(Map.Entry::getValue)
+                        .findAny()
+                        .orElse("");
                 return Optional.of(new Found(
                         head.contentLength(),
                         BaseEncoding.base64Url().canDecode(key)
                                 ? new String(BaseEncoding.base64Url().decode(key), UTF_8)
-                                : ""));
+                                : "",
+                        Objects.requireNonNullElse(head.lastModified(), Instant.MAX)));
             } catch (NoSuchKeyException absent) {
                 return Optional.empty();
             }
@@ -113,46 +140,81 @@ public final class BucketClient implements Closeable {
                 request -> request.bucket(address.bucket()).key(keyOf(name)).range("bytes=" + from + "-" + (to - 1))));
     }
 
-    void putEmpty(String name) {
-        call(() -> reads.putObject(request -> request.bucket(address.bucket()).key(keyOf(name)), RequestBody.empty()));
+    Optional<String> readText(String name) {
+        return call(() -> {
+            try {
+                return Optional.of(new String(
+                        reads.getObjectAsBytes(request ->
+                                        request.bucket(address.bucket()).key(keyOf(name)))
+                                .asByteArray(),
+                        UTF_8));
+            } catch (NoSuchKeyException absent) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    void writeText(String name, String text) {
+        call(() -> reads.putObject(
+                request -> request.bucket(address.bucket()).key(keyOf(name)), RequestBody.fromString(text)));
     }
 
     void upload(CopyName name, String key, long size, Source source) {
+        requireOwner();
         Map<String, String> metadata =
                 Map.of(KEY_METADATA, BaseEncoding.base64Url().encode(key.getBytes(UTF_8)));
         long blocks = Blocks.count(size);
         long partBlocks = Math.max(LEAST_PART_BLOCKS, Math.ceilDiv(blocks, MAX_PARTS));
+        Duration limit =
+                ATTEMPT_LIMIT.plusSeconds(Math.min(blocks, partBlocks) * Blocks.BLOCK_BYTES / SLOWEST_BYTES_PER_SECOND);
+        AwsRequestOverrideConfiguration bounded = AwsRequestOverrideConfiguration.builder()
+                .apiCallAttemptTimeout(limit)
+                .build();
         if (blocks <= partBlocks) {
             call(() -> chores.putObject(
-                    request -> request.bucket(address.bucket()).key(keyOf(name)).metadata(metadata),
+                    request -> request.bucket(address.bucket())
+                            .key(keyOf(name))
+                            .metadata(metadata)
+                            .overrideConfiguration(bounded),
                     body(source, size, 0, blocks)));
             return;
         }
         String upload = call(() -> chores.createMultipartUpload(request ->
                         request.bucket(address.bucket()).key(keyOf(name)).metadata(metadata)))
                 .uploadId();
-        List<CompletedPart> parts = new ArrayList<>();
-        for (long first = 0; first < blocks; first += partBlocks) {
-            int number = parts.size() + 1;
-            RequestBody body = body(source, size, first, Math.min(blocks, first + partBlocks));
-            String tag = call(() -> chores.uploadPart(
-                            request -> request.bucket(address.bucket())
-                                    .key(keyOf(name))
-                                    .uploadId(upload)
-                                    .partNumber(number),
-                            body))
-                    .eTag();
-            parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+        try {
+            List<CompletedPart> parts = new ArrayList<>();
+            for (long first = 0; first < blocks; first += partBlocks) {
+                int number = parts.size() + 1;
+                RequestBody body = body(source, size, first, Math.min(blocks, first + partBlocks));
+                String tag = call(() -> chores.uploadPart(
+                                request -> request.bucket(address.bucket())
+                                        .key(keyOf(name))
+                                        .uploadId(upload)
+                                        .partNumber(number)
+                                        .overrideConfiguration(bounded),
+                                body))
+                        .eTag();
+                parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+            }
+            call(() -> chores.completeMultipartUpload(request -> request.bucket(address.bucket())
+                    .key(keyOf(name))
+                    .uploadId(upload)
+                    .multipartUpload(whole -> whole.parts(parts))
+                    .overrideConfiguration(bounded)));
+        } catch (RequestException failure) {
+            try {
+                abort(keyOf(name), upload);
+            } catch (RequestException leftToTheCollector) {
+                failure.addSuppressed(leftToTheCollector);
+            }
+            throw failure;
         }
-        call(() -> chores.completeMultipartUpload(request -> request.bucket(address.bucket())
-                .key(keyOf(name))
-                .uploadId(upload)
-                .multipartUpload(whole -> whole.parts(parts))));
     }
 
-    void delete(Object name) {
-        call(() ->
-                reads.deleteObject(request -> request.bucket(address.bucket()).key(keyOf(name))));
+    void delete(CopyName name) {
+        requireOwner();
+        remove(name);
     }
 
     /** Those of a placement group's copies that pass the test. Objects of other names are not ours. */
@@ -169,18 +231,46 @@ public final class BucketClient implements Closeable {
 
     /** The parts of an upload that never ended show in no listing of objects. */
     void abortUploads(int group, Predicate<CopyName> unwanted) {
+        abortUploadsUnder(group + "/", name -> name.group() == group && unwanted.test(name));
+    }
+
+    /** MinIO lists uploads only by their whole names. */
+    void abortUploads(CopyName name) {
+        abortUploadsUnder(name.toString(), name::equals);
+    }
+
+    private void abortUploadsUnder(String prefix, Predicate<CopyName> unwanted) {
         call(() -> chores
                         .listMultipartUploadsPaginator(
-                                request -> request.bucket(address.bucket()).prefix(keyOf(group + "/")))
+                                request -> request.bucket(address.bucket()).prefix(keyOf(prefix)))
                         .uploads()
                         .stream()
-                        .filter(upload -> nameOf(upload.key())
-                                .filter(name -> name.group() == group)
-                                .filter(unwanted)
-                                .isPresent())
+                        .filter(upload -> nameOf(upload.key()).filter(unwanted).isPresent())
                         .toList())
-                .forEach(upload -> call(() -> chores.abortMultipartUpload(request ->
-                        request.bucket(address.bucket()).key(upload.key()).uploadId(upload.uploadId()))));
+                .forEach(upload -> abort(upload.key(), upload.uploadId()));
+    }
+
+    private void abort(String bucketKey, String upload) {
+        requireOwner();
+        call(() -> {
+            try {
+                return chores.abortMultipartUpload(request ->
+                        request.bucket(address.bucket()).key(bucketKey).uploadId(upload));
+            } catch (NoSuchUploadException abortedByAnotherHolder) {
+                return upload;
+            }
+        });
+    }
+
+    private void remove(Object name) {
+        call(() ->
+                reads.deleteObject(request -> request.bucket(address.bucket()).key(keyOf(name))));
+    }
+
+    private void requireOwner() {
+        if (!isOwner.getAsBoolean()) {
+            throw Failure.UNAVAILABLE.because("this cluster has not shown that the files in the bucket are its own");
+        }
     }
 
     RequestException failure(Exception problem) {
@@ -242,7 +332,8 @@ public final class BucketClient implements Closeable {
                     .httpClientBuilder(Apache5HttpClient.builder()
                             .maxConnections(MAX_CONNECTIONS)
                             .socketTimeout(silence))
-                    .overrideConfiguration(client -> client.retryStrategy(retries -> retries.maxAttempts(ATTEMPTS)))
+                    .overrideConfiguration(client -> client.apiCallAttemptTimeout(ATTEMPT_LIMIT)
+                            .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS)))
                     .build();
         } catch (SdkException problem) {
             throw new IllegalArgumentException(

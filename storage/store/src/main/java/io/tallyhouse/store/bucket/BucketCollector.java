@@ -14,12 +14,11 @@ import io.tallyhouse.store.agreement.StagedBytes;
 import io.tallyhouse.store.disk.Index;
 import io.tallyhouse.store.disk.IndexBatch;
 import io.tallyhouse.store.disk.Section;
-import io.tallyhouse.store.format.Report;
 import io.tallyhouse.store.format.Write;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,15 +38,17 @@ public final class BucketCollector {
 
     private final BucketDuties duties;
     private final Duration sweepInterval;
-    private final Instant givenUpBefore;
+    private final BucketOwnership ownership;
+    private final ForgottenCopies forgotten;
     private final Map<Integer, Integer> keptByGroup = new ConcurrentHashMap<>();
     private final Queue<Integer> unswept = new ArrayDeque<>();
     private long sweepDueNanos;
 
-    public BucketCollector(BucketDuties duties, Settings settings, MeterRegistry meters) {
+    public BucketCollector(BucketDuties duties, BucketOwnership ownership, Settings settings, MeterRegistry meters) {
         this.duties = duties;
         this.sweepInterval = settings.get(StoreSettings.ERASE).dividedBy(2);
-        this.givenUpBefore = settings.get(StoreSettings.BUCKET_GIVEN_UP);
+        this.ownership = ownership;
+        this.forgotten = new ForgottenCopies(duties, settings.get(StoreSettings.BUCKET_GIVEN_UP));
         this.sweepDueNanos =
                 System.nanoTime() + Comparators.min(FIRST_SWEEP, sweepInterval).toNanos();
         meters.gauge(
@@ -58,12 +59,16 @@ public final class BucketCollector {
 
     /** The usual way: each holder notes the claims that its votes drop. */
     public void collectDropped() {
-        duties.work(Section.DROPPED_CLAIMS, this::collect, IndexBatch::forgetDropped);
+        if (ownership.isOwner()) {
+            duties.work(Section.DROPPED_CLAIMS, this::collect, IndexBatch::forgetDropped);
+        }
     }
 
     /** Finds what that misses, such as the copy of a mover that died just after its object was deleted. */
     public void sweepIfDue() {
+        var _ = forgotten.noteDoubt();
         if (System.nanoTime() - sweepDueNanos >= 0) {
+            ownership.renew();
             Set<Integer> own = duties.ownGroups();
             keptByGroup.keySet().retainAll(own);
             unswept.addAll(Sets.difference(own, Set.copyOf(unswept)));
@@ -82,7 +87,11 @@ public final class BucketCollector {
 
     /** False if the copy must be looked at again. */
     boolean collect(Index.Claim claim) {
-        return duties.bucket().find(duties.nameOf(claim)).isEmpty() || collectSeen(claim);
+        if (duties.bucket().find(duties.nameOf(claim)).isPresent()) {
+            return collectSeen(claim);
+        }
+        duties.bucket().abortUploads(duties.nameOf(claim));
+        return true;
     }
 
     private boolean collectSeen(Index.Claim claim) {
@@ -92,6 +101,12 @@ public final class BucketCollector {
         }
         if (write.getId() == claim.writeId() && !write.getInBucket()) {
             fetchIfWanted(claim, write);
+            return false;
+        }
+        // A rebuild can go back to an earlier claim, whose copy has been deleted since.
+        if (write.getId() == claim.writeId()
+                && !TieredReader.hasCopy(
+                        Optional.of(duties.bucket()), duties.coordinator().placement(), claim.key(), write)) {
             return false;
         }
         duties.bucket().delete(duties.nameOf(claim));
@@ -127,15 +142,9 @@ public final class BucketCollector {
         Predicate<CopyName> unknown = name -> !duties.disk().index().hasClaim(name.ballot(), name.writeId());
         int kept = 0;
         for (CopyName name : duties.bucket().list(group, unknown)) {
-            String key = duties.bucket().find(name).map(BucketClient.Found::key).orElse("");
-            Index.Claim claim = new Index.Claim(name.ballot(), name.writeId(), key);
-            if (key.isEmpty() || !duties.nameOf(claim).equals(name)) {
-                continue;
-            }
-            if (mayHaveBeenForgotten(claim)) {
+            Optional<BucketClient.Found> copy = duties.bucket().find(name);
+            if (copy.isPresent() && !collectStray(name, copy.get())) {
                 kept++;
-            } else {
-                var _ = collectSeen(claim);
             }
         }
         keptByGroup.put(group, kept);
@@ -145,15 +154,22 @@ public final class BucketCollector {
                     kept,
                     duties.bucket().urlOf(group));
         }
-        duties.bucket().abortUploads(group, unknown);
+        if (ownership.isOwner()) {
+            duties.bucket().abortUploads(group, unknown);
+        }
     }
 
-    /** A disk that missed a rebuild or a vouch may yet bring the row back, and it has no bytes of its own. */
-    private boolean mayHaveBeenForgotten(Index.Claim claim) {
-        long unsureThrough = duties.poller().reports().values().stream()
-                .mapToLong(Report::getUnsureThrough)
-                .reduce(duties.disk().index().state().getUnsureThrough(), Math::max);
-        return claim.ballot() <= unsureThrough
-                && !Instant.EPOCH.plusNanos(claim.ballot()).isBefore(givenUpBefore);
+    /** False if it is kept. Without its key, the holders cannot be asked about it. */
+    private boolean collectStray(CopyName name, BucketClient.Found copy) {
+        Index.Claim claim = new Index.Claim(name.ballot(), name.writeId(), copy.key());
+        if (copy.key().isEmpty() || !duties.nameOf(claim).equals(name) || !ownership.isOwner()) {
+            return false;
+        }
+        // If the holders know the write, they have not forgotten it.
+        if (forgotten.mayInclude(copy) && duties.decided(claim.key()).getId() != claim.writeId()) {
+            return false;
+        }
+        var _ = collectSeen(claim);
+        return true;
     }
 }

@@ -11,9 +11,11 @@ import io.tallyhouse.store.disk.Index;
 import io.tallyhouse.store.disk.IndexBatch;
 import io.tallyhouse.store.disk.Section;
 import io.tallyhouse.store.disk.StoreDisk;
+import io.tallyhouse.store.format.Report;
 import io.tallyhouse.store.format.Standing;
 import io.tallyhouse.store.format.Write;
 import io.tallyhouse.store.repair.PartnerPoller;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -43,6 +45,21 @@ public record BucketDuties(StoreDisk disk, Coordinator coordinator, PartnerPolle
                         .anyMatch(self::equals))
                 .boxed()
                 .collect(Collectors.toSet());
+    }
+
+    /** Among this node and its partners. */
+    Set<String> nearlyFullNodes() {
+        Set<String> nodes = new HashSet<>(
+                Maps.filterValues(poller.reports(), Report::getNearlyFull).keySet());
+        if (disk.space().isNearlyFull()) {
+            nodes.add(coordinator.peers().self());
+        }
+        return nodes;
+    }
+
+    boolean haveObjectsMoved() {
+        return disk.index().state().getMovedBytes() > 0
+                || poller.reports().values().stream().anyMatch(Report::getHasMovedObjects);
     }
 
     CopyName nameOf(Index.Claim claim) {

@@ -28,10 +28,12 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -52,6 +54,7 @@ public final class BucketMover implements Closeable {
     private static final int CLAIM_REST = 20;
 
     private final BucketDuties duties;
+    private final BucketOwnership ownership;
     private final Index index;
     private final Coordinator coordinator;
     private final BucketCollector collector;
@@ -60,9 +63,12 @@ public final class BucketMover implements Closeable {
     private final Semaphore places = new Semaphore(MOVES_AT_ONCE);
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("store-bucket-", 0).daemon().factory());
+    private final Set<String> underWay = ConcurrentHashMap.newKeySet();
+    private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
     private volatile boolean bucketWorks;
 
-    public BucketMover(BucketDuties duties, BucketCollector collector, Settings settings) {
+    public BucketMover(BucketDuties duties, BucketOwnership ownership, BucketCollector collector, Settings settings) {
+        this.ownership = ownership;
         this.duties = duties;
         this.index = duties.disk().index();
         this.coordinator = duties.coordinator();
@@ -79,18 +85,15 @@ public final class BucketMover implements Closeable {
                 .findFirst();
     }
 
-    /** Tries each object that is due once, unless the bucket fails, and then throws the last failure. */
+    /** Starts a move of each object that is due, unless the bucket fails. Then it throws the last failure of any move. */
     public void moveAll() {
         markEarlierRows();
-        AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
         try {
-            startAll(failure);
-            places.acquire(MOVES_AT_ONCE);
-            places.release(MOVES_AT_ONCE);
+            startAll();
         } catch (InterruptedException stopping) {
             Thread.currentThread().interrupt();
         }
-        RuntimeException last = failure.get();
+        RuntimeException last = failure.getAndSet(null);
         if (last != null) {
             throw last;
         }
@@ -102,19 +105,30 @@ public final class BucketMover implements Closeable {
         threads.close();
     }
 
-    private void startAll(AtomicReference<@Nullable RuntimeException> failure) throws InterruptedException {
+    private void startAll() throws InterruptedException {
+        boolean renewed = false;
         List<Index.Wanted> page = index.outgoing(null, 1);
-        for (; !page.isEmpty(); page = index.outgoing(page.getLast(), Placement.BATCH_KEYS)) {
+        for (; !page.isEmpty() && ownership.isOwner(); page = index.outgoing(page.getLast(), Placement.BATCH_KEYS)) {
             Set<Integer> own = duties.ownGroups();
+            Set<String> nearlyFull = duties.nearlyFullNodes();
+            Placement placement = coordinator.placement();
             for (Index.Wanted entry : page) {
-                if (!duties.disk().space().isNearlyFull()
-                        && coordinator.clock().millis() - entry.sinceMs() < after.toMillis()) {
+                String key = entry.key();
+                boolean young = coordinator.clock().millis() - entry.sinceMs() < after.toMillis();
+                if (young && nearlyFull.isEmpty()) {
                     return;
                 }
-                if (own.contains(coordinator.placement().groupOf(entry.key()))) {
+                boolean due =
+                        !young || !Collections.disjoint(placement.holders(key).all(), nearlyFull);
+                if (due && own.contains(placement.groupOf(key)) && !underWay.contains(key)) {
                     requireWorkingBucket();
+                    if (!renewed) {
+                        ownership.renew();
+                        renewed = true;
+                    }
                     places.acquire();
-                    threads.execute(() -> moveAndEnd(entry.key(), failure));
+                    underWay.add(key);
+                    threads.execute(() -> moveAndEnd(key));
                 }
             }
         }
@@ -123,12 +137,12 @@ public final class BucketMover implements Closeable {
     /** During an outage this spares the holders a claim for each attempt. */
     private void requireWorkingBucket() {
         if (!bucketWorks) {
-            new BucketCheck(duties.bucket(), index.state().getMovedBytes() > 0).run();
+            new BucketCheck(duties.bucket(), duties.haveObjectsMoved()).beforeMoving();
             bucketWorks = true;
         }
     }
 
-    private void moveAndEnd(String key, AtomicReference<@Nullable RuntimeException> failure) {
+    private void moveAndEnd(String key) {
         try {
             Scheduling.PATIENT.applyToThisThread();
             Vote vote = index.row(key).getVote();
@@ -145,6 +159,7 @@ public final class BucketMover implements Closeable {
             }
             failure.set(problem);
         } finally {
+            underWay.remove(key);
             places.release();
         }
     }

@@ -3,6 +3,7 @@ package io.tallyhouse.store.disk;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
+import io.tallyhouse.membership.DurableFiles;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.store.agreement.BallotClock;
 import io.tallyhouse.store.format.Append;
@@ -52,7 +53,7 @@ public final class LargeFiles {
     private final Map<Long, Upload> uploads = new ConcurrentHashMap<>();
 
     LargeFiles(Path directory, BallotClock numbers, InstantSource clock) throws IOException {
-        this.directory = Directories.create(directory);
+        this.directory = DurableFiles.createDirectories(directory);
         this.numbers = numbers;
         this.clock = clock;
     }
@@ -129,7 +130,7 @@ public final class LargeFiles {
             }
         }
         for (Path subdirectory : changed) {
-            Directories.sync(subdirectory);
+            DurableFiles.sync(subdirectory);
         }
     }
 
@@ -140,7 +141,7 @@ public final class LargeFiles {
 
     private void create(long file) throws IOException {
         synchronized (this) {
-            Directories.create(subdirectory(file));
+            DurableFiles.createDirectories(subdirectory(file));
         }
         Files.createFile(path(file));
     }
@@ -159,7 +160,7 @@ public final class LargeFiles {
             }
         }
         if (append.getLast()) {
-            Directories.sync(subdirectory(file));
+            DurableFiles.sync(subdirectory(file));
         }
     }
 }

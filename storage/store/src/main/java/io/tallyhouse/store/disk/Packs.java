@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.membership.DurableFiles;
 import io.tallyhouse.store.format.Location;
 import java.io.Closeable;
 import java.io.IOException;
@@ -47,7 +48,7 @@ public final class Packs implements Closeable {
         this.files = files;
         this.clock = clock;
         index.liveBytesByPack().forEach(use -> liveBytes.put(use.getKey(), use.getValue()));
-        try (Stream<Path> found = Files.list(Directories.create(files.directory()))) {
+        try (Stream<Path> found = Files.list(DurableFiles.createDirectories(files.directory()))) {
             for (Path file : found.toList()) {
                 Long pack = Longs.tryParse(file.getFileName().toString());
                 if (pack != null) {
@@ -168,7 +169,7 @@ public final class Packs implements Closeable {
         openPack = clock.millis() * NUMBERS_PER_MS + ThreadLocalRandom.current().nextLong(NUMBERS_PER_MS);
         Files.createFile(path(openPack));
         fileBytes.put(openPack, 0L);
-        Directories.sync(files.directory());
+        DurableFiles.sync(files.directory());
         open = FileChannel.open(path(openPack), WRITE);
         return open;
     }

@@ -2,6 +2,7 @@ package io.tallyhouse.store.disk;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
+import io.tallyhouse.membership.DurableFiles;
 import io.tallyhouse.store.disk.IndexDatabase.Edit;
 import io.tallyhouse.store.disk.RedoFile.Found;
 import io.tallyhouse.store.disk.RedoFile.Position;
@@ -68,9 +69,10 @@ public final class RedoLog implements Closeable {
         this.packs = packs;
         lapBytes = bytes / 2;
         files = List.of(
-                resources.register(new RedoFile(Directories.create(directory).resolve("0"), packs.syncer())),
+                resources.register(
+                        new RedoFile(DurableFiles.createDirectories(directory).resolve("0"), packs.syncer())),
                 resources.register(new RedoFile(directory.resolve("1"), packs.syncer())));
-        Directories.sync(directory);
+        DurableFiles.sync(directory);
         Checkpoint last = overlay.get(Section.CHECKPOINT.key())
                 .map(stored -> Formats.parse(Checkpoint.parser(), stored))
                 .orElse(Checkpoint.getDefaultInstance());

@@ -30,8 +30,13 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One node's data directory, open. */
+/**
+ * One node's data directory, open.
+ *
+ * @param identity differs in a copy of the directory's files
+ */
 public record StoreDisk(
+        String identity,
         Index index,
         RedoLog log,
         Packs packs,
@@ -70,14 +75,14 @@ public record StoreDisk(
             Syncer syncer,
             Closer resources)
             throws IOException {
-        checkFormat(Directories.create(directory));
+        checkFormat(DurableFiles.createDirectories(directory));
         Path indexDirectory = directory.resolve("index");
         Path packDirectory = directory.resolve("packs");
         // Compaction would delete every pack, since no row names one.
         if (Files.exists(packDirectory) && !Files.exists(indexDirectory.resolve("CURRENT"))) {
             throw new IOException(directory + " has lost its index; empty it, and the other nodes will refill it");
         }
-        IndexDatabase database = resources.register(new IndexDatabase(Directories.create(indexDirectory)));
+        IndexDatabase database = resources.register(new IndexDatabase(DurableFiles.createDirectories(indexDirectory)));
         Overlay overlay = new Overlay(database);
         PackFiles packFiles = new PackFiles(packDirectory, syncer);
         RedoLog log = resources.register(
@@ -137,7 +142,12 @@ public record StoreDisk(
             check.deriveTheRest(writer);
         }
         packs.missing().forEach(pack -> distrustAll(pack, index, writer));
-        return new StoreDisk(index, log, packs, files, space, health, writer, resources);
+        String identity = DirectoryIdentity.of(directory);
+        if (found.getOwningDirectory().isEmpty()) {
+            boolean copied = !isNew && DirectoryIdentity.isYoungerThanItsState(directory.resolve("FORMAT"), found);
+            writer.commit(batch -> batch.state().setOwningDirectory(copied ? "another" : identity));
+        }
+        return new StoreDisk(identity, index, log, packs, files, space, health, writer, resources);
     }
 
     private static void beginRecovery(DiskState.Builder state, boolean lost, boolean mayFound, InstantSource clock) {

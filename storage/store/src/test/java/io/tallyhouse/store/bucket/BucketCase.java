@@ -7,6 +7,9 @@ import static io.tallyhouse.store.StoreCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectStore;
@@ -23,10 +26,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 /** Gives each test a real S3 server, and three holders and a spare that are yet to be started. */
 abstract class BucketCase {
@@ -83,6 +89,35 @@ abstract class BucketCase {
                 released.join();
             }
         });
+    }
+
+    /** As an operator does, with the code from the node's log. */
+    void takeOver(String node) {
+        CompletableFuture<String> code = new CompletableFuture<>();
+        AppenderBase<ILoggingEvent> reader = new AppenderBase<>() {
+            @Override
+            protected void append(ILoggingEvent event) {
+                Matcher advice = Pattern.compile("node " + node + " with store.bucket.take-over=(\\w+)")
+                        .matcher(event.getFormattedMessage());
+                if (advice.find()) {
+                    code.complete(advice.group(1));
+                }
+            }
+        };
+        Logger log = (Logger) LoggerFactory.getLogger(BucketOwnership.class);
+        reader.start();
+        log.addAppender(reader);
+        cluster.holders.forEach(cluster::awaitCaughtUp);
+        cluster.restart(node);
+        eventually(() -> assertThat(code).isDone());
+        log.detachAppender(reader);
+        set(StoreSettings.BUCKET_TAKE_OVER, code.join());
+        cluster.restart(node);
+        awaitOwners();
+    }
+
+    void awaitOwners() {
+        eventually(() -> assertThat(total("store.bucket.owned")).isEqualTo(3));
     }
 
     String damageTheCopy() throws IOException {

@@ -15,6 +15,7 @@ import io.tallyhouse.store.format.Write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -187,10 +188,49 @@ class BucketFaultsTest extends BucketCase {
             eventually(() -> assertThat(total("store.bucket.bytes")).isEqualTo(3.0 * LARGE));
             assertReadable(object);
         } else {
+            takeOver("a");
             set(StoreSettings.BUCKET_GIVEN_UP, Instant.now().plusSeconds(60));
             cluster.holders.forEach(cluster::restart);
             awaitMoved(0);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neitherAnEarlierConsentNorAFastClockGivesUpOnARebuild(boolean fastClock) throws IOException {
+        set(StoreSettings.ERASE, 1);
+        if (fastClock) {
+            cluster.clockErrors.put("c", Duration.ofDays(1));
+        } else {
+            set(StoreSettings.BUCKET_GIVEN_UP, Instant.now().plus(Duration.ofDays(1)));
+        }
+        cluster.startAll();
+        cluster.clockErrors.clear();
+        StoredObject object = put("k", JUST_LARGE);
+        awaitMoved(1);
+        cluster.holders.forEach(cluster::stop);
+        set(StoreSettings.REQUEST_TIMEOUT, 1_000);
+        for (String node : List.of("a", "b", "d")) {
+            cluster.wipe(node);
+            cluster.start(node);
+        }
+        eventually(() ->
+                assertThat(cluster.service("a").rebuild(Instant.MIN).join()).isPresent());
+        staysSo(() -> assertThat(cluster.metric("a", "store.bucket.strays.kept")
+                        + cluster.metric("b", "store.bucket.strays.kept"))
+                .isPositive());
+
+        // Its partners become owners again before they have its rows.
+        cluster.intercept((_, to, request) -> to.equals("c") && request.hasFeed() && !released.isDone()
+                ? CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("refused by the test"))
+                : CompletableFuture.completedFuture(null));
+        cluster.start("c");
+        awaitOwners();
+        staysSo(() -> assertThat(bucket.copies()).hasSize(1));
+        released.complete(null);
+
+        eventually(() -> assertThat(total("store.bucket.bytes")).isEqualTo(3.0 * JUST_LARGE));
+        assertReadable(object);
     }
 
     @Test
@@ -214,6 +254,7 @@ class BucketFaultsTest extends BucketCase {
         wipeAll();
         cluster.restore(old, disk);
         startAndRebuild();
+        takeOver("a");
 
         eventually(() -> assertThat(total("store.bucket.bytes")).isEqualTo(3.0 * LARGE));
         assertReadable(object);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Bytes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.store.StoreCluster;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.Uploader;
 import io.tallyhouse.store.bucket.LoopbackBucket.Blob;
@@ -19,7 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects go to the bucket, are read from it and leave it. */
 class BucketTest extends BucketCase {
@@ -115,6 +119,70 @@ class BucketTest extends BucketCase {
         assertThat(store().findIntact(List.of("k"))).containsExactly(Optional.empty());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendingAnObjectAgainMendsItsCopy(boolean lost) throws IOException {
+        cluster.startAll();
+        StoredObject object = put("k", JUST_LARGE);
+        awaitMoved(1);
+        String copy = damageTheCopy();
+        if (lost) {
+            bucket.delete(copy);
+        }
+
+        assertThat(put("k", JUST_LARGE)).isEqualTo(object);
+
+        assertReadable(object);
+        awaitMoved(1);
+        assertReadable(object);
+    }
+
+    @Test
+    void oneNearlyFullNodeHasItsPartnersMoveYoungObjects() {
+        set(StoreSettings.BUCKET_AFTER, 3600);
+        cluster.startAll();
+        put("k", JUST_LARGE);
+        cluster.awaitRepaired();
+
+        cluster.restartWith(moverOf("k").equals("a") ? "b" : "a", StoreSettings.RESERVED_BYTES, Long.MAX_VALUE / 4);
+
+        awaitMoved(1);
+    }
+
+    @Test
+    void aFailedUploadInPartsIsAbortedWithoutASweep() {
+        cluster.startAll();
+        bucket.before(step -> {
+            if (step == Step.COMPLETE) {
+                reached.complete(null);
+                throw LoopbackBucket.slowDown();
+            }
+        });
+        StoredObject object = put("parts", IN_PARTS);
+        eventually(() -> assertThat(reached).isDone());
+
+        store().deleteAll(List.of(object.version()));
+
+        eventually(() -> assertThat(bucket.unfinishedUploads()).isZero());
+    }
+
+    @Test
+    void anUploadThatHangsHoldsUpNoOther() {
+        cluster.startAll();
+        holdFirst(Step.PUT);
+        put("k", JUST_LARGE);
+        eventually(() -> assertThat(reached).isDone());
+        String key = IntStream.range(0, 100)
+                .mapToObj(number -> "k" + number)
+                .filter(other -> moverOf(other).equals(moverOf("k")))
+                .findFirst()
+                .orElseThrow();
+
+        StoredObject later = put(key, JUST_LARGE + 1);
+
+        eventually(() -> assertThat(total("store.bucket.bytes")).isEqualTo(3.0 * later.size()));
+    }
+
     @Test
     void repairAndMovesCopyNoBytes() throws IOException {
         cluster.startAll();
@@ -144,7 +212,7 @@ class BucketTest extends BucketCase {
         set(StoreSettings.ERASE, 1);
         cluster.startAll();
         bucket.before(step -> {
-            if (step == Step.COMPLETE && !released.isDone()) {
+            if ((step == Step.COMPLETE || step == Step.ABORT) && !released.isDone()) {
                 reached.complete(null);
                 throw LoopbackBucket.slowDown();
             }
@@ -157,6 +225,7 @@ class BucketTest extends BucketCase {
         eventually(() -> assertThat(reached).isDone());
         assertThat(bucket.unfinishedUploads()).isPositive();
         store().deleteAll(List.of(object.version(), unfinished.version()));
+        released.complete(null);
         awaitMoved(0);
 
         String ofAnother = stray.replace("/ours/", "/ours2/");
@@ -164,6 +233,7 @@ class BucketTest extends BucketCase {
         bucket.put(ofAnother, blob);
         bucket.put(ofNoNode, new Blob(blob.content(), Map.of()));
         bucket.put(stray, blob);
+        eventually(() -> assertThat(total("store.bucket.strays.kept")).isEqualTo(1));
 
         eventually(() -> assertThat(bucket.unfinishedUploads()).isZero());
         staysSo(() -> assertThat(bucket.copies()).containsExactlyInAnyOrder(ofAnother, ofNoNode));
@@ -177,6 +247,8 @@ class BucketTest extends BucketCase {
         cluster.stop("a");
 
         assertStartFails("s3://absent/cold", "cannot use the bucket s3://absent/cold/");
+        set(StoreSettings.BUCKET, "s3://bucket/other");
+        List.of(StoreCluster.CLIENT, "d").forEach(cluster::restart);
         assertStartFails("s3://bucket/other", "s3://bucket/other/ours/in-use is missing");
         assertStartFails("", "needs store.bucket.url");
         assertStartFails("bucket", "s3://bucket/prefix");

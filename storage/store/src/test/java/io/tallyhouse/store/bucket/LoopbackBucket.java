@@ -35,6 +35,7 @@ public final class LoopbackBucket implements AutoCloseable {
     public enum Step {
         PUT("putBlob"),
         COMPLETE("complete"),
+        ABORT("abort"),
         GET("getBlob"),
         HEAD("blobMetadata"),
         DELETE("removeBlob");
@@ -150,7 +151,7 @@ public final class LoopbackBucket implements AutoCloseable {
     private Object serve(Method method, Object[] arguments) throws Throwable {
         for (Step step : Step.values()) {
             if (method.getName().startsWith(step.method)
-                    && !Arrays.toString(arguments).matches("(?s).*/(in-use|probe).*")) {
+                    && !Arrays.toString(arguments).matches("(?s).*/(in-use|probe|owners/).*")) {
                 beforeStep.accept(step);
             }
         }

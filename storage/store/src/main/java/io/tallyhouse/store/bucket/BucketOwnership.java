@@ -1,0 +1,184 @@
+package io.tallyhouse.store.bucket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.store.StoreSettings;
+import io.tallyhouse.store.agreement.Holders;
+import io.tallyhouse.store.format.BucketTitle;
+import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.Report;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the cluster whose files are in the bucket from copies of its directories, which have the same id. Each holder
+ * keeps a mark there, with its directory's identity and a count that it raises on its disk first. A copy of the files
+ * has another identity, and a copy of the blocks has fallen behind in the count.
+ */
+public final class BucketOwnership {
+    private static final Logger LOG = LoggerFactory.getLogger(BucketOwnership.class);
+
+    /** A snapshot of a running node's volume is out of date after this long. */
+    private static final Duration RENEWAL = Duration.ofSeconds(10);
+
+    private record Mark(String directory, long count) {
+        static Mark parse(String text) {
+            int space = text.lastIndexOf(' ');
+            return new Mark(
+                    text.substring(0, Math.max(space, 0)),
+                    Objects.requireNonNullElse(Longs.tryParse(text.substring(space + 1)), 0L));
+        }
+
+        String text() {
+            return directory + " " + count;
+        }
+    }
+
+    private final BucketDuties duties;
+    private final String self;
+    private final String directory;
+    private final String givenCode;
+    private volatile BucketTitle title = BucketTitle.UNPROVEN;
+    private Optional<Mark> mark = Optional.empty();
+    private long readDueNanos = System.nanoTime();
+    private boolean displaced;
+    private String loggedCode = "";
+
+    public BucketOwnership(BucketDuties duties, Settings settings) {
+        this.duties = duties;
+        this.self = duties.coordinator().peers().self();
+        this.directory = duties.disk().identity();
+        this.givenCode = settings.get(StoreSettings.BUCKET_TAKE_OVER);
+    }
+
+    public BucketTitle title() {
+        return title;
+    }
+
+    public boolean isOwner() {
+        return title == BucketTitle.OWNER;
+    }
+
+    /** Reads the mark when that is due, and becomes an owner as soon as it may. */
+    public synchronized void keepUp() {
+        boolean due = System.nanoTime() - readDueNanos >= 0;
+        if (due) {
+            readMark();
+        }
+        if (isOwner() ? due : mayBecomeOwner()) {
+            raiseMark();
+        }
+    }
+
+    /** Before a round of moves or a sweep, so that no earlier copy of this disk passes for one that knows of them. */
+    synchronized void renew() {
+        if (isOwner()) {
+            readDueNanos = System.nanoTime();
+            keepUp();
+        }
+    }
+
+    private void readMark() {
+        mark = duties.bucket().readText(markName()).map(Mark::parse);
+        BucketTitle found = judge(duties.disk().index().state());
+        if (!isOwner()) {
+            title = found;
+        } else if (found == BucketTitle.UNPROVEN) {
+            // Its partners may not have noticed yet, so it must not take their word again.
+            displaced = true;
+            title = found;
+            LOG.error("Another cluster has taken over {}, so this node no longer changes it", place());
+        }
+        readDueNanos = System.nanoTime() + RENEWAL.toNanos();
+    }
+
+    private BucketTitle judge(DiskState state) {
+        boolean copied = !state.getOwningDirectory().equals(directory);
+        if (mark.isEmpty()) {
+            return copied && new BucketCheck(duties.bucket(), false).isInUse()
+                    ? BucketTitle.UNPROVEN
+                    : BucketTitle.NO_TITLE;
+        }
+        if (mark.get().directory().equals(directory) && mark.get().count() <= state.getBucketMarks()) {
+            return BucketTitle.MARKED;
+        }
+        return copied || state.getBucketMarks() > 0 ? BucketTitle.UNPROVEN : BucketTitle.NO_TITLE;
+    }
+
+    private boolean mayBecomeOwner() {
+        Map<String, Report> reports = duties.poller().reports();
+        Collection<Holders> groups = duties.coordinator().placement().holderSetsOf(self);
+        if (displaced
+                || duties.disk().index().state().getRecovering()
+                || groups.isEmpty()
+                || !groups.stream()
+                        .allMatch(
+                                holders -> holders.isQuorum(node -> node.equals(self) || reports.containsKey(node)))) {
+            return false;
+        }
+        return isBackedBy(reports.values().stream().map(Report::getBucketTitle).toList()) || takeOverIfTold();
+    }
+
+    /** The mark of a node that has been down since the copies were made fits its copy too, so one is not enough. */
+    private boolean isBackedBy(List<BucketTitle> partners) {
+        int unproven = Collections.frequency(partners, BucketTitle.UNPROVEN);
+        return partners.contains(BucketTitle.OWNER)
+                || (title == BucketTitle.MARKED && Collections.frequency(partners, BucketTitle.MARKED) >= unproven)
+                || (title == BucketTitle.NO_TITLE && mark.isEmpty() && unproven == 0);
+    }
+
+    /** The code follows from the mark, so it works once, and not at all while another cluster keeps raising that. */
+    private boolean takeOverIfTold() {
+        String code = Hashing.farmHashFingerprint64()
+                .hashString(directory + mark.map(Mark::text).orElse(""), UTF_8)
+                .toString();
+        if (code.equals(givenCode)) {
+            // The directories that owned it may know of files that these do not.
+            duties.disk().writer().commit(batch -> batch.state().setUnsureThrough(batch.advanceFeed()));
+            LOG.warn("This cluster takes over {}, on an operator's word", place());
+            return true;
+        }
+        boolean onlyAwaitsPartners = title == BucketTitle.MARKED || (title == BucketTitle.NO_TITLE && mark.isEmpty());
+        if (!onlyAwaitsPartners && !code.equals(loggedCode)) {
+            loggedCode = code;
+            LOG.warn(
+                    "This node's directory is not the one that last used {}. Unless its partners' are, the cluster"
+                            + " moves and deletes nothing there. If no other cluster needs those files, restart"
+                            + " node {} with {}={}",
+                    place(),
+                    self,
+                    StoreSettings.BUCKET_TAKE_OVER.key(),
+                    code);
+        }
+        return false;
+    }
+
+    private void raiseMark() {
+        long count = Math.max(
+                mark.map(Mark::count).orElse(0L) + 1,
+                duties.disk().index().state().getBucketMarks());
+        duties.disk()
+                .writer()
+                .commit(batch -> batch.state().setBucketMarks(count).setOwningDirectory(directory));
+        duties.bucket().writeText(markName(), new Mark(directory, count).text());
+        title = BucketTitle.OWNER;
+    }
+
+    private String markName() {
+        return "owners/" + self;
+    }
+
+    private String place() {
+        return duties.bucket().urlOf("");
+    }
+}

@@ -1,0 +1,32 @@
+package io.tallyhouse.store.disk;
+
+import io.tallyhouse.membership.DurableFiles;
+import io.tallyhouse.store.format.DiskState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+
+/** Tells a store's directory from a copy that was made of it file by file. */
+final class DirectoryIdentity {
+    private DirectoryIdentity() {}
+
+    /** The inode and the birth of a file that never changes. A device's number can change at a reboot. */
+    static String of(Path directory) throws IOException {
+        Path file = directory.resolve("origin");
+        if (!Files.exists(file)) {
+            DurableFiles.replace(file, new byte[0]);
+        }
+        return Files.getAttribute(file, "unix:ino") + "@" + birthOf(file);
+    }
+
+    /** For a disk of 0.4.0, which recorded no identity: a copy's files are younger than all that they tell of. */
+    static boolean isYoungerThanItsState(Path file, DiskState state) throws IOException {
+        return birthOf(file).toMillis() > Math.max(state.getLogErasedAtMs(), state.getScrubEndedAtMs());
+    }
+
+    private static FileTime birthOf(Path file) throws IOException {
+        return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
+    }
+}

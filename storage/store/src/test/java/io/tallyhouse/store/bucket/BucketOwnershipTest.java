@@ -1,0 +1,94 @@
+package io.tallyhouse.store.bucket;
+
+import static io.tallyhouse.store.StoreCluster.CLIENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.store.StoreSettings;
+import io.tallyhouse.store.bucket.LoopbackBucket.Blob;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies of a cluster's directories read its files in the bucket, and change none until an operator says so. */
+class BucketOwnershipTest extends BucketCase {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldCopiesOfTheDirectoriesNeitherSweepNorDeleteNorMove(boolean blockByBlock) throws IOException {
+        set(StoreSettings.ERASE, 1);
+        cluster.startAll();
+        StoredObject shared = put("shared", JUST_LARGE);
+        awaitMoved(1);
+        Map<String, Path> copies = new HashMap<>();
+        cluster.holders.forEach(cluster::stop);
+        for (String node : cluster.holders) {
+            copies.put(node, cluster.backUp(node));
+        }
+        cluster.holders.forEach(cluster::start);
+        put("newer", JUST_LARGE);
+        awaitMoved(2);
+        List<String> live = bucket.copies();
+        staysSo(() -> assertThat(bucket.copies()).isEqualTo(live));
+
+        for (String node : cluster.holders) {
+            cluster.powerOff(node);
+            if (blockByBlock) {
+                Files.move(
+                        cluster.directory(node).resolve("origin"),
+                        copies.get(node).resolve("origin"),
+                        StandardCopyOption.REPLACE_EXISTING);
+            }
+            cluster.restore(node, copies.get(node));
+        }
+        cluster.holders.forEach(cluster::start);
+        cluster.holders.forEach(cluster::awaitCaughtUp);
+        assertReadable(shared);
+        store().deleteAll(List.of(shared.version()));
+        StoredObject own = put("own", JUST_LARGE);
+        staysSo(() -> assertThat(bucket.copies()).isEqualTo(live));
+
+        takeOver("b");
+
+        awaitMoved(2);
+        assertReadable(own);
+        staysSo(() -> assertThat(bucket.copies()).hasSize(2).containsAnyElementsOf(live));
+    }
+
+    /** The archive has the directories of four holders, and the bucket to which they had moved one object of zeros. */
+    @Test
+    void whatRelease040MovedIsReadAndItsCopiedDirectoriesOwnNothing() throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/released-buckets/0.4.0.zip"));
+                Stream<Path> files = Files.walk(archive.getPath(""))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (file.startsWith("cold")) {
+                    bucket.put(
+                            file.toString(),
+                            new Blob(ByteString.copyFrom(Files.readAllBytes(file)), Map.of("key", "aw==")));
+                } else {
+                    Path target = cluster.directory(file.toString());
+                    Files.createDirectories(target.getParent());
+                    Files.copy(file, target);
+                }
+            }
+        }
+        cluster.startAll();
+        StoredObject object = store().stat("k").orElseThrow();
+        assertThat(cluster.read(CLIENT, object)).isEqualTo(new byte[JUST_LARGE]);
+
+        store().deleteAll(List.of(object.version()));
+        staysSo(() -> assertThat(bucket.copies()).hasSize(1));
+        takeOver("a");
+        awaitMoved(0);
+    }
+}
