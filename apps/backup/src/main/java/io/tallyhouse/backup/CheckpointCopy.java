@@ -10,6 +10,7 @@ import io.tallyhouse.backup.wire.StepRequest;
 import io.tallyhouse.catalog.home.proto.TenantAccess;
 import io.tallyhouse.replication.wire.ExportedRow;
 import io.tallyhouse.replication.wire.ExportedRows;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;

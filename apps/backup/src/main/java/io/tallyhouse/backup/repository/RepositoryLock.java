@@ -2,6 +2,7 @@ package io.tallyhouse.backup.repository;
 
 import com.google.common.primitives.Longs;
 import io.tallyhouse.model.Failure;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Locale;
