@@ -34,7 +34,7 @@ class SavedRowsTest {
             model.put(key(random), Longs.toByteArray(random.nextLong()));
         }
         Backup backup =
-                Repository.openFor("cluster", new DirectoryStorage(directory)).newBackup(Instant.EPOCH);
+                Repository.openFor("cluster", new DirectoryStorage(directory)).newBackup(Instant.EPOCH, List.of());
         SavedShard.Builder shard = SavedShard.newBuilder().setNumber(1);
         for (List<byte[]> keys : Iterables.partition(model.keys(), 4)) {
             backup.writeRows(

@@ -73,14 +73,10 @@ final class Holder {
         // Closed in reverse, so that nothing outlives what it uses.
         resources.register(disk);
         // A commit's look-up must not queue behind a batch of deletes or a page of a feed.
-        DiskThreads lookupThreads =
-                resources.register(new DiskThreads("store-lookup", INDEX_THREADS, Scheduling.PROMPT, disk.health()));
-        DiskThreads indexThreads =
-                resources.register(new DiskThreads("store-index", INDEX_THREADS, Scheduling.PATIENT, disk.health()));
-        DiskThreads fileThreads =
-                resources.register(new DiskThreads("store-files", FILE_THREADS, Scheduling.PROMPT, disk.health()));
-        DiskThreads packThreads =
-                resources.register(new DiskThreads("store-packs", FILE_THREADS, Scheduling.PROMPT, disk.health()));
+        DiskThreads lookupThreads = threads("store-lookup", INDEX_THREADS, Scheduling.PROMPT);
+        DiskThreads indexThreads = threads("store-index", INDEX_THREADS, Scheduling.PATIENT);
+        DiskThreads fileThreads = threads("store-files", FILE_THREADS, Scheduling.PROMPT);
+        DiskThreads packThreads = threads("store-packs", FILE_THREADS, Scheduling.PROMPT);
         resources.register(jobs);
         Refiller refiller = resources.register(
                 new Refiller(disk, coordinator, repairPace(coordinator, strained, settings), meters));
@@ -142,6 +138,10 @@ final class Holder {
         if (bucket.isEmpty()) {
             metrics.watchNoBucket();
         }
+    }
+
+    private DiskThreads threads(String name, int count, Scheduling scheduling) {
+        return resources.register(new DiskThreads(name, count, scheduling, disk.health()));
     }
 
     private void keepDisk(Refiller refiller, TombstoneSweeper sweeper) {

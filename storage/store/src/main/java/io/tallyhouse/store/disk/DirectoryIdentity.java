@@ -12,8 +12,18 @@ import java.nio.file.attribute.FileTime;
 final class DirectoryIdentity {
     private DirectoryIdentity() {}
 
+    /** Returns the directory's identity, and records whose state this is if none is recorded yet. */
+    static String establish(Path directory, DiskState found, BatchWriter writer) throws IOException {
+        String identity = of(directory);
+        if (found.getOwningDirectory().isEmpty()) {
+            boolean copied = found.getStamp() != 0 && isYoungerThanItsState(directory.resolve("FORMAT"), found);
+            writer.commit(batch -> batch.state().setOwningDirectory(copied ? "another" : identity));
+        }
+        return identity;
+    }
+
     /** The inode and the birth of a file that never changes. A device's number can change at a reboot. */
-    static String of(Path directory) throws IOException {
+    private static String of(Path directory) throws IOException {
         Path file = directory.resolve("origin");
         if (!Files.exists(file)) {
             DurableFiles.replace(file, new byte[0]);
@@ -22,7 +32,7 @@ final class DirectoryIdentity {
     }
 
     /** For a disk of 0.4.0, which recorded no identity: a copy's files are younger than all that they tell of. */
-    static boolean isYoungerThanItsState(Path file, DiskState state) throws IOException {
+    private static boolean isYoungerThanItsState(Path file, DiskState state) throws IOException {
         return birthOf(file).toMillis() > Math.max(state.getLogErasedAtMs(), state.getScrubEndedAtMs());
     }
 

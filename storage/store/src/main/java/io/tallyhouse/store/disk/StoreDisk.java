@@ -76,13 +76,8 @@ public record StoreDisk(
             Closer resources)
             throws IOException {
         checkFormat(DurableFiles.createDirectories(directory));
-        Path indexDirectory = directory.resolve("index");
         Path packDirectory = directory.resolve("packs");
-        // Compaction would delete every pack, since no row names one.
-        if (Files.exists(packDirectory) && !Files.exists(indexDirectory.resolve("CURRENT"))) {
-            throw new IOException(directory + " has lost its index; empty it, and the other nodes will refill it");
-        }
-        IndexDatabase database = resources.register(new IndexDatabase(DurableFiles.createDirectories(indexDirectory)));
+        IndexDatabase database = resources.register(openIndex(directory, packDirectory));
         Overlay overlay = new Overlay(database);
         PackFiles packFiles = new PackFiles(packDirectory, syncer);
         RedoLog log = resources.register(
@@ -142,12 +137,17 @@ public record StoreDisk(
             check.deriveTheRest(writer);
         }
         packs.missing().forEach(pack -> distrustAll(pack, index, writer));
-        String identity = DirectoryIdentity.of(directory);
-        if (found.getOwningDirectory().isEmpty()) {
-            boolean copied = !isNew && DirectoryIdentity.isYoungerThanItsState(directory.resolve("FORMAT"), found);
-            writer.commit(batch -> batch.state().setOwningDirectory(copied ? "another" : identity));
-        }
+        String identity = DirectoryIdentity.establish(directory, found, writer);
         return new StoreDisk(identity, index, log, packs, files, space, health, writer, resources);
+    }
+
+    private static IndexDatabase openIndex(Path directory, Path packDirectory) throws IOException {
+        Path indexDirectory = directory.resolve("index");
+        // Compaction would delete every pack, since no row names one.
+        if (Files.exists(packDirectory) && !Files.exists(indexDirectory.resolve("CURRENT"))) {
+            throw new IOException(directory + " has lost its index; empty it, and the other nodes will refill it");
+        }
+        return new IndexDatabase(DurableFiles.createDirectories(indexDirectory));
     }
 
     private static void beginRecovery(DiskState.Builder state, boolean lost, boolean mayFound, InstantSource clock) {
