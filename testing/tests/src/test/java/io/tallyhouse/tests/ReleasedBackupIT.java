@@ -41,7 +41,7 @@ class ReleasedBackupIT {
 
     @ParameterizedTest
     @MethodSource("releases")
-    void aReleasesBackupIsRestoredWholeAndItsPlaceTakesMore(Path archive) throws Exception {
+    void aReleasesBackupIsRestoredWholeAndItsPlaceCanBePruned(Path archive) throws Exception {
         Archives.extract(archive, scratch);
         List<String> saved = Files.readAllLines(scratch.resolve(TENANT_FILE));
 
@@ -55,7 +55,15 @@ class ReleasedBackupIT {
         assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(2L, 3L, 4L, 5L);
         assertThat(sql(tenant, "SELECT n FROM total")).containsExactly("[4]");
         assertThat(cluster.admin().check(_ -> {}).problemCount()).isZero();
-        run("backup --to");
+        CommandRun.of("backup prune --keep 1 --from", scratch.resolve(PLACE)).json();
+        assertThat(CommandRun.of("backup verify --from", scratch.resolve(PLACE))
+                        .json()
+                        .required("state")
+                        .asText())
+                .isEqualTo("verified");
+        // A restored cluster is a new one, and needs a place of its own.
+        CommandRun.of("backup --to", scratch.resolve("later"), "--dir", cluster.directory())
+                .json();
     }
 
     @Test

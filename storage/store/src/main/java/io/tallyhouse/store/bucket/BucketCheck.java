@@ -51,7 +51,7 @@ public record BucketCheck(BucketClient bucket, boolean hasMovedObjects) {
     /** Only a node that is about to move an object marks the place, since it knows whether any have moved before. */
     void beforeMoving() {
         run();
-        bucket.writeText(MARK, "");
+        bucket.writeMark(MARK, "");
     }
 
     boolean isInUse() {

@@ -108,7 +108,7 @@ public final class BucketClient implements Closeable {
     }
 
     void requireWritable() {
-        writeText(PROBE, "");
+        writeMark(PROBE, "");
         remove(PROBE);
     }
 
@@ -140,29 +140,20 @@ public final class BucketClient implements Closeable {
                 request -> request.bucket(address.bucket()).key(keyOf(name)).range("bytes=" + from + "-" + (to - 1))));
     }
 
-    Optional<String> readText(String name) {
-        return call(() -> {
-            try {
-                return Optional.of(new String(
-                        reads.getObjectAsBytes(request ->
-                                        request.bucket(address.bucket()).key(keyOf(name)))
-                                .asByteArray(),
-                        UTF_8));
-            } catch (NoSuchKeyException absent) {
-                return Optional.empty();
-            }
-        });
+    Optional<String> readMark(String name) {
+        return find(name).map(Found::key);
     }
 
-    void writeText(String name, String text) {
+    /** A mark is empty, so that whatever has a size in the bucket is data. Its text lies where a copy's key does. */
+    void writeMark(String name, String text) {
         call(() -> reads.putObject(
-                request -> request.bucket(address.bucket()).key(keyOf(name)), RequestBody.fromString(text)));
+                request -> request.bucket(address.bucket()).key(keyOf(name)).metadata(metadataWith(text)),
+                RequestBody.empty()));
     }
 
     void upload(CopyName name, String key, long size, Source source) {
         requireOwner();
-        Map<String, String> metadata =
-                Map.of(KEY_METADATA, BaseEncoding.base64Url().encode(key.getBytes(UTF_8)));
+        Map<String, String> metadata = metadataWith(key);
         long blocks = Blocks.count(size);
         long partBlocks = Math.max(LEAST_PART_BLOCKS, Math.ceilDiv(blocks, MAX_PARTS));
         Duration limit =
@@ -318,6 +309,12 @@ public final class BucketClient implements Closeable {
         } catch (SdkException | UncheckedIOException | IllegalStateException problem) {
             throw failure(problem);
         }
+    }
+
+    private static Map<String, String> metadataWith(String key) {
+        return key.isEmpty()
+                ? Map.of()
+                : Map.of(KEY_METADATA, BaseEncoding.base64Url().encode(key.getBytes(UTF_8)));
     }
 
     private static RequestBody body(Source source, long size, long firstBlock, long endBlock) {

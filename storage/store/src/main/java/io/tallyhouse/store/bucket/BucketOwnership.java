@@ -89,7 +89,7 @@ public final class BucketOwnership {
     }
 
     private void readMark() {
-        mark = duties.bucket().readText(markName()).map(Mark::parse);
+        mark = duties.bucket().readMark(markName()).map(Mark::parse);
         BucketTitle found = judge(duties.disk().index().state());
         if (!isOwner()) {
             title = found;
@@ -170,7 +170,7 @@ public final class BucketOwnership {
         duties.disk()
                 .writer()
                 .commit(batch -> batch.state().setBucketMarks(count).setOwningDirectory(directory));
-        duties.bucket().writeText(markName(), new Mark(directory, count).text());
+        duties.bucket().writeMark(markName(), new Mark(directory, count).text());
         title = BucketTitle.OWNER;
     }
 
