@@ -43,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** A node that holds copies: its disk, what answers requests from it, and the jobs that keep it whole and small. */
 final class Holder {
@@ -92,15 +93,10 @@ final class Holder {
         Repairer repairer = new Repairer(disk, coordinator, holdings, movedRows);
         arrivals = new Arrivals(disk, coordinator, holdings, repairer);
         absences = new AbsenceRecords(disk, coordinator, holdings, poller, repairer);
-        Optional<BucketOwnership> ownership =
-                bucket.map(client -> keepBucket(new BucketDuties(disk, coordinator, poller, client), settings, meters));
-        reporter = new Reporter(
-                disk,
-                coordinator,
-                poller,
-                recovery,
-                absences,
-                () -> ownership.map(BucketOwnership::title).orElse(BucketTitle.NO_TITLE));
+        Supplier<BucketTitle> title = bucket.map(
+                        client -> keepBucket(new BucketDuties(disk, coordinator, poller, client), settings, meters))
+                .orElse(() -> BucketTitle.NO_TITLE);
+        reporter = new Reporter(disk, coordinator, poller, recovery, absences, title);
         Requests requests = new Requests(
                 disk,
                 coordinator,
@@ -152,7 +148,7 @@ final class Holder {
         onceCaughtUp("sweep", sweeper::deleteLooseFiles);
     }
 
-    private BucketOwnership keepBucket(BucketDuties duties, Settings settings, MeterRegistry meters) {
+    private Supplier<BucketTitle> keepBucket(BucketDuties duties, Settings settings, MeterRegistry meters) {
         BucketOwnership ownership = new BucketOwnership(duties, settings);
         duties.bucket().allowChangesIf(ownership::isOwner);
         BucketCollector collector = new BucketCollector(duties, ownership, settings, meters);
@@ -165,7 +161,7 @@ final class Holder {
         onceCaughtUp("bucket-free", new CopyFreer(duties, meters)::freeAll);
         onceCaughtUp("bucket-delete", collector::collectDropped);
         onceCaughtUp("bucket-sweep", collector::sweepIfDue);
-        return ownership;
+        return ownership::title;
     }
 
     /** Repair reads the partners' disks, and writes this one. */
