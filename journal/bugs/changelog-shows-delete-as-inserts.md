@@ -13,8 +13,10 @@ Listing a manifest that does not exist would break PyIceberg, which reads manife
 misses a changelog with no start, and a parent that expires after the load. So a rendering that finds fewer removals than the snapshot made lists one deleted file that
 does not exist. The reader fails on it, as it would in Iceberg on the collected file.
 
-**What is left.** That entry's partition is null. A changelog with no start and a filter on the partition passes over it, and begins with the oldest snapshot's inserts.
-Such a changelog already lacks all the expired history.
+**The second fix.** That entry's partition was null, so a changelog with no start and a filter on the partition passed over it, and showed the kept rows as inserts. The test below reproduced that.
+There is now also one in each partition to which the snapshot added a file. That costs such a rendering one more listing of its own files.
+
+**What is left.** By reading, a filtered changelog can miss the removals of a partition that got no new file, if the parent expires between its load and the first rendering.
 
 **Cost.** A reader that has consumed exactly the expired parent fails one snapshot sooner than before, if the next one removes rows.
 

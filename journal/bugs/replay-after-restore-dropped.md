@@ -13,8 +13,7 @@ remembered marker came back as a stand-in. So a restore also marks the shard's m
 **What the first fix got wrong,** as a second independent tester (a model) showed. It deleted those markers, so after a restore forward again and expiry the job wrote a batch twice. Each now records
 which restore undid it, and counts again when a snapshot from before that restore comes back. It also took a restore of the empty table, snapshot 0, for no restore.
 
-**What it does not do.** The shard remembers only each writer's last commit. If that is undone and the one before has expired, the writer finds none, as in
-Iceberg's own catalogs.
+**What it does not do.** If a writer's last commit was undone and the one before had expired, it found none. That was [fixed later](stream-repeats-a-batch-after-a-restore.md).
 
 **Cost.** One more row read for each restore.
 

@@ -1,15 +1,21 @@
 package io.tallyhouse.catalog.commit;
 
 import io.tallyhouse.catalog.CommandRules;
+import io.tallyhouse.catalog.retention.Garbage;
+import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.WriterMarkers;
+import io.tallyhouse.catalog.table.proto.WriterMarkers.Marker;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.Summaries;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** Each streaming writer's last snapshot, kept past expiry so that a restored job does not write a batch again. */
 public final class StreamingWriters {
@@ -21,7 +27,7 @@ public final class StreamingWriters {
     public static List<Snapshot> markers(TableView table) {
         return stored(table).stream()
                 .filter(marker -> marker.getUndoneBy() == 0)
-                .map(WriterMarkers.Marker::getSnapshot)
+                .map(Marker::getSnapshot)
                 .toList();
     }
 
@@ -37,19 +43,69 @@ public final class StreamingWriters {
 
     /** Only the commits that counted at the restored snapshot count again. */
     private static void restore(TableEdit table, long restoredId, long restoreId) {
-        WriterMarkers.Builder markers = WriterMarkers.newBuilder().addAllMarkers(stored(table));
-        for (WriterMarkers.Marker.Builder marker : markers.getMarkersBuilderList()) {
-            long undoneBy = marker.getUndoneBy() == 0 ? restoreId : marker.getUndoneBy();
-            boolean counted = marker.getSnapshot().getId() <= restoredId && restoredId < undoneBy;
-            marker.setUndoneBy(counted ? 0 : undoneBy);
+        List<Marker> markers = new ArrayList<>();
+        for (Marker last : stored(table)) {
+            markers.add(afterRestore(table, last, restoredId, restoreId));
         }
-        if (markers.getMarkersCount() > 0) {
-            table.put(table.key(RowKind.WRITERS), markers.build().toByteArray());
+        if (!markers.isEmpty()) {
+            markers.sort(Comparator.comparingLong(marker -> marker.getSnapshot().getId()));
+            table.put(
+                    table.key(RowKind.WRITERS),
+                    WriterMarkers.newBuilder().addAllMarkers(markers).build().toByteArray());
         }
     }
 
+    private static Marker afterRestore(TableEdit table, Marker last, long restoredId, long restoreId) {
+        boolean counted = from(last) <= restoredId && restoredId < until(last, restoreId);
+        if (counted && last.getUndoneBy() == 0) {
+            return last;
+        }
+        Optional<Marker> then = counted ? Optional.of(last) : former(table, last.getWriterId(), restoredId);
+        if (then.isEmpty()) {
+            return last.toBuilder().setUndoneBy(until(last, restoreId)).build();
+        }
+        retire(table, last, restoreId);
+        return then.get().toBuilder().clearUndoneBy().setRestoredBy(restoreId).build();
+    }
+
+    private static Optional<Marker> former(TableView table, String writerId, long snapshotId) {
+        return table
+                .take(
+                        formerKey(table, writerId).addLong(snapshotId + 1).bytes(),
+                        formerKey(table, writerId).end(),
+                        1)
+                .stream()
+                .map(row -> StoredMessages.parse(Marker.parser(), row.value()))
+                .filter(marker -> from(marker) <= snapshotId)
+                .findFirst();
+    }
+
+    /** A marker that another replaces is kept while a snapshot at which it counted can be restored. */
+    private static void retire(TableEdit table, Marker marker, long replacedBy) {
+        long until = until(marker, replacedBy);
+        Key key = formerKey(table, marker.getWriterId()).addLong(until);
+        table.put(key, marker.toByteArray());
+        Garbage.retireMarker(table, key, from(marker), until);
+    }
+
+    private static long from(Marker marker) {
+        return Math.max(marker.getSnapshot().getId(), marker.getRestoredBy());
+    }
+
+    private static long until(Marker marker, long latest) {
+        return marker.getUndoneBy() == 0 ? latest : marker.getUndoneBy();
+    }
+
+    private static Key formerKey(TableView table, String writerId) {
+        return table.key(RowKind.FORMER_MARKER).addInt(writerId.length()).add(writerId);
+    }
+
     private static void mark(TableEdit table, String writerId, Snapshot snapshot) {
-        List<WriterMarkers.Marker> others = stored(table).stream()
+        List<Marker> markers = stored(table);
+        markers.stream()
+                .filter(marker -> marker.getWriterId().equals(writerId))
+                .forEach(marker -> retire(table, marker, snapshot.getId()));
+        List<Marker> others = markers.stream()
                 .filter(marker -> !marker.getWriterId().equals(writerId))
                 .filter(marker -> marker.getSnapshot().getTimestampMs() + MAX_AGE_MS > snapshot.getTimestampMs())
                 .toList();
@@ -57,15 +113,13 @@ public final class StreamingWriters {
                 table.key(RowKind.WRITERS),
                 WriterMarkers.newBuilder()
                         .addAllMarkers(others.subList(Math.max(0, others.size() + 1 - MAX_WRITERS), others.size()))
-                        .addMarkers(WriterMarkers.Marker.newBuilder()
-                                .setWriterId(writerId)
-                                .setSnapshot(snapshot))
+                        .addMarkers(Marker.newBuilder().setWriterId(writerId).setSnapshot(snapshot))
                         .build()
                         .toByteArray());
     }
 
     /** It is read and written as bytes, since a parsed row would be cached at many times its size. */
-    private static List<WriterMarkers.Marker> stored(TableView table) {
+    private static List<Marker> stored(TableView table) {
         byte[] row = table.get(table.key(RowKind.WRITERS));
         return row == null
                 ? List.of()

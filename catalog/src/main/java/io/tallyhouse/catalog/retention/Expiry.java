@@ -161,7 +161,7 @@ public final class Expiry {
     }
 
     /** The table's own maximum beats its tenant's minimum; at one level, the minimum wins. */
-    private static Retention retention(TableView table) {
+    static Retention retention(TableView table) {
         RetentionOrBuilder own = table.row.getRetentionOrBuilder();
         Retention tenant = table.tenant.getRetention();
         long max = firstSet(own.getMaxSnapshots(), tenant.getMaxSnapshots(), DEFAULT_MAX_SNAPSHOTS);

@@ -40,7 +40,22 @@ public final class Garbage {
     /** The subject is a schema's id. */
     private static final byte SCHEMA = 's';
 
+    /** The subject is the first snapshot that needs a row, then that row's key. */
+    private static final byte MARKER = 'm';
+
     private Garbage() {}
+
+    public static void retireMarker(TableEdit table, Key row, long from, long until) {
+        retire(
+                table,
+                thing(
+                        until,
+                        MARKER,
+                        new Key()
+                                .addLong(from)
+                                .add(Key.tail(row.bytes(), Key.TABLE_PREFIX_BYTES))
+                                .bytes()));
+    }
 
     public static void retireChunk(TableEdit table, byte[] chunkKey, long removedSnapshot) {
         retire(table, thing(removedSnapshot, CHUNK, chunkKey));
@@ -94,6 +109,12 @@ public final class Garbage {
             table.row.setReleasedSnapshots(table.row.getReleasedSnapshots() + 1);
             table.tidySoon();
         }
+    }
+
+    /** Whether anything, such as a stored manifest, waits for just this snapshot to expire. */
+    static boolean endsWith(TableView table, long snapshotId) {
+        return !table.take(table.key(RowKind.RETIRED).addLong(snapshotId + 1), 1)
+                .isEmpty();
     }
 
     static boolean isJudgementDue(TableView table) {
@@ -174,6 +195,11 @@ public final class Garbage {
                     retireObject(table, path, object.getUntilSnapshot(), 0);
                 } else if (!holdersNeedIt || !waits(table, thing, object.getFromSnapshot(), until)) {
                     KnownObjects.doom(table, path, object);
+                }
+            }
+            case MARKER -> {
+                if (!waits(table, thing, Key.longAt(subject, 0), until)) {
+                    table.delete(table.key(RowKind.FORMER_MARKER).add(Key.tail(subject, Long.BYTES)));
                 }
             }
             case SCHEMA -> Schemas.judge(table, Ints.fromByteArray(subject), until);

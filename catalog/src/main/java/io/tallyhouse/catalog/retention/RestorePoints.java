@@ -5,6 +5,7 @@ import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.SnapshotHistory;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
+import io.tallyhouse.catalog.table.proto.HeldRow;
 import io.tallyhouse.catalog.table.proto.RestorePoint;
 import io.tallyhouse.catalog.table.proto.RestorePointsRow;
 import io.tallyhouse.catalog.table.proto.SnapshotRow;
@@ -12,7 +13,9 @@ import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -85,6 +88,25 @@ public final class RestorePoints {
         release(table, point -> point.getSnapshotId() < keptFrom && endMs.applyAsLong(point) <= nowMs).stream()
                 .mapToLong(endMs)
                 .forEach(dueMs -> table.tidyBy(dueMs > nowMs ? dueMs : nowMs + HOUR_MS));
+    }
+
+    /** Makes a point of a snapshot that only one tag still lists. It has no age left, so it goes once expiry resumes. */
+    public static void keepPastItsTag(TableEdit table, long snapshotId) {
+        HeldRow held = Objects.requireNonNull(HeldSnapshots.find(table, snapshotId));
+        if (snapshotId == 0 || held.getTags() > 1 || SnapshotHistory.isRetained(table, snapshotId)) {
+            return;
+        }
+        List<RestorePoint> points = new ArrayList<>(of(table));
+        points.add(RestorePoint.newBuilder()
+                .setSnapshotId(snapshotId)
+                .setFromWallMs(held.getSnapshot().getTimestampMs())
+                .build());
+        points.sort(Comparator.comparingLong(RestorePoint::getSnapshotId));
+        table.put(
+                table.key(RowKind.RESTORE_POINTS),
+                stored(table).toBuilder().clearPoints().addAllPoints(points).build());
+        table.row.setPointsChosenThrough(Math.max(table.row.getPointsChosenThrough(), snapshotId));
+        HeldSnapshots.adjust(table, snapshotId, 0, 1);
     }
 
     static void releaseBelow(TableEdit table, long snapshotId) {

@@ -20,6 +20,8 @@ public final class Tidying {
             budget.spend(budget.left());
         } else if (DroppedTables.isErasing(table)) {
             DroppedTables.erase(table, budget);
+        } else if (HeadRemovals.isDue(table)) {
+            HeadRemovals.supersede(table);
         } else {
             tidy(table, budget);
         }
@@ -41,6 +43,7 @@ public final class Tidying {
             DroppedTables.tidy(table, budget);
         } else {
             Expiry.expire(table);
+            HeadRemovals.dueMs(table).ifPresent(table::tidyBy);
         }
         Garbage.judge(table, budget);
         Expiry.purge(table, budget);

@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.table;
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.retention.Chores;
 import io.tallyhouse.catalog.retention.HeldSnapshots;
+import io.tallyhouse.catalog.retention.RestorePoints;
 import io.tallyhouse.catalog.retention.Retentions;
 import io.tallyhouse.catalog.retention.TableTimers;
 import io.tallyhouse.catalog.table.proto.TableOptions;
@@ -160,7 +161,13 @@ public final class DefinitionVersions {
     /** New tags come first, so that a snapshot whose tag is only renamed is never released. */
     private static void moveTags(TableEdit table, Definition from, Definition to) {
         forEachTagOnlyIn(to, from, snapshotId -> HeldSnapshots.adjust(table, snapshotId, 0, 1));
-        forEachTagOnlyIn(from, to, snapshotId -> HeldSnapshots.adjust(table, snapshotId, 0, -1));
+        boolean keepsAll = table.follows(CommandRules.RELEASE_0_5) && !Definitions.allowsExpiry(to);
+        forEachTagOnlyIn(from, to, snapshotId -> {
+            if (keepsAll) {
+                RestorePoints.keepPastItsTag(table, snapshotId);
+            }
+            HeldSnapshots.adjust(table, snapshotId, 0, -1);
+        });
     }
 
     private static void forEachTagOnlyIn(Definition one, Definition other, LongConsumer action) {

@@ -70,6 +70,8 @@ public enum RowKind {
     PACK(32),
     /** The time of its repacking, then a pack's number. */
     THINNED_PACK(33),
+    /** Length of a streaming writer's id, the id, the first snapshot at which this marker no longer counted. */
+    FORMER_MARKER(34),
     RESTORE_POINTS(45);
 
     private final byte marker;

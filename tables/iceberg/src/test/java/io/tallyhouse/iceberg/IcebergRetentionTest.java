@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
+import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +47,47 @@ class IcebergRetentionTest {
         lake.engine(table).updateProperties().remove("gc.enabled").commit();
         EngineOperations.of(lake.engine(table)).send(List.of(), expiry);
         assertThat(lake.engine(table).snapshots()).hasSize(1);
+    }
+
+    @Test
+    void aSnapshotOutlivesItsLastTagWhileCollectionIsOff() {
+        lake.append(table, 0);
+        lake.engine(table).manageSnapshots().createTag("audit", 1).commit();
+        IntStream.range(1, 8).forEach(id -> lake.append(table, id));
+        lake.engine(table).updateProperties().set("gc.enabled", "false").commit();
+
+        lake.engine(table).manageSnapshots().removeTag("audit").commit();
+        lake.collectAfter(Duration.ofDays(30), table);
+        assertThat(MemoryLake.paths(lake.engine(table).newScan().useSnapshot(1)))
+                .hasSize(1);
+
+        lake.engine(table).manageSnapshots().createTag("again", 1).commit();
+        List<MetadataUpdate> both =
+                List.of(new MetadataUpdate.RemoveSnapshotRef("again"), new MetadataUpdate.RemoveSnapshots(1));
+        assertThatThrownBy(() -> EngineOperations.of(lake.engine(table)).send(List.of(), both))
+                .hasMessageContaining("gc.enabled");
+
+        lake.engine(table).manageSnapshots().replaceTag("again", 8).commit();
+        assertThat(lake.engine(table).snapshot(1)).isNotNull();
+        lake.engine(table).updateProperties().remove("gc.enabled").commit();
+        lake.collectAfter(Duration.ofMinutes(1), table);
+        assertThat(lake.engine(table).snapshot(1)).isNull();
+    }
+
+    @Test
+    void aDeletedPartitionLeavesTheManifestsOfATableThatNobodyWritesTo() {
+        TableRef idle = lake.create(Map.of());
+        DataFile kept = lake.append(idle, 1);
+        lake.commit(idle, Operation.DELETE, List.of(), List.of(lake.append(idle, 2)));
+        assertThat(MemoryLake.paths(lake.engine(idle).newScan())).containsExactly(kept.location());
+        var withTheRemoval = lake.rendered(idle);
+        assertThat(withTheRemoval).isNotEmpty();
+
+        IntStream.range(0, 3).forEach(_ -> lake.collectAfter(Duration.ofDays(8), idle));
+
+        assertThat(lake.rendered(idle)).doesNotContainAnyElementsOf(withTheRemoval);
+        assertThat(MemoryLake.paths(lake.engine(idle).newScan())).containsExactly(kept.location());
+        assertThat(lake.head(idle)).isEqualTo(4);
     }
 
     @Test

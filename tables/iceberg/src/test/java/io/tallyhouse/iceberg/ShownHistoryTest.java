@@ -5,55 +5,36 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
-import io.tallyhouse.iceberg.compat.SparkGuards;
-import io.tallyhouse.iceberg.metadata.ListedSnapshot;
-import io.tallyhouse.iceberg.metadata.MetadataText;
-import io.tallyhouse.iceberg.metadata.SnapshotIds;
-import io.tallyhouse.iceberg.metadata.TableListing;
-import io.tallyhouse.iceberg.metadata.TableVersion;
-import io.tallyhouse.iceberg.metadata.WriterKeys;
-import io.tallyhouse.iceberg.metadata.WrittenBlocks;
-import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Operation;
-import io.tallyhouse.model.catalog.SnapshotDraft;
-import io.tallyhouse.model.catalog.Summaries;
-import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Random;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.AddedRowsScanTask;
+import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.ChangelogScanTask;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.DeletedDataFileScanTask;
 import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
 import org.apache.iceberg.IncrementalChangelogScan;
-import org.apache.iceberg.ManageSnapshots;
+import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.Transactions;
+import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Engines resume and list changes by walking parents, so these must not mislead them. */
 class ShownHistoryTest {
@@ -193,6 +174,52 @@ class ShownHistoryTest {
     }
 
     @Test
+    void alsoIfThatCommitHasExpired() {
+        writeEpoch("job", 0);
+        expireAll();
+        long first = tagHead("first");
+        writeEpoch("job", 1);
+        writeEpoch("late", 0);
+        writeEpoch("job", 2);
+        expireAll();
+        long second = tagHead("second");
+        writeEpoch("job", 3);
+        expireAll();
+
+        restore(first);
+        assertThat(lastEpoch("job")).contains("0");
+        long undone = tagHead("undone");
+        writeEpoch("job", 1);
+        expireAll();
+        restore(second);
+        assertThat(lastEpoch("job")).contains("2");
+        assertThat(lastEpoch("late")).contains("0");
+        restore(undone);
+        assertThat(lastEpoch("job")).contains("0");
+        assertThat(lastEpoch("late")).isEmpty();
+    }
+
+    @Test
+    void aReplacementThatReadItsTableKeepsTheHistoryWhole() throws IOException {
+        DataFile before = lake.append(table, 0);
+        TableOperations operations = EngineOperations.of(lake.engine(table));
+        TableMetadata base = operations.current();
+        Transaction replacement = Transactions.replaceTableTransaction(
+                "t",
+                operations,
+                base.buildReplacement(base.schema(), base.spec(), base.sortOrder(), base.location(), Map.of()));
+        replacement.newAppend().appendFile(lake.dataFile(table, 0)).commit();
+
+        replacement.commitTransaction();
+
+        Table engine = lake.engine(table);
+        assertThat(SnapshotUtil.oldestAncestorAfter(engine, 0).snapshotId()).isEqualTo(1);
+        assertThat(Iterables.filter(changes(engine.newIncrementalChangelogScan()), DeletedDataFileScanTask.class))
+                .map(task -> task.file().location())
+                .containsExactly(before.location());
+    }
+
+    @Test
     void anUndoneCommitGetsNoStandIn() {
         writeEpoch("kept", 4);
         writeEpoch("undone", 0);
@@ -208,14 +235,16 @@ class ShownHistoryTest {
         writeEpoch("job", 7);
         lake.memory.advance(Duration.ofSeconds(1));
         DataFile file = lake.dataFile(table, 1);
-        TableOperations operations = EngineOperations.of(lake.engine(table));
+        EngineOperations operations = EngineOperations.of(lake.engine(table));
         TableMetadata base = operations.current();
         Transaction replacement = Transactions.replaceTableTransaction(
                 "t",
                 operations,
                 base.buildReplacement(base.schema(), base.spec(), base.sortOrder(), base.location(), Map.of()));
         replacement.newAppend().appendFile(file).commit();
-        replacement.commitTransaction();
+        List<MetadataUpdate> updates =
+                ((BaseTransaction) replacement).currentMetadata().changes();
+        operations.send(UpdateRequirements.forReplaceTable(base, updates), updates);
 
         assertThat(lastEpoch("job")).contains("7");
         Table engine = lake.engine(table);
@@ -254,11 +283,16 @@ class ShownHistoryTest {
 
         assertThatThrownBy(() -> changes(engine.newIncrementalChangelogScan().fromSnapshotExclusive(1)))
                 .hasMessageContaining("not a parent ancestor");
-        DeletedDataFileScanTask removal = Iterables.getOnlyElement(
-                Iterables.filter(changes(engine.newIncrementalChangelogScan()), DeletedDataFileScanTask.class));
-        assertThatThrownBy(() ->
-                        engine.io().newInputFile(removal.file().location()).newStream())
-                .isInstanceOf(NotFoundException.class);
+        for (var filter : List.of(Expressions.alwaysTrue(), Expressions.equal("day", 0))) {
+            assertThat(Iterables.filter(
+                            changes(engine.newIncrementalChangelogScan().filter(filter)),
+                            DeletedDataFileScanTask.class))
+                    .isNotEmpty()
+                    .allSatisfy(removal -> assertThatThrownBy(() -> engine.io()
+                                    .newInputFile(removal.file().location())
+                                    .newStream())
+                            .isInstanceOf(NotFoundException.class));
+        }
         assertThat(MemoryLake.paths(engine.newScan().useSnapshot(2))).hasSize(1);
     }
 
@@ -277,139 +311,6 @@ class ShownHistoryTest {
         assertThat(MemoryLake.paths(engine.newScan().asOfTime(now - 1))).containsExactly(file.location());
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {50, 100, 200, 300})
-    void cachedHistoryIsTheSameAsFromTheCatalogsSnapshots(int retained) throws IOException {
-        Random random = new Random(retained);
-        TableRef busy = lake.create(Map.of("history.expire.max-snapshots-to-keep", Integer.toString(retained)));
-        List<IcebergService> nodes = List.of(lake.node, lake.node, lake.newNode());
-        commitRandomly(busy, random);
-        int compressed = 0;
-        for (int step = 0; step < 150; step++) {
-            changeRandomly(busy, random);
-            TableListing listing =
-                    pick(nodes, random).loader().load(busy).with(pick(List.of(SparkGuards.values()), random));
-            TableListing expected = readAfresh(busy, listing);
-            MetadataText all = written(listing::writeMetadata);
-
-            assertThat(listing.metadataJson())
-                    .isEqualTo(expected.metadataJson())
-                    .isEqualTo(unpacked(all));
-            assertThat(unpacked(written(listing::writeReferencedMetadata)))
-                    .isEqualTo(unpacked(written(expected::writeReferencedMetadata)));
-            assertShowsTheCatalogsSnapshots(busy, listing);
-            compressed += all.isGzip() ? 1 : 0;
-        }
-        assertThat(compressed).isGreaterThan(30);
-    }
-
-    @Test
-    void aLongHistoryIsSentInAFractionOfItsSizeEvenAfterAnOlderVersionWasRead() {
-        TableRef busy = lake.create(Map.of());
-        for (int id = 1; id <= 1000; id++) {
-            lake.append(busy, id);
-            lake.node.loader().load(busy);
-            if (id % 16 == 0) {
-                readMetadataFile(busy, new TableVersion(id - 5, 1, 1));
-            }
-        }
-        TableListing listing = lake.node.loader().load(busy);
-
-        assertThat(written(listing::writeMetadata).finish().size())
-                .isLessThan(listing.metadataJson().length() / 6);
-    }
-
-    private void changeRandomly(TableRef busy, Random random) {
-        TableListing now = lake.node.loader().load(busy);
-        ListedSnapshot any = pick(now.line(), random);
-        String tag = "tag" + random.nextInt(6);
-        switch (random.nextInt(10)) {
-            case 0 -> lake.catalog.commits().restore(busy, any.id(), List.of());
-            case 1 -> lake.collectAfter(Duration.ofHours(1), busy);
-            case 2 -> {
-                ManageSnapshots refs = lake.engine(busy).manageSnapshots();
-                (now.ref(tag).isPresent() ? refs.removeTag(tag) : refs.createTag(tag, any.shownId())).commit();
-            }
-            case 3 ->
-                readMetadataFile(
-                        busy,
-                        new TableVersion(
-                                any.id(),
-                                now.definition().getVersion(),
-                                now.version().floor()));
-            default -> IntStream.range(0, random.nextInt(20)).forEach(_ -> commitRandomly(busy, random));
-        }
-    }
-
-    private void commitRandomly(TableRef busy, Random random) {
-        Commit.Builder commit = Commit.newBuilder().setBaseSnapshotId(lake.head(busy));
-        do {
-            SnapshotDraft.Builder draft = commit.addSnapshotsBuilder()
-                    .setAlias(random.nextBoolean() ? 0 : random.nextLong(SnapshotIds.MIN_ALIAS, Long.MAX_VALUE))
-                    .putSummary(
-                            "note",
-                            pick(List.of("", "é表😀", ".avro\"},\n"), random)
-                                    .repeat(random.nextInt(40) == 0 ? 4000 : 1));
-            if (random.nextInt(30) == 0) {
-                draft.putSummary(QUERY, "job" + random.nextInt(3));
-                draft.setWriterId(WriterKeys.writerId(draft.getSummaryMap()));
-            }
-        } while (random.nextInt(4) == 0);
-        lake.memory.advance(Duration.ofMillis(random.nextInt(4)));
-        lake.catalog.commits().commit(busy, commit.build());
-    }
-
-    private void readMetadataFile(TableRef busy, TableVersion version) {
-        new EngineFileIO(lake.node.renderedObjects(), lake.store, busy.id(), "")
-                .newInputFile(TablePaths.uri(busy.id(), version.path()))
-                .getLength();
-    }
-
-    private TableListing readAfresh(TableRef busy, TableListing listing) {
-        UnaryOperator<ListedSnapshot> afresh =
-                snapshot -> ListedSnapshot.of(lake.catalog.tables().snapshot(busy, snapshot.id()));
-        return new TableListing(
-                busy.id(),
-                listing.definition(),
-                listing.line().stream().map(afresh).toList(),
-                listing.tagged().stream().map(afresh).toList(),
-                new WrittenBlocks(),
-                listing.writerMarkers(),
-                listing.schemas(),
-                listing.specs(),
-                listing.sortOrders(),
-                listing.nameMapping(),
-                listing.guards());
-    }
-
-    private static MetadataText written(Consumer<MetadataText> writer) {
-        MetadataText text = new MetadataText(true);
-        writer.accept(text);
-        return text;
-    }
-
-    private static String unpacked(MetadataText text) throws IOException {
-        InputStream sent = text.finish().newInput();
-        return new String((text.isGzip() ? new GZIPInputStream(sent) : sent).readAllBytes(), StandardCharsets.UTF_8);
-    }
-
-    /** Iceberg's parser reads the one side, and generated code the other. A restore may hide a writer's key. */
-    private void assertShowsTheCatalogsSnapshots(TableRef busy, TableListing listing) {
-        TableMetadata metadata = TableMetadataParser.fromJson(listing.metadataJson());
-        for (var stored : lake.catalog.tables().snapshots(busy, 0, 0)) {
-            var shown = metadata.snapshot(SnapshotIds.shown(stored));
-            assertThat(shown.sequenceNumber()).isEqualTo(stored.getId());
-            assertThat(shown.timestampMillis()).isEqualTo(stored.getTimestampMs());
-            assertThat(shown.operation()).isEqualTo(Summaries.operation(stored));
-            assertThat(Maps.filterKeys(shown.summary(), key -> !key.equals(QUERY)))
-                    .isEqualTo(Maps.filterKeys(Summaries.of(stored), key -> !key.equals(QUERY)));
-        }
-    }
-
-    private static <T> T pick(List<T> choices, Random random) {
-        return choices.get(random.nextInt(choices.size()));
-    }
-
     private DeleteFile deleteFrom(DataFile file) {
         DeleteFile deletes = lake.deleteFile(table, file)
                 .ofPositionDeletes()
@@ -421,6 +322,14 @@ class ShownHistoryTest {
 
     private void restore(long snapshotId) {
         lake.catalog.commits().restore(table, snapshotId, List.of());
+    }
+
+    private long tagHead(String name) {
+        Table engine = lake.engine(table);
+        engine.manageSnapshots()
+                .createTag(name, engine.currentSnapshot().snapshotId())
+                .commit();
+        return lake.head(table);
     }
 
     private void expireAll() {

@@ -8,8 +8,10 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.iceberg.plan.PlanPage;
 import io.tallyhouse.iceberg.plan.ScanPlanner;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.Privilege;
+import io.tallyhouse.model.catalog.TableRef;
 import java.util.Optional;
 import org.apache.iceberg.rest.requests.PlanTableScanRequest;
 import org.apache.iceberg.rest.requests.PlanTableScanRequestParser;
@@ -23,8 +25,9 @@ record PlanHandlers(Backend backend, ScanPlanner planner) {
         JsonNode filter = body.hasNonNull("filter") ? body.get("filter") : BooleanNode.TRUE;
         body.remove("filter");
         PlanTableScanRequest scan = Request.validated("scan", () -> PlanTableScanRequestParser.fromJson(body));
-        PlanPage page =
-                backend.onTable(request, table -> planner.plan(table, scan, filter, PlanningMode.isJava(request)));
+        PlanPage page = PlanningMode.isJava(request)
+                ? planner.plan(loadedTable(request), scan, filter, true)
+                : backend.onTable(request, table -> planner.plan(table, scan, filter, false));
         return Response.streamed(json -> {
             json.writeStartObject();
             json.writeStringField("status", "completed");
@@ -32,6 +35,17 @@ record PlanHandlers(Backend backend, ScanPlanner planner) {
             page.writeFields(json);
             json.writeEndObject();
         });
+    }
+
+    private TableRef loadedTable(Request request) {
+        TableId table = PlanCookie.of(request)
+                .loadedUuid()
+                .flatMap(request.tenant()::tableWithUuid)
+                .orElseThrow(
+                        () -> Failure.INVALID.because(
+                                "this request does not show which table was loaded: pass the server's cookies on, or set scan-planning-mode=client"));
+        backend.authorize(request.client(), Privilege.READ, table);
+        return TableRef.byId(table);
     }
 
     Response tasks(Request request) {

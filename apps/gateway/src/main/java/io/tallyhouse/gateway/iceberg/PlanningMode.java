@@ -2,9 +2,11 @@ package io.tallyhouse.gateway.iceberg;
 
 import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.gateway.http.Request;
+import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.iceberg.compat.JavaLibrary;
 import io.tallyhouse.iceberg.compat.PyIceberg;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.TableLayout;
 import java.util.Map;
@@ -20,10 +22,16 @@ final class PlanningMode {
     private PlanningMode() {}
 
     /** For a table's {@code config}, which overrides the client's own setting. */
-    static Map<String, String> configFor(Client client, Supplier<TableLayout> layout) {
-        return mayWrite(client) || hasFloatingPartitions(layout.get())
+    static Map<String, String> configFor(Request load, TableId table, Supplier<TableLayout> layout) {
+        return mayWrite(load.client()) || !PlanCookie.of(load).admits(table) || hasFloatingPartitions(layout.get())
                 ? Map.of("scan-planning-mode", "client")
                 : Map.of();
+    }
+
+    static void noteLoad(Request request, Response load, TableId table) {
+        if (isJava(request) && !mayWrite(request.client())) {
+            PlanCookie.of(request).noteLoad(load, table);
+        }
     }
 
     /** JSON has no number for a NaN or an infinity, and the library takes nothing else for such a partition's value. */

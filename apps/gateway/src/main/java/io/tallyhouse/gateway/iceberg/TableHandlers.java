@@ -94,6 +94,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                         snapshots.equals("refs") ? listing::writeReferencedMetadata : listing::writeMetadata,
                         access(request, listing, true, now));
         retry.set(response, retry.state().afterLoad());
+        PlanningMode.noteLoad(request, response, listing.table());
         return new ReplacementCookie(request)
                 .noteLoad(
                         response.header("ETag", tag),
@@ -210,7 +211,8 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         StorageAccess.Grant grant = backend.storage().forRole(client, listing.table(), heldAfter.plus(holdDuration()));
         Map<String, String> config = new LinkedHashMap<>(grant.config());
         config.putAll(PlanningMode.configFor(
-                client,
+                request,
+                listing.table(),
                 () -> backend.catalog()
                         .tables()
                         .layout(listing.table(), listing.definition().getVersion())));

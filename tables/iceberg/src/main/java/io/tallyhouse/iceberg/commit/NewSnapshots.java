@@ -31,6 +31,7 @@ final class NewSnapshots {
     private final List<org.apache.iceberg.Snapshot> added;
     private final boolean removesMain;
     private final boolean isRebased;
+    private final boolean keepsHistory;
 
     /** How many commits overtook a create-or-replace. Its sequence numbers all rise by that much. */
     private final long overtakenBy;
@@ -42,6 +43,7 @@ final class NewSnapshots {
         this.added = request.updates(AddSnapshot.class).stream()
                 .map(AddSnapshot::snapshot)
                 .toList();
+        keepsHistory = !added.isEmpty() && request.assertsMain();
         Optional<Long> before = listing.ref(SnapshotRef.MAIN_BRANCH).map(ListedSnapshot::shownId);
         Optional<Long> after = before;
         for (MetadataUpdate update : request.updates()) {
@@ -174,9 +176,9 @@ final class NewSnapshots {
         }
     }
 
-    private static SnapshotDraft replacing(SnapshotDraft.Builder draft) {
+    private SnapshotDraft replacing(SnapshotDraft.Builder draft) {
         return draft.setOperation(Operation.OVERWRITE)
-                .setView(SnapshotView.newBuilder().setReplacesTable(true))
+                .setView(SnapshotView.newBuilder().setReplacesTable(true).setKeepsHistory(keepsHistory))
                 .build();
     }
 

@@ -6,9 +6,9 @@ import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.RefRetention;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -35,12 +35,16 @@ record RefEdit(TableListing listing, CommitRequest request, NewSnapshots snapsho
     }
 
     /** The snapshots that the client expires, oldest first. It is too late for any others that it names. */
-    List<Long> expired(Collection<Long> taggedIds) {
+    List<Long> expired(Definition.Builder next) {
         Set<Long> named = new HashSet<>();
         request.updates(RemoveSnapshots.class).forEach(removal -> named.addAll(removal.snapshotIds()));
         if (named.isEmpty()) {
             return List.of();
         }
+        if (!Definitions.allowsExpiry(next)) {
+            throw Failure.INVALID.because("no snapshot can be expired while the table's property gc.enabled is false");
+        }
+        Set<Long> taggedIds = Set.copyOf(next.getTagsMap().values());
         List<Long> expired = new ArrayList<>();
         boolean passedKeptOne = false;
         Iterable<ListedSnapshot> restorePoints = Iterables.filter(

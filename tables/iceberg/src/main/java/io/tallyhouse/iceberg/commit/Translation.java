@@ -27,7 +27,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.ManifestFile;
@@ -129,18 +128,11 @@ final class Translation {
                 && commit.getSnapshotsList().stream().anyMatch(Translation::mayBeUpsert)) {
             commit.setUneditedSince(listing.snapshotId());
         }
-        List<Long> expired = refs.expired(Set.copyOf(next.getTagsMap().values()));
+        List<Long> expired = refs.expired(next);
         if (!expired.isEmpty()) {
-            commit.setRaiseFloorTo(floorAbove(expired, next.build()));
+            commit.setRaiseFloorTo(expired.getLast() + 1);
         }
         return new Result(commit.build(), seen.get(), expired);
-    }
-
-    private static long floorAbove(List<Long> expired, Definition definition) {
-        if (!Definitions.allowsExpiry(definition)) {
-            throw Failure.INVALID.because("no snapshot can be expired while the table's property gc.enabled is false");
-        }
-        return expired.getLast() + 1;
     }
 
     /** Comparing a commit with the other series of lists would give the same changes, but read every manifest. */

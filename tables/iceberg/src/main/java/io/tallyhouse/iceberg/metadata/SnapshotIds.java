@@ -23,10 +23,13 @@ public final class SnapshotIds {
         return snapshot.getId() - snapshot.getSkippedIds() - 1;
     }
 
+    /** Whether engines are shown no history before it, as after Iceberg's own create-or-replace. */
+    public static boolean startsAfresh(Snapshot snapshot) {
+        return snapshot.getView().getReplacesTable() && !snapshot.getView().getKeepsHistory();
+    }
+
     public static @Nullable Long shownParent(Snapshot snapshot) {
         long parentId = parent(snapshot);
-        return parentId == 0 || snapshot.getView().getReplacesTable()
-                ? null
-                : shown(parentId, snapshot.getParentAlias());
+        return parentId == 0 || startsAfresh(snapshot) ? null : shown(parentId, snapshot.getParentAlias());
     }
 }

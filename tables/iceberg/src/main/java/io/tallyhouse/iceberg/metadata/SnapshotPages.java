@@ -66,7 +66,7 @@ final class SnapshotPages {
         Lineage lineage = Lineage.ofPlainAppend(hasWriterMarker);
         if (!isPlainAppend(cursor)) {
             Snapshot parsed = ListedSnapshot.parse(bytes, from, length);
-            parentId = parsed.getView().getReplacesTable() ? 0 : SnapshotIds.parent(parsed);
+            parentId = SnapshotIds.startsAfresh(parsed) ? 0 : SnapshotIds.parent(parsed);
             lineage = Lineage.of(parsed, hasWriterMarker);
         }
         return new ListedSnapshot(

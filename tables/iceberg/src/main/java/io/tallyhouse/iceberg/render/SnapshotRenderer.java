@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg.render;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.iceberg.avro.AvroOutput;
 import io.tallyhouse.iceberg.avro.AvroOutput.Packing;
 import io.tallyhouse.iceberg.avro.ManifestInput;
@@ -14,6 +15,7 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.FileTotals;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.PartitionId;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.Totals;
@@ -26,11 +28,13 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -79,7 +83,7 @@ final class SnapshotRenderer {
 
     /** The files, all stored, and the note that makes them the snapshot's once the catalog has it. */
     DraftList render(Optional<ManifestList> base, String noteName) {
-        boolean continues = !snapshot.getView().getReplacesTable();
+        boolean continues = !SnapshotIds.startsAfresh(snapshot);
         long baseId = continues && base.filter(rendition::canBuildOn).isPresent() && carryOver(base.get())
                 ? base.get().snapshotId()
                 : 0;
@@ -118,11 +122,26 @@ final class SnapshotRenderer {
         });
         if (snapshot.getOperation() != Operation.REPLACE
                 && found.getDataFiles() < snapshot.getRemoved().getDataFiles()) {
-            FileEntry forgotten =
-                    rendition.forgottenRemovals(snapshot.getRemoved().getRecords() - found.getRecords());
-            openFor(forgotten).deleted(forgotten);
+            writeForgottenRemovals(snapshot.getRemoved().getRecords() - found.getRecords());
         }
         finishOpen();
+    }
+
+    /** A changelog whose filter lets one of the snapshot's new files through meets a stand-in for the removals too. */
+    private void writeForgottenRemovals(long records) {
+        FileEntry forgotten = rendition.forgottenRemovals(records);
+        openFor(forgotten).deleted(forgotten);
+        Set<PartitionId> covered = new HashSet<>(Set.of(DeleteScope.partitionOf(forgotten)));
+        changes.forEach(ChangeScan.Direction.ADDED, snapshot.getId() - 1, snapshot.getId(), added -> {
+            if (covered.add(DeleteScope.partitionOf(added))) {
+                FileEntry beside = forgotten.toBuilder()
+                        .setPath(forgotten.getPath() + "." + covered.size())
+                        .setSpecId(added.getSpecId())
+                        .setPartition(added.getPartition())
+                        .build();
+                openFor(beside).deleted(beside);
+            }
+        });
     }
 
     private void writeConflictMarks() {

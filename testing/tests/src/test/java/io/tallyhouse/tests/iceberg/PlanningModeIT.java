@@ -59,6 +59,32 @@ class PlanningModeIT {
         assertThat(ofATableLoadedEarlier.body()).contains("scan-planning-mode=client");
     }
 
+    @Test
+    void aScanReadsTheTableThatWasLoadedThoughAnotherHasItsName() throws Exception {
+        Tenant tenant = CLUSTER.client().tenant(CLUSTER.newTenant());
+        tenant.createTable(name("events"), Clicks.SCHEMA, PartitionSpec.unpartitioned(), Map.of())
+                .append(Clicks.rows(1, 2));
+        tenant.createTable(name("next"), Clicks.SCHEMA, PartitionSpec.unpartitioned(), Map.of())
+                .append(Clicks.rows(1, 2));
+
+        try (RESTCatalog reader =
+                StockClient.planningReader(CLUSTER.nodes().getFirst().url(), tenant)) {
+            var before = reader.loadTable(name("events"));
+            tenant.renameTable(name("events"), name("old"));
+            tenant.renameTable(name("next"), name("events"));
+            var after = reader.loadTable(name("events"));
+
+            assertThat(after.location()).isNotEqualTo(before.location());
+            for (var loaded : List.of(before, after)) {
+                assertThat(Streams.stream(loaded.newScan().planFiles())
+                                .map(task -> task.file().location()))
+                        .singleElement()
+                        .asString()
+                        .startsWith(loaded.location());
+            }
+        }
+    }
+
     /** Spark answers {@code count(*)} from such a plan alone. */
     @Test
     void aPlanForJavaHoldsOnlyThePartitionsThatItsFilterSelects() throws Exception {

@@ -296,6 +296,16 @@ class SqlConflictsIT extends SqlTest {
     }
 
     @Test
+    void aColumnBecomesTextWithoutCuttingTheHistory() {
+        run(CREATE);
+        run("INSERT INTO t VALUES (1, 2)");
+
+        run("ALTER TABLE t ALTER n TYPE VARCHAR");
+
+        assertThat(table("t").load().currentSnapshot().parentId()).isEqualTo(1);
+    }
+
+    @Test
     void aNativeWriterCanAskTheSame() {
         Table table = Clicks.create(tenant, "t");
         table.append(Clicks.rows(0));

@@ -1,0 +1,14 @@
+# A change of type hid all earlier history from engines
+
+**Found by** an independent tester (a model), with stock Spark.
+
+**How it showed.** After `ALTER COLUMN ... TYPE VARCHAR`, a changelog or stream that started at an earlier time skipped the earlier commits, with no error.
+
+**Cause.** The statement commits a create-or-replace, and those were shown with no parent. Iceberg takes such a snapshot for the table's first.
+
+**Fix.** A replacement that asserts the snapshot which it replaces is shown as an overwrite of that snapshot, with its removals. SQL asserts it whenever the new rows were read from the table,
+so `CREATE OR REPLACE TABLE t AS SELECT ... FROM t` is covered too. Other replacements begin a new history, as they do in any Iceberg catalog.
+
+**Cost.** A snapshot has one more field, and those from before the fix are shown as they were. A reader that crosses the commit now meets files of the former type.
+
+**Tests.** `ShownHistoryTest#aReplacementThatReadItsTableKeepsTheHistoryWhole`, whose first form failed before, and `SqlConflictsIT#aColumnBecomesTextWithoutCuttingTheHistory`.
