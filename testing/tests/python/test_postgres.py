@@ -203,3 +203,39 @@ def test_unread_rows_count_against_their_tenants_memory(url: str) -> None:
 
         with pytest.raises(psycopg.errors.OutOfMemory):
             last.execute(query)
+
+
+def test_a_cast_does_not_narrow_its_parameter(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        found = db.execute(
+            "SELECT CAST(%(at)s AS TIMESTAMP WITH TIME ZONE), CAST(%(n)s AS FLOAT(53)), %(t)s::timestamp, %(t)s::date",
+            {"at": "2027-01-05 12:00:00+05", "n": "123456789.25", "t": "2027-01-05 12:00:00"},
+        ).fetchall()
+
+    assert list(map(str, found[0])) == [
+        "2027-01-05 07:00:00+00:00",
+        "123456789.25",
+        "2027-01-05 12:00:00",
+        "2027-01-05",
+    ]
+
+
+def test_constants_of_drivers_keep_their_values_or_are_refused(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("CREATE TABLE files (body BLOB)")
+        psycopg.ClientCursor(db).execute("INSERT INTO files VALUES (%s)", [b"hello"])
+        for write in (
+            "INSERT INTO files VALUES (%s)",
+            "UPDATE files SET body = %s",
+            "DELETE FROM files WHERE body <> %s",
+        ):
+            with pytest.raises(psycopg.Error, match="BLOB"):
+                db.execute(write, [r"\x68656c6c6f"])
+
+        assert db.execute("FROM files WHERE body = %s::bytea", [r"\x68656c6c6f"]).fetchall() == [(b"hello",)]
+        exact = Decimal("1.23456789")
+        for cursor in (db.cursor(), psycopg.ClientCursor(db)):
+            cursor.execute("SELECT %s::numeric, CAST((%s) AS NUMERIC)", [exact, str(exact)])
+            assert cursor.fetchall() == [(exact, exact)]
+        with pytest.raises(psycopg.Error, match="38 digits"):
+            db.execute("SELECT %s", [[Decimal("1e30"), Decimal("1e-20")]])

@@ -46,7 +46,11 @@ record WorkerStatements(
     }
 
     private RowCursor query(String sql, List<?> parameters) {
-        return rows(queries().inTransaction(transaction.token()).submit(sql, parameters));
+        return rows(submit(transaction.token(), sql, parameters));
+    }
+
+    private Query submit(String token, String sql, List<?> parameters) {
+        return queries().inTransaction(token).submit(ParameterValues.fitted(sql, parameters), parameters);
     }
 
     /** Returns how many rows it changed. */
@@ -56,7 +60,7 @@ record WorkerStatements(
                     "cannot run %s in a read-only transaction".formatted(statement.verb()));
         }
         if (transaction.isOpen() && (statement.changesRows() || statement.verb().equals("TRUNCATE"))) {
-            return rowsChanged(queries().inTransaction(transaction.token()).submit(statement.sql(), parameters));
+            return rowsChanged(submit(transaction.token(), statement.sql(), parameters));
         }
         if (transaction.holdsWrites()) {
             throw SqlState.ACTIVE_SQL_TRANSACTION.because(
@@ -64,8 +68,7 @@ record WorkerStatements(
                             .formatted(statement.verb()));
         }
         try {
-            long rows = rowsIn(transaction.runAlone(
-                    token -> queries().inTransaction(token).submit(statement.sql(), parameters), this::await));
+            long rows = rowsIn(transaction.runAlone(token -> submit(token, statement.sql(), parameters), this::await));
             if (rows > 0 || !statement.changesRows()) {
                 transaction.wrote();
             }

@@ -6,20 +6,19 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.postgres.wire.FrontendParser;
 import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.query.engine.syntax.PostgresConstants;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 
 /** Turns a client's parameters into those of the HTTP route. */
 public final class ParameterValues {
     private static final int MAX_DECIMAL_DIGITS = 38;
-    private static final Pattern DECIMAL =
-            Pattern.compile("[+-]?(\\d{1,500}(\\.\\d{0,500})?|\\.\\d{1,500})([eE][+-]?\\d{1,3})?");
 
     private ParameterValues() {}
 
@@ -40,7 +39,25 @@ public final class ParameterValues {
         List<Object> values = elements.stream()
                 .map(element -> element.map(each -> ofText(scalar, each)).orElse(NullNode.getInstance()))
                 .toList();
+        if (scalar == PgScalar.NUMERIC) {
+            // DuckDB would round them to a type that they can share.
+            var _ = PostgresConstants.digitsFor(texts(values));
+        }
         return elements.stream().anyMatch(Optional::isPresent) ? values : typed(scalar.sqlName + "[]", values);
+    }
+
+    /** The statement, with casts that keep these values and its own constants whole. */
+    public static String fitted(String sql, List<?> values) {
+        return PostgresConstants.respelled(sql, Lists.transform(values, ParameterValues::texts));
+    }
+
+    private static List<String> texts(Object value) {
+        return switch (value) {
+            case List<?> elements ->
+                elements.stream().flatMap(each -> texts(each).stream()).toList();
+            case Map<?, ?> typed -> texts(Objects.requireNonNull(typed.get("value")));
+            default -> List.of(value.toString());
+        };
     }
 
     /** Text has no type of its own, so that it can stand for a date or a number, as a quoted constant can. */
@@ -88,7 +105,7 @@ public final class ParameterValues {
 
     private static BigDecimal decimal(String text) {
         return Optional.of(text)
-                .filter(DECIMAL.asMatchPredicate())
+                .filter(PostgresConstants.NUMBER.asMatchPredicate())
                 .map(BigDecimal::new)
                 .filter(number -> Ints.max(number.precision(), number.scale(), number.precision() - number.scale())
                         <= MAX_DECIMAL_DIGITS)

@@ -6,9 +6,11 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.model.Failure;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -16,7 +18,7 @@ import java.util.stream.Stream;
  * written there as a literal, so it prunes files as any constant does, and works in every kind of statement.
  */
 public final class Placeholders {
-    /** @param cast the first word of the type that the statement casts it to, or empty */
+    /** @param cast the type that the statement casts it to, or empty */
     private record Place(int index, int start, int end, String cast) {}
 
     /** PostgreSQL's protocol counts them in 16 bits. */
@@ -59,15 +61,16 @@ public final class Placeholders {
         return places.stream().mapToInt(Place::index).max().orElse(-1) + 1;
     }
 
-    /** For each parameter, the first word of the type that the statement casts it to, in upper case, or else empty.
+    /**
+     * For each parameter, the type that the statement casts it to in all its places, in upper case, or else empty.
      * One that stands alone in ANY or ALL counts as a list of text.
      */
     public List<String> casts() {
-        List<String> casts = new ArrayList<>(Collections.nCopies(count(), ""));
-        places.stream()
-                .filter(place -> !place.cast().isEmpty())
-                .forEach(place -> casts.set(place.index(), place.cast()));
-        return casts;
+        Map<Integer, String> casts = new HashMap<>();
+        places.forEach(place -> casts.merge(place.index(), place.cast(), (one, other) -> one.equals(other) ? one : ""));
+        return IntStream.range(0, count())
+                .mapToObj(index -> casts.getOrDefault(index, ""))
+                .toList();
     }
 
     /** @param values JSON's own, or objects that give a type with the value */
@@ -92,7 +95,7 @@ public final class Placeholders {
         return text.append(sql, copied, sql.length()).toString();
     }
 
-    private static int index(Token sign, Token number) {
+    static int index(Token sign, Token number) {
         Integer position =
                 number.kind() == Token.Kind.OTHER && number.start() == sign.end() ? Ints.tryParse(number.text()) : null;
         if (position == null || position < 1 || position > MAX_COUNT) {
@@ -108,7 +111,20 @@ public final class Placeholders {
         }
         boolean isCast =
                 rest.accept(": :") || (first >= 2 && tokens.get(first - 2).is("CAST") && rest.accept("AS"));
-        return isCast && !rest.isEmpty() ? Ascii.toUpperCase(rest.value()) + (rest.peek("[") ? "[]" : "") : "";
+        return isCast && !rest.isEmpty() ? typeName(rest) : "";
+    }
+
+    /** Empty if the type may hold more than its first word does, as FLOAT(53) does. */
+    private static String typeName(SqlTokens type) {
+        String name = Ascii.toUpperCase(type.value());
+        if (type.peek("(")) {
+            if (name.equals("FLOAT")) {
+                return "";
+            }
+            type.parenthesized();
+        }
+        var _ = type.accept("WITHOUT TIME ZONE") || type.accept("PRECISION");
+        return name + (type.accept("WITH TIME ZONE") ? "TZ" : "") + (type.peek("[", "ARRAY") ? "[]" : "");
     }
 
     /** The parentheses keep a string from being read as a name, or as the rest of the string before it. */

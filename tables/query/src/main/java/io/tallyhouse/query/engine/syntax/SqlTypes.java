@@ -34,7 +34,8 @@ public final class SqlTypes {
 
     /** Casts a value to the type that its column was declared with. */
     public static String asDeclared(String value, Types.NestedField column) {
-        return "CAST((%s) AS %s)".formatted(value, declaredName(column));
+        String cast = "CAST((%s) AS %s)".formatted(value, declaredName(column));
+        return column.type() instanceof Types.BinaryType ? PostgresConstants.refusingHexText(value, cast) : cast;
     }
 
     /** The type that a scan gives a column: its stored one, but for what is declared as JSON. */
