@@ -210,7 +210,11 @@ class ToolStatementsIT {
         assertThat(rows(query + " UNION ALL FROM marts.t")).containsExactly("[2]", "[2]");
         assertThatThrownBy(() -> other.rows(query)).hasMessageContaining("there is no table");
         sql.tenant().createNamespace(Namespace.of(sql.tenant().name()));
-        assertThat(rows(query)).containsExactly("[2]");
+        assertThatThrownBy(() -> rows(query)).hasMessageContaining("there is no table");
+        runAll(
+                "DROP SCHEMA IF EXISTS %s.marts CASCADE".formatted(own),
+                "CREATE TABLE %s.%1$s.u AS SELECT 4 AS n".formatted(own));
+        assertThat(rows("FROM %s.u".formatted(own))).containsExactly("[4]");
         sql.tenant().createNamespace(Namespace.of(sql.tenant().name(), "marts"));
         runAll("CREATE TABLE %s.marts.t AS SELECT 3 AS n".formatted(own));
         assertThat(rows(query + " UNION ALL FROM marts.t")).containsExactlyInAnyOrder("[3]", "[2]");

@@ -45,14 +45,20 @@ final class NamespaceResolver {
                         : Name.namespace(parts));
     }
 
-    /** Tools begin a name with its database, which is the tenant. A namespace of the tenant's name keeps what is in it. */
+    /** Tools begin a name with its database, which is the tenant. A namespace of the tenant's name takes all such names but its own. */
     private Namespace withoutTenant(Namespace full) {
         if (full.length() < 2 || !full.level(0).equalsIgnoreCase(tenantName)) {
             return full;
         }
         Namespace rest = Namespace.of(Arrays.copyOfRange(full.levels(), 1, full.length()));
-        boolean isNested = isKnown(Namespace.of(full.level(0))) && (isKnown(full) || !isKnown(rest));
-        return isNested ? full : rest;
+        if (!rest.level(0).equalsIgnoreCase(tenantName)) {
+            return isKnown(Namespace.of(full.level(0))) || isKnown(Namespace.of(tenantName)) ? full : rest;
+        }
+        if (isKnown(full)) {
+            throw Failure.INVALID.because("%s could be a nested namespace or %s; for the nested one, write %s.%1$s"
+                    .formatted(full, rest, tenantName));
+        }
+        return rest;
     }
 
     private boolean isKnown(Namespace namespace) {
