@@ -125,7 +125,14 @@ public record CommitRequest(
         return has(SetCurrentSchema.class)
                 && has(SetDefaultPartitionSpec.class)
                 && has(SetDefaultSortOrder.class)
-                && !requires(AssertCurrentSchemaID.class);
+                && (!requires(AssertCurrentSchemaID.class) || saysWhetherItDiscards());
+    }
+
+    /** Only SQL's replacements do, so they need no other sign. */
+    private boolean saysWhetherItDiscards() {
+        return updates(AddSnapshot.class).stream()
+                .map(added -> added.snapshot().summary())
+                .anyMatch(summary -> summary != null && summary.containsKey(Summaries.DISCARDS_LATER_ROWS));
     }
 
     boolean addsSnapshotOn(long shownParentId) {

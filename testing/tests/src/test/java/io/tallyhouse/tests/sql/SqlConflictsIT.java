@@ -10,6 +10,8 @@ import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.query.engine.write.Draft;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +19,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -245,6 +249,52 @@ class SqlConflictsIT extends SqlTest {
         both("INSERT INTO t (n) VALUES ('anon')");
         assertSameAsPlain("SELECT *, typeof(n) FROM t");
         assertSameAsPlain("FROM t WHERE n < '3'");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, SET PARTITIONED BY (k)",
+        "true, SET SORTED BY (k)",
+        "false, RENAME k TO j",
+        "true, SET ('team' = 'app')"
+    })
+    void aColumnThatBecomesTextUndoesNoOtherChange(boolean hasRows, String change) {
+        run(
+                "CREATE TABLE t (k INTEGER, n INTEGER) WITH ('team' = 'web', 'write.parquet.compression-codec' = 'snappy')");
+        if (hasRows) {
+            run("INSERT INTO t VALUES (1, 2)");
+        }
+        Supplier<List<?>> definition = () -> {
+            TableMetadata now = Draft.load(tenant, table("t").name()).current();
+            return List.of(
+                    now.defaultSpecId(),
+                    now.defaultSortOrderId(),
+                    now.schema().findColumnName(1),
+                    now.property("team", ""),
+                    now.property("write.parquet.compression-codec", ""));
+        };
+        List<List<?>> changed = new ArrayList<>();
+
+        startsOver("ALTER TABLE t ALTER n TYPE VARCHAR", () -> {
+            run("ALTER TABLE t " + change);
+            changed.add(definition.get());
+        });
+
+        assertThat(changed).containsExactly(definition.get());
+    }
+
+    @Test
+    void aWorkerThatWakesAfterItsCascadeDropsNoLaterSchema() {
+        List<String> creations = List.of("CREATE SCHEMA s", "CREATE SCHEMA s.deep");
+        creations.forEach(this::run);
+        TestEngine.Query drop = engine.query(tenant, "DROP SCHEMA s CASCADE");
+        drop.finish();
+        creations.forEach(this::run);
+
+        drop.finish();
+
+        run("CREATE TABLE s.deep.t AS SELECT 1 AS n");
+        assertRows("FROM s.deep.t", "1");
     }
 
     @Test

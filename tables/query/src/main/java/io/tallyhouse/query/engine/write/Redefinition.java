@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.write;
 
+import com.google.common.collect.Maps;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.storage.Storage;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,11 +42,15 @@ public final class Redefinition {
     private final Draft draft;
     private final boolean creates;
 
-    private Redefinition(Tenant tenant, TableIdentifier name, Draft draft, boolean creates) {
+    /** The properties that the statement sets. */
+    private final Set<String> properties;
+
+    private Redefinition(Tenant tenant, TableIdentifier name, Draft draft, boolean creates, Set<String> properties) {
         this.tenant = tenant;
         this.name = name;
         this.draft = draft;
         this.creates = creates;
+        this.properties = properties;
     }
 
     /** The table has no name until the commit. If there is none, the catalog drops it. */
@@ -55,18 +61,20 @@ public final class Redefinition {
                         tenant.route(name.namespace()).to("tables"),
                         wanted.request(name).stageCreate().build(),
                         Resend.FREELY));
-        return new Redefinition(tenant, name, staged, true);
+        return new Redefinition(tenant, name, staged, true, wanted.properties().keySet());
     }
 
     static Redefinition replace(Tenant tenant, TableIdentifier name, NewTable wanted) {
         Draft draft = Draft.load(tenant, name);
         setAsideRetypedSources(draft, wanted);
         TableMetadata base = draft.current();
+        Map<String, String> properties = new HashMap<>(base.properties());
+        properties.putAll(wanted.properties());
         draft.commit(
                 base,
                 base.buildReplacement(
-                        wanted.schema(), wanted.spec(), SortOrder.unsorted(), base.location(), wanted.properties()));
-        return new Redefinition(tenant, name, draft, false);
+                        wanted.schema(), wanted.spec(), SortOrder.unsorted(), base.location(), properties));
+        return new Redefinition(tenant, name, draft, false, wanted.properties().keySet());
     }
 
     /** All but the columns' types stays as it is. */
@@ -76,8 +84,12 @@ public final class Redefinition {
         draft.commit(
                 base,
                 base.buildReplacement(
-                        change.apply(base.schema()), base.spec(), base.sortOrder(), base.location(), Map.of()));
-        return new Redefinition(tenant, name, draft, false);
+                        change.apply(base.schema()),
+                        base.spec(),
+                        base.sortOrder(),
+                        base.location(),
+                        base.properties()));
+        return new Redefinition(tenant, name, draft, false, Set.of());
     }
 
     /**
@@ -132,18 +144,25 @@ public final class Redefinition {
             updates.addFirst(new MetadataUpdate.AssignUUID(draft.base().uuid()));
         } else {
             setWholeDefinition(updates);
+            // Iceberg sets every property again, and adds the defaults of a new table.
+            updates.replaceAll(update -> update instanceof MetadataUpdate.SetProperties set
+                    ? new MetadataUpdate.SetProperties(Maps.filterKeys(set.updated(), properties::contains))
+                    : update);
         }
         List<UpdateRequirement> requirements = new ArrayList<>(
                 creates
                         ? UpdateRequirements.forCreateTable(updates)
                         : UpdateRequirements.forReplaceTable(draft.base(), updates));
         Snapshot head = draft.base().currentSnapshot();
-        // On a table that never had a row, the catalog knows a replacement only by its asking nothing of the schema.
-        if (head != null) {
+        if (!creates) {
             requirements.add(
                     new UpdateRequirement.AssertCurrentSchemaID(draft.base().currentSchemaId()));
         }
         if (onlyOverBase) {
+            requirements.add(
+                    new UpdateRequirement.AssertDefaultSpecID(draft.base().defaultSpecId()));
+            requirements.add(
+                    new UpdateRequirement.AssertDefaultSortOrderID(draft.base().defaultSortOrderId()));
             requirements.add(new UpdateRequirement.AssertRefSnapshotID(
                     SnapshotRef.MAIN_BRANCH, head == null ? null : head.snapshotId()));
         }

@@ -29,6 +29,7 @@ import org.apache.iceberg.util.UUIDUtil;
  */
 public final class StatementCommits {
     private static final int MAX_INLINE_BYTES = 64 << 10;
+    private static final int UUID_CHARS = 36;
 
     /** A silent request is sent again, here to the same node, which would then parse a large commit twice at once. */
     private static final Duration WORK_PER_MIB = Duration.ofSeconds(5);
@@ -89,7 +90,13 @@ public final class StatementCommits {
 
     /** Returns how many rows it changed, which is none if its failure was tolerated. */
     public static long send(Tenant tenant, Change change) {
-        change.getFirstList().forEach(drop -> send(tenant, seal(tenant, drop)));
+        for (int index = 0; index < change.getFirstCount(); index++) {
+            send(
+                    tenant,
+                    change.getFirst(index).toBuilder()
+                            .setKey(keyOfDrop(change.getKey(), index))
+                            .build());
+        }
         byte[] body = change.hasStoredBody()
                 ? read(tenant, change.getStoredBody())
                 : change.getBody().toByteArray();
@@ -122,6 +129,13 @@ public final class StatementCommits {
         return new Storage(
                 tenant.rest().nodes(),
                 new Renewing<>(() -> StorageKeys.parse(tenant.rest().get(credentials)), StorageKeys::remainingLife));
+    }
+
+    /** Every attempt makes the same one, so a worker that wakes after the statement's end only gets the first answers. */
+    private static String keyOfDrop(String statementKey, int index) {
+        UUID dated = UUID.fromString(statementKey.substring(0, UUID_CHARS));
+        return KeyLifetimes.forStatement(
+                new UUID(dated.getMostSignificantBits(), dated.getLeastSignificantBits() ^ (index + 1L)));
     }
 
     /** A UUIDv7 by the cluster's clock, since this machine's may be wrong. */
