@@ -193,6 +193,10 @@ paths:
       description: >-
         Its files are deleted once no pin or hold needs them, whatever purgeRequested says.
       parameters:
+        - name: unchanged-since
+          in: query
+          description: A snapshot's id. The drop gets 409 if the table has a later snapshot.
+          schema: {type: integer, format: int64}
         - $ref: '#/components/parameters/Idempotency-Key'
         - $ref: '#/components/parameters/expected-uuid'
       responses:

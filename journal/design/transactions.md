@@ -32,7 +32,7 @@ stores a new list, and returns a new token instead of committing. A later scan l
 - **A rollback to a savepoint keeps what was read,** since the client has seen those rows.
 - **A read does not hold off compaction.** An idle dashboard would stop it for hours. The first edit takes a second pin that does.
   If compaction got to the edited files in between, `COMMIT` gives 40001.
-- **DDL starts the snapshots afresh.** pandas reads, drops, creates and fills a table in one transaction, and the old pin would lead its `INSERT` to the dropped table.
+- **DDL starts the snapshot of its own table afresh.** pandas reads, drops, creates and fills a table in one transaction, and the old pin would lead its `INSERT` to the dropped table.
 - **A script with no `BEGIN` is no transaction,** unlike in PostgreSQL. A script that fills two tables would otherwise be refused.
 
 ## Figures

@@ -22,6 +22,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
@@ -203,13 +204,23 @@ public final class HomeNames implements Names {
 
     @Override
     public void drop(
-            TenantAccount tenant, Kind kind, TableName name, Optional<TableId> meant, Optional<RequestKey> key) {
+            TenantAccount tenant,
+            Kind kind,
+            TableName name,
+            Optional<TableId> meant,
+            OptionalLong unchangedSince,
+            Optional<RequestKey> key) {
         HomeCommand.Builder reservation = reservation(tenant, kind, name, meant, null, key);
         // After the key's fingerprint is made, so that a resend across an upgrade finds its answer.
         reservation.getReserveBuilder().setDrops(true);
         changes.run(tenant, reservation, source -> {
             TableId table = Settler.table(tenant.id(), source);
-            return new Step(table, change -> lifecycle.drop(table, change.getNameVersion(), change.getDeadlineMs()));
+            // A step that the shard refuses is tried afresh, and ends here. Ids only grow, so no copy can land later.
+            unchangedSince.ifPresent(since ->
+                    TableNaming.requireUnchanged(lifecycle.naming(table).snapshotId(), since));
+            return new Step(
+                    table,
+                    change -> lifecycle.drop(table, change.getNameVersion(), change.getDeadlineMs(), unchangedSince));
         });
     }
 

@@ -10,6 +10,7 @@ import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -98,11 +99,20 @@ public interface Names {
         rename(tenant, kind, from, Optional.empty(), to, key);
     }
 
-    /** @param meant as for a rename */
-    void drop(TenantAccount tenant, Kind kind, TableName name, Optional<TableId> meant, Optional<RequestKey> key);
+    /**
+     * @param meant as for a rename
+     * @param unchangedSince a snapshot's id; it is a {@code CONFLICT} if the table has a later one
+     */
+    void drop(
+            TenantAccount tenant,
+            Kind kind,
+            TableName name,
+            Optional<TableId> meant,
+            OptionalLong unchangedSince,
+            Optional<RequestKey> key);
 
     default void drop(TenantAccount tenant, Kind kind, TableName name, Optional<RequestKey> key) {
-        drop(tenant, kind, name, Optional.empty(), key);
+        drop(tenant, kind, name, Optional.empty(), OptionalLong.empty(), key);
     }
 
     /**

@@ -20,6 +20,7 @@ import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /** Creates, renames and drops tables in their shards. */
@@ -74,8 +75,10 @@ public record ShardLifecycle(ShardClient shards) implements TableLifecycle {
     }
 
     @Override
-    public void drop(TableId table, long nameVersion, long deadlineMs) {
-        shards.execute(command(target(table)).setRename(nameChange(nameVersion, deadlineMs)));
+    public void drop(TableId table, long nameVersion, long deadlineMs, OptionalLong unchangedSince) {
+        TableCommand.Rename.Builder drop = nameChange(nameVersion, deadlineMs);
+        unchangedSince.ifPresent(drop::setUnchangedSince);
+        shards.execute(command(target(table)).setRename(drop));
     }
 
     @Override
@@ -121,6 +124,7 @@ public record ShardLifecycle(ShardClient shards) implements TableLifecycle {
                 head.getNameVersion(),
                 head.getIsView(),
                 reply.getTimeMs(),
-                reply.getIdFloor());
+                reply.getIdFloor(),
+                head.getSnapshotId());
     }
 }

@@ -6,6 +6,7 @@ import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /**
@@ -18,7 +19,8 @@ public interface TableLifecycle {
      * @param version zero if it is absent or staged; each naming, rename and drop adds one
      * @param shardEra differs after each rebuild of the table's shard
      */
-    record Naming(Optional<TableName> name, long version, boolean view, long logTimeMs, long shardEra) {}
+    record Naming(
+            Optional<TableName> name, long version, boolean view, long logTimeMs, long shardEra, long snapshotId) {}
 
     record OtherRetention(long version, Retention retention) {}
 
@@ -43,8 +45,8 @@ public interface TableLifecycle {
     /** Also gives a staged table its first name. */
     void rename(TableId table, long nameVersion, TableName to, long deadlineMs);
 
-    /** {@code FORBIDDEN} if the table is protected. */
-    void drop(TableId table, long nameVersion, long deadlineMs);
+    /** {@code FORBIDDEN} if the table is protected, and {@code CONFLICT} if it has a later snapshot than the one given. */
+    void drop(TableId table, long nameVersion, long deadlineMs, OptionalLong unchangedSince);
 
     /** Repeats a drop that a rebuild has lost, perhaps together with the end of the table's protection. */
     void dropAgain(TableId table, long nameVersion, long deadlineMs);

@@ -50,6 +50,9 @@ public final class TableNaming {
             throw Failure.CONFLICT.because("the table was renamed or dropped meanwhile");
         }
         table.requireNotDropped();
+        if (rename.hasUnchangedSince()) {
+            requireUnchanged(table.head().getSnapshotId(), rename.getUnchangedSince());
+        }
         if (table.follows(CommandRules.RELEASE_0_4)
                 && table.row.getDropDisabled()
                 && !rename.hasTo()
@@ -61,6 +64,12 @@ public final class TableNaming {
             name(table, rename.getTo());
         } else {
             drop(table);
+        }
+    }
+
+    static void requireUnchanged(long snapshotId, long since) {
+        if (snapshotId > since) {
+            throw Failure.CONFLICT.because("the table has changed since snapshot " + since);
         }
     }
 

@@ -328,6 +328,24 @@ final class CommitRulesTest {
     }
 
     @Test
+    void aDropCanRequireThatNoCommitCameFirst() {
+        table.append();
+        var naming = table.memory.lifecycle().naming(table.id);
+        table.append();
+
+        assertRefused(
+                Failure.CONFLICT,
+                "has changed since",
+                () -> table.memory
+                        .lifecycle()
+                        .drop(
+                                table.id,
+                                naming.version(),
+                                naming.logTimeMs() + 10_000,
+                                OptionalLong.of(naming.snapshotId())));
+    }
+
+    @Test
     void aLateCreateRevivesNothing() {
         long deadlineMs = table.memory.lifecycle().naming(table.id).logTimeMs() + 10_000;
         Runnable create = () -> table.memory

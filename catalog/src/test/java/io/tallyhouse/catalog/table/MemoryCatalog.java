@@ -32,6 +32,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -141,7 +142,7 @@ public final class MemoryCatalog {
     }
 
     public void drop(TableId table) {
-        lifecycle().drop(table, lifecycle().naming(table).version(), deadline(table));
+        lifecycle().drop(table, lifecycle().naming(table).version(), deadline(table), OptionalLong.empty());
     }
 
     /** Moves the clock, and does nothing else. */

@@ -72,7 +72,13 @@ public record NameRoutes(Names names, Paging paging) implements RouteSet {
     /** Every drop purges, once nothing needs the files, so {@code purgeRequested} makes no difference. */
     private Response drop(Request request, Kind kind) {
         TableName name = request.tableName();
-        names.drop(request.tenant(), kind, name, meant(request, kind, name), request.requestKey());
+        names.drop(
+                request.tenant(),
+                kind,
+                name,
+                meant(request, kind, name),
+                request.queryNumber("unchanged-since"),
+                request.requestKey());
         return Response.noContent();
     }
 

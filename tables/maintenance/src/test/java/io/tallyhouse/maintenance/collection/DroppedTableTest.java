@@ -141,7 +141,7 @@ class DroppedTableTest {
                 .lifecycle()
                 .create(id, Optional.of(TableName.newBuilder().setName("late").build()), false, definition, deadlineMs);
         create.run();
-        warehouse.memory.lifecycle().drop(id, 1, deadlineMs);
+        warehouse.memory.lifecycle().drop(id, 1, deadlineMs, OptionalLong.empty());
         warehouse.collectForDays();
 
         assertThatThrownBy(create::run).hasFieldOrPropertyWithValue("failure", Failure.CONFLICT);

@@ -43,6 +43,7 @@ final class Execution {
     private final TargetBinding target;
     private Checkpoint saved;
     private boolean isCauseLost;
+    private boolean mayStartOver;
 
     /** Why the last change that was sent is certainly not applied, if it is not. */
     private @Nullable RequestException conflict;
@@ -67,7 +68,7 @@ final class Execution {
             } catch (RequestException failure) {
                 // Only its client can run a transaction again, since it may have acted on what it read.
                 if (!failure.equals(conflict)
-                        || new SqlTransaction(statement.transaction()).isOpen()
+                        || !mayStartOver
                         || (round >= MIN_ROUNDS && trying.elapsed().compareTo(MIN_PERSISTENCE) > 0)) {
                     throw failure;
                 }
@@ -102,10 +103,11 @@ final class Execution {
     }
 
     private StatementOutcome round(Sandbox sandbox, Scans scans) {
+        SqlTransaction transaction = new SqlTransaction(statement.transaction());
+        mayStartOver = !transaction.isOpen();
         if (saved.hasChange()) {
             return count(send(saved.getChange()), sandbox, scans);
         }
-        SqlTransaction transaction = new SqlTransaction(statement.transaction());
         try (Sources sources = new Sources(tenant, transaction, saved.getSourcesMap(), this::save);
                 Ticker _ = new Ticker(FIRST_RENEWAL, RENEWAL_INTERVAL, sources::renew)) {
             StatementContext session = new StatementContext(statement, tenant, sandbox, scans, sources, target);
@@ -121,6 +123,7 @@ final class Execution {
                                 ? statement.transaction()
                                 : transaction.next(sources.lasting(), scans));
             } catch (RequestException failure) {
+                mayStartOver &= !transaction.hasUsedTarget(target.uuid());
                 if (failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN) {
                     sources.renewInBackground();
                 }

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -188,7 +189,7 @@ public final class SimulatedWorkload {
         if (naming.name().isPresent()) {
             world.require(!table.dropped, () -> "a dropped table reappeared");
             table.dropSent = true;
-            lifecycle.drop(table.ref.id(), naming.version(), naming.logTimeMs() + 2_000);
+            lifecycle.drop(table.ref.id(), naming.version(), naming.logTimeMs() + 2_000, OptionalLong.empty());
             world.count("drops");
         }
         world.require(table.dropSent, () -> "a table vanished");

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -17,6 +18,7 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -175,7 +177,6 @@ class PostgresTransactionsIT {
     @CsvSource(delimiter = '|', textBlock = """
             true  | DROP TABLE IF EXISTS absent
             true  | ALTER TABLE t ADD COLUMN extra INTEGER
-            true  | CREATE OR REPLACE TABLE t AS FROM t
             false | DROP TABLE IF EXISTS absent
             false | DROP TABLE t; CREATE TABLE t AS SELECT 1 AS id
             false | CREATE TABLE n AS FROM t; ALTER TABLE t RENAME TO old; ALTER TABLE n RENAME TO t
@@ -221,6 +222,65 @@ class PostgresTransactionsIT {
             assertState("25000", connection::commit);
         }
         assertThat(sql.rows("FROM t")).containsExactly("[150]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UPDATE t SET id = 150 | CREATE OR REPLACE TABLE t AS FROM t
+            UPDATE t SET id = 150 | CREATE OR REPLACE TABLE t AS SELECT 101 AS id
+            UPDATE t SET id = 150 | CREATE OR REPLACE TABLE t AS SELECT 101 AS id, 2 AS extra
+            INSERT INTO t VALUES (150) | DROP TABLE t
+            INSERT INTO t VALUES (150) | DROP SCHEMA app CASCADE
+            DROP TABLE t; CREATE TABLE t AS SELECT 150 AS id | DROP TABLE t
+            """)
+    void ddlCannotDiscardWhatCameAfterItsTransactionsRead(String meanwhile, String ddl) throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 100 AS id");
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; FROM t");
+            Splitter.on("; ").split(meanwhile).forEach(sql.queries()::run);
+
+            assertState("40001", () -> statement.execute(ddl));
+        }
+        assertThat(sql.rows("FROM t")).contains("[150]");
+    }
+
+    @Test
+    void theCatalogRefusesADropOverALaterSnapshot() {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
+        long head = table("head").required("snapshot-id").asLong();
+        LongConsumer drop = since -> sql.tenant()
+                .rest()
+                .send(
+                        "DELETE",
+                        sql.tenant().route(sql.table("t").name()).with("unchanged-since", since),
+                        null,
+                        Resend.WITH_KEY);
+
+        assertThatThrownBy(() -> drop.accept(head - 1)).hasMessageContaining("has changed since");
+        drop.accept(head);
+        assertThat(sql.rows("SHOW TABLES")).isEmpty();
+    }
+
+    @Test
+    void aDeleteAfterDdlKeepsAppendedRowsOrFailsAndNoPinStays() throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; CREATE TABLE archive AS FROM t");
+            sql.queries().run("INSERT INTO t VALUES (2)");
+            statement.execute("DELETE FROM t; COMMIT");
+            assertThat(sql.rows("FROM t")).containsExactly("[2]");
+
+            statement.execute("BEGIN; FROM t; COMMENT ON TABLE t IS 'copied'");
+            sql.queries().run("INSERT INTO t VALUES (3)");
+            assertState("25000", () -> statement.execute("DELETE FROM t; COMMIT"));
+
+            statement.execute("BEGIN; CREATE OR REPLACE TABLE t AS FROM t; COMMIT");
+        }
+        assertThat(sql.rows("FROM t ORDER BY id")).containsExactly("[2]", "[3]");
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> !table("pins").findValuesAsText("kind").contains("pin"));
     }
 
     @Test

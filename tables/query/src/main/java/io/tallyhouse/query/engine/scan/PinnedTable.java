@@ -216,12 +216,9 @@ public final class PinnedTable {
                         "another write changed rows of %s that the statement read".formatted(name)));
     }
 
-    /** It is a conflict if another writer may have edited the table between that snapshot and this one. */
-    public void requireUneditedSince(long earlierId, Predicate<Snapshot> isOwn) {
-        if (!tenant.rest().get(after("edits", earlierId)).required("overlaps").asBoolean()) {
-            return;
-        }
-        // The history does not say which appends were edits, and one that has expired may have been anything.
+    /** It is a conflict if another writer may have added or changed rows between that snapshot and this one. */
+    public void requireUnchangedSince(long earlierId, Predicate<Snapshot> isOwn) {
+        // A snapshot that has expired may have been anything.
         long harmless = tenant.rest()
                 .items(after("snapshots", earlierId), "snapshots")
                 .map(json -> RestJson.as(Snapshot.class, json))

@@ -73,8 +73,12 @@ final class Alter {
                                 ? session.newName(to)
                                 : session.spellings(to, from.namespace()).getLast())
                 .build();
-        return new StatementPlan.Write(() -> StatementCommits.post(session.bound(route, from, isView), request)
-                .build());
+        return new StatementPlan.Write(() -> {
+            RoutePath bound = session.bound(route, from, isView);
+            session.transaction().unnames(session.binding().uuid());
+            session.transaction().redefines(request.destination());
+            return StatementCommits.post(bound, request).build();
+        });
     }
 
     private static Consumer<Draft> edit(StatementContext session, SqlTokens tokens) {

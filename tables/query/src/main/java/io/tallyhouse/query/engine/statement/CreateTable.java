@@ -100,12 +100,18 @@ final class CreateTable {
 
     private static StatementPlan replace(
             StatementContext session, PinnedTable table, NewTable wanted, Optional<String> query) {
+        session.transaction().redefines(table.name());
+        boolean wasRead = session.transaction().rowsRead(table).isPresent();
         session.load(query.orElse("SELECT 1"));
         return new StatementPlan.Write(
                 wanted.describes(table)
                         ? session.writer().overwrite(table, query)
                         : session.writer()
-                                .redefine(table, wanted, query, session.scans().reads(table)));
+                                .redefine(
+                                        table,
+                                        wanted,
+                                        query,
+                                        wasRead || session.scans().reads(table)));
     }
 
     /** A table cannot keep one, and would compare otherwise than in DuckDB. Only a table's definition shows them, and only for its plain columns. */

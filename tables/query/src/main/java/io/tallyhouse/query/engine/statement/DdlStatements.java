@@ -59,8 +59,12 @@ final class DdlStatements {
         }
         TableIdentifier spelled = session.spelling(name, isView);
         RoutePath route = isView ? ViewStatements.route(tenant, spelled) : tenant.route(spelled);
-        StatementPlan.Write drop = new StatementPlan.Write(() ->
-                StatementCommits.delete(session.bound(route, spelled, isView)).build());
+        StatementPlan.Write drop = new StatementPlan.Write(() -> {
+            RoutePath bound = session.bound(route, spelled, isView);
+            return StatementCommits.delete(
+                            session.dropping(bound, spelled, session.binding().uuid()))
+                    .build();
+        });
         return mayBeAbsent ? drop.ifExists() : drop;
     }
 
@@ -81,7 +85,8 @@ final class DdlStatements {
             Sources.ifPresent(() -> each.isView()
                             ? session.uuid(each.name(), true)
                             : uuidUnlessProtected(session.tenant(), each.name()))
-                    .ifPresent(uuid -> routes.add(contents.route(each).with("table-uuid", uuid)));
+                    .ifPresent(uuid -> routes.add(
+                            session.dropping(contents.route(each).with("table-uuid", uuid), each.name(), uuid)));
         }
         below.reversed().forEach(namespace -> routes.add(session.tenant().route(namespace)));
         if (!routes.isEmpty()) {

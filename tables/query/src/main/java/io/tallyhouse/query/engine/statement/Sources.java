@@ -1,5 +1,7 @@
 package io.tallyhouse.query.engine.statement;
 
+import static io.tallyhouse.query.engine.transaction.SourceKeys.key;
+
 import com.google.common.collect.Maps;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
@@ -183,10 +185,6 @@ public final class Sources implements AutoCloseable {
 
     private static Source pin(String pinId) {
         return Source.newBuilder().setPinId(pinId).build();
-    }
-
-    private static String key(TableIdentifier name, String moment) {
-        return String.join("\u001f", name.namespace().levels()) + "\u001e" + name.name() + "\u001e" + moment;
     }
 
     private Optional<Found> lookUp(TableIdentifier name, Map<String, ?> terms) {

@@ -15,6 +15,7 @@ import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
 import io.tallyhouse.query.engine.syntax.TypeLimits;
 import io.tallyhouse.query.engine.system.SystemCatalog;
+import io.tallyhouse.query.engine.transaction.SqlTransaction;
 import io.tallyhouse.query.engine.write.TableWriter;
 import java.time.Duration;
 import java.util.HashMap;
@@ -71,6 +72,10 @@ public final class StatementContext {
 
     TargetBinding binding() {
         return binding;
+    }
+
+    SqlTransaction transaction() {
+        return sources.transaction();
     }
 
     TableWriter writer() {
@@ -166,18 +171,38 @@ public final class StatementContext {
 
     /** Pins the target's present head, however often the statement has before, and makes its writers wait that long. */
     PinnedTable reserveHead(TableIdentifier name, Duration pause) {
-        Optional<PinnedTable> head = sources.find(
-                        List.of(name),
-                        UUID.randomUUID().toString(),
-                        () -> Map.of("reserve", true, "pause-writers-ms", pause.toMillis()))
-                .map(Sources.Found::table);
+        Optional<PinnedTable> head = pinHead(name, Map.of("reserve", true, "pause-writers-ms", pause.toMillis()));
         binding.require(name, head.map(table -> table.uuid().toString()), Failure.NO_SUCH_TABLE);
         sources.save();
         return head.orElseThrow(() -> Failure.NO_SUCH_TABLE.because("there is no table " + name));
     }
 
-    /** The spelling under which a table or view exists, or else the one for a new one. */
+    private Optional<PinnedTable> pinHead(TableIdentifier name, Map<String, ?> terms) {
+        return sources.find(List.of(name), UUID.randomUUID().toString(), () -> terms)
+                .map(Sources.Found::table);
+    }
+
+    /** What DDL changes: the spelling under which a table or view exists, or else the one for a new one. */
     TableIdentifier spelling(Name name, boolean isView) {
+        TableIdentifier spelled = existingOrNew(name, isView);
+        transaction().redefines(spelled);
+        return spelled;
+    }
+
+    /** A transaction may have copied the table, so it cannot drop rows that came after its read. */
+    RoutePath dropping(RoutePath route, TableIdentifier table, String uuid) {
+        transaction().redefines(table);
+        transaction().unnames(uuid);
+        if (!transaction().dependsOn(table, uuid)) {
+            return route;
+        }
+        return pinHead(table, Map.of())
+                .filter(head -> transaction().rowsRead(head).isPresent())
+                .map(head -> route.with("unchanged-since", head.snapshotId()))
+                .orElse(route);
+    }
+
+    private TableIdentifier existingOrNew(Name name, boolean isView) {
         List<TableIdentifier> spellings = spellings(name, home());
         return spellings.size() == 1
                 ? spellings.getFirst()

@@ -13,6 +13,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,9 @@ public final class SqlTransaction {
     private final TransactionState.Builder after;
     private boolean isOpen;
 
+    private final Set<TableIdentifier> redefined = new HashSet<>();
+    private final Set<String> unnamedUuids = new HashSet<>();
+
     /** @param token empty if the statement commits by itself */
     public SqlTransaction(String token) {
         this.before = TransactionToken.parse(token);
@@ -54,6 +58,30 @@ public final class SqlTransaction {
 
     public boolean isOpen() {
         return isOpen;
+    }
+
+    /** Whether earlier statements used what this DDL changes. Starting over would then meet the same conflict. */
+    public boolean hasUsedTarget(String targetUuid) {
+        return redefined.stream().anyMatch(name -> dependsOn(name, targetUuid))
+                || pins().keySet().stream().map(SourceKeys::name).anyMatch(redefined::contains);
+    }
+
+    /** Later statements must see what this one does to the table, so they take a new snapshot of it. */
+    public void redefines(TableIdentifier name) {
+        redefined.add(name);
+    }
+
+    /** The statement drops or renames this table, so another may rightly take its name. */
+    public void unnames(String tableUuid) {
+        unnamedUuids.add(tableUuid);
+    }
+
+    /** Whether earlier statements may have read a table of this name or UUID. */
+    public boolean dependsOn(TableIdentifier name, String tableUuid) {
+        return before.getHasUnknownReads()
+                || hasRead(tableUuid)
+                || before.getReadsMap().values().stream()
+                        .anyMatch(read -> read.getNameList().equals(path(name)));
     }
 
     /** No statement follows this one. */
@@ -132,7 +160,7 @@ public final class SqlTransaction {
             throw Failure.CONFLICT.because("an earlier statement was interrupted, so what it read cannot be checked");
         }
         if (before.getReadsMap().values().stream()
-                .anyMatch(read -> read.getNameList().equals(path(table))
+                .anyMatch(read -> read.getNameList().equals(path(table.name()))
                         && !read.getTableUuid().equals(table.uuid().toString()))) {
             throw Failure.CONFLICT.because(
                     "another table took the name %s after the transaction read it".formatted(table.name()));
@@ -145,7 +173,7 @@ public final class SqlTransaction {
         if (firstRead.isEmpty()) {
             return filters(table).stream().map(ExpressionParser::fromJson).reduce(Expressions::or);
         }
-        table.requireUneditedSince(
+        table.requireUnchangedSince(
                 firstRead.getAsLong(),
                 snapshot -> before.getCommittedQueryIdsList()
                         .contains(snapshot.summary().getOrDefault(QUERY_ID, "")));
@@ -165,6 +193,7 @@ public final class SqlTransaction {
             after.putPins(key, table.pinId());
             scans.rowsRead(table).ifPresent(rows -> noteRead(table, rows));
         });
+        giveUpOutdatedPins();
         if (isOpen && after.getPinsCount() > MAX_PINS) {
             throw Failure.TOO_LARGE.because("a transaction can use at most %d tables".formatted(MAX_PINS));
         }
@@ -176,7 +205,7 @@ public final class SqlTransaction {
         filters.add(Filter.of(table.schema(), rows).toJson());
         RowsRead.Builder read = RowsRead.newBuilder()
                 .setTableUuid(table.uuid().toString())
-                .addAllName(path(table))
+                .addAllName(path(table.name()))
                 .setSnapshotId(table.snapshotId());
         after.putReads(table.pinId(), read.addAllFilters(filters).build());
         int bytes = after.getReadsMap().values().stream()
@@ -189,9 +218,38 @@ public final class SqlTransaction {
         }
     }
 
-    private static List<String> path(PinnedTable table) {
-        return List.of(ObjectArrays.concat(
-                table.name().namespace().levels(), table.name().name()));
+    /** What was read of a redefined table stays on record, once for each table, with its earliest snapshot. */
+    private void giveUpOutdatedPins() {
+        Map.copyOf(after.getPinsMap()).forEach((key, pinId) -> {
+            if (redefined.contains(SourceKeys.name(key))) {
+                RowsRead read = after.getReadsMap().get(pinId);
+                after.removePins(key).removeReads(pinId);
+                if (read != null) {
+                    long earliest =
+                            after.getReadsOrDefault(read.getTableUuid(), read).getSnapshotId();
+                    after.putReads(
+                            read.getTableUuid(),
+                            read.toBuilder()
+                                    .clearFilters()
+                                    .setSnapshotId(Math.min(earliest, read.getSnapshotId()))
+                                    .build());
+                }
+            }
+        });
+        Map.copyOf(after.getReadsMap()).forEach((key, read) -> {
+            if (unnamedUuids.contains(read.getTableUuid())) {
+                after.putReads(key, read.toBuilder().clearName().build());
+            }
+        });
+    }
+
+    private boolean hasRead(String tableUuid) {
+        return before.getReadsMap().values().stream()
+                .anyMatch(read -> read.getTableUuid().equals(tableUuid));
+    }
+
+    private static List<String> path(TableIdentifier name) {
+        return List.of(ObjectArrays.concat(name.namespace().levels(), name.name()));
     }
 
     private List<String> filters(PinnedTable table) {

@@ -11,14 +11,9 @@ import io.tallyhouse.query.engine.Ticker;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import org.apache.iceberg.catalog.TableIdentifier;
 
 /**
  * A connection's side of its transaction: it keeps the state between statements, and the state's pins alive. Nothing else
@@ -65,71 +60,47 @@ public final class TransactionHandle {
     }
 
     /**
-     * Runs DDL, which commits by itself. The snapshots would not show its change, so later statements take new ones. What
-     * was read in the old ones still counts, and so does what the DDL reads.
+     * Runs DDL, which commits by itself. It reads the transaction's snapshots, and gives up only those of what it changes.
      *
      * @param submit takes the token to send
      */
     public QueryStatus.Result runAlone(Function<String, Query> submit, Function<Query, QueryStatus.Result> await) {
-        List<RowsRead> named = state.getReadsMap().values().stream()
-                .filter(this::stillHasItsName)
-                .toList();
         try {
             Query ddl = submit.apply(TransactionToken.of(
-                    TransactionToken.FRESH.toBuilder().setCommitsByItself(true).build()));
-            state = state.toBuilder().addCommittedQueryIds(ddl.id()).build();
+                    state.toBuilder().setCommitsByItself(true).build()));
             QueryStatus.Result result = await.apply(ddl);
-            dropSnapshots(named, Strings.nullToEmpty(result.transaction()));
+            if (Strings.isNullOrEmpty(result.transaction())) {
+                loseTrack();
+            } else {
+                advancePast(ddl, TransactionToken.parse(result.transaction()));
+            }
             return result;
         } catch (RequestException failed) {
             if (failed.failure() == Failure.UNKNOWN) {
-                dropSnapshots(named, "");
+                loseTrack();
             }
             throw failed;
         }
     }
 
-    private void dropSnapshots(List<RowsRead> namedBefore, String tokenOfDdl) {
-        Map<String, RowsRead> earliest = new HashMap<>();
-        for (RowsRead read : Iterables.concat(
-                state.getReadsMap().values(),
-                TransactionToken.parse(tokenOfDdl).getReadsMap().values())) {
-            RowsRead.Builder whole = read.toBuilder().clearFilters();
-            if (namedBefore.contains(read) && !stillHasItsName(read)) {
-                whole.clearName();
-            }
-            earliest.merge(
-                    read.getTableUuid(),
-                    whole.build(),
-                    BinaryOperator.minBy(Comparator.comparingLong(RowsRead::getSnapshotId)));
-        }
-        List<String> queryIds = state.getCommittedQueryIdsList();
-        TransactionState kept = TransactionToken.FRESH.toBuilder()
-                .putAllReads(earliest)
-                .setHasUnknownReads(state.getHasUnknownReads() || tokenOfDdl.isEmpty())
-                .addAllCommittedQueryIds(Iterables.skip(queryIds, Math.max(0, queryIds.size() - MAX_QUERY_IDS)))
-                .build();
-        reset();
-        state = kept;
+    private void advancePast(Query ddl, TransactionState next) {
+        List<String> outdated = state.getPinsMap().values().stream()
+                .filter(pinId -> !next.getPinsMap().containsValue(pinId))
+                .toList();
+        List<String> queryIds = next.getCommittedQueryIdsList();
+        advanceTo(TransactionToken.of(next.toBuilder()
+                .clearCommitsByItself()
+                .clearCommittedQueryIds()
+                .addAllCommittedQueryIds(Iterables.skip(queryIds, Math.max(0, queryIds.size() + 1 - MAX_QUERY_IDS)))
+                .addCommittedQueryIds(ddl.id())
+                .build()));
+        outdated.forEach(pinId -> PinnedTable.releaseQuietly(tenant, pinId));
     }
 
-    private boolean stillHasItsName(RowsRead read) {
-        if (read.getNameCount() == 0) {
-            return false;
-        }
-        TableIdentifier name = TableIdentifier.of(read.getNameList().toArray(String[]::new));
-        try {
-            return tenant.rest()
-                    .get(tenant.route(name).to("head"))
-                    .required("table-uuid")
-                    .asText()
-                    .equals(read.getTableUuid());
-        } catch (RequestException failed) {
-            if (failed.failure() != Failure.NO_SUCH_TABLE && failed.failure() != Failure.NO_SUCH_NAMESPACE) {
-                state = state.toBuilder().setHasUnknownReads(true).build();
-            }
-            return false;
-        }
+    /** DDL has not said what it read or changed, so no snapshot can be trusted and no later change checked. */
+    private void loseTrack() {
+        reset();
+        state = state.toBuilder().setHasUnknownReads(true).build();
     }
 
     /** Begins afresh. The client need not wait while the pins are released. */
