@@ -6,8 +6,8 @@
 
 **Cause.** A socket's timeout does not bound a write, and each round of moves waited for every upload of the round before.
 
-**Fix.** Each attempt has a limit of a minute, plus a second for each 128 KiB that it sends. A round passes over the moves that are under way.
+**Fix.** Each attempt has a limit of a minute, plus a second for each MiB that it sends. That allowance doubles whenever a request runs out of time twice. The first fix gave a second for each 128 KiB, and the stalled file itself then missed the tester's 200 s. A round passes over the moves that are under way.
 
-**What it costs.** An upload that is slower than that fails.
+**What it costs.** On a very slow link the first uploads after a start fail, until the allowance has grown.
 
 **Test.** `BucketTest#anUploadThatHangsHoldsUpNoOther`. No test waits for the limit itself.

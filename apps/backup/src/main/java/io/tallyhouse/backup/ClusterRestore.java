@@ -3,6 +3,7 @@ package io.tallyhouse.backup;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.repository.DamagedBackupException;
 import io.tallyhouse.backup.repository.Repository;
@@ -11,6 +12,7 @@ import io.tallyhouse.backup.wire.SavedShard;
 import io.tallyhouse.backup.wire.StepReply;
 import io.tallyhouse.backup.wire.StepRequest;
 import io.tallyhouse.catalog.home.proto.TenantAccess;
+import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.wire.ExportedRow;
 import io.tallyhouse.replication.wire.ExportedRows;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -51,6 +54,8 @@ public final class ClusterRestore {
             long objects,
             long bytes) {}
 
+    private record Filled(long id, Result result) {}
+
     public ClusterRestore(ClusterSteps cluster, Repository repository, Backup backup, CopyProgress progress) {
         this.cluster = cluster;
         this.repository = repository;
@@ -58,13 +63,35 @@ public final class ClusterRestore {
         this.progress = progress;
     }
 
-    /** @param suspend whether every tenant must wait for the operator, and not only those that were suspended */
-    public Result run(boolean suspend) {
-        return backup.refusingDamage(() -> restore(backup.manifest(), suspend));
+    /**
+     * @param suspend whether every tenant must wait for the operator, and not only those that were suspended
+     * @param reporting gets the result; until it has returned, another run gives that result too
+     */
+    public void run(boolean suspend, Consumer<Result> reporting) {
+        BackupManifest manifest = backup.refusingDamage(backup::manifest);
+        Filled filled = backup.refusingDamage(() -> restore(manifest, suspend));
+        cluster.take(step(filled.id())
+                .setServe(backup.name())
+                .setContent(ByteString.copyFromUtf8(
+                        RestJson.MAPPER.valueToTree(filled.result()).toString())));
+        cluster.take(step(manifest.getHoldId()).setEndBackupMs(manifest.getMomentMs()));
+        progress.say("Checking the tables' names");
+        while (!cluster.take(step(filled.id()).setAskIfReviewed(true)).getReviewed()) {
+            Uninterruptibles.sleepUninterruptibly(REVIEW_POLL);
+        }
+        reporting.accept(filled.result());
+        cluster.take(step(filled.id()).setForgetReport(true));
     }
 
-    private Result restore(BackupManifest manifest, boolean suspend) {
+    private Filled restore(BackupManifest manifest, boolean suspend) {
         StepReply target = cluster.describe();
+        String source = backup.name() + " of cluster " + repository.clusterId();
+        if (target.getUnreportedSource().equals(source)) {
+            return new Filled(
+                    target.getRestoreId(),
+                    RestJson.as(
+                            Result.class, RestJson.read(target.getReportBytes().toByteArray())));
+        }
         if (target.getHasHadTenants()) {
             throw Failure.INVALID.because(NOT_EMPTY);
         }
@@ -75,9 +102,8 @@ public final class ClusterRestore {
         List<TenantAccess> tenants = latestAccess(newest);
 
         StepReply begun = cluster.take(step(ClusterSteps.newId())
-                .setBeginRestore(StepRequest.BeginRestore.newBuilder()
-                        .setSource(backup.name() + " of cluster " + repository.clusterId())
-                        .setShards(manifest.getShardsCount())));
+                .setBeginRestore(
+                        StepRequest.BeginRestore.newBuilder().setSource(source).setShards(manifest.getShardsCount())));
         long id = begun.getRestoreId();
         Map<Integer, SavedShard> saved = Maps.uniqueIndex(manifest.getShardsList(), SavedShard::getNumber);
         fill(
@@ -87,21 +113,16 @@ public final class ClusterRestore {
                         .map(empty -> saved.getOrDefault(empty.getNumber(), empty))
                         .toList());
         restoreAccess(id, tenants, suspend);
-        cluster.take(step(id).setServe(backup.name()));
-
-        cluster.take(step(manifest.getHoldId()).setEndBackupMs(manifest.getMomentMs()));
-        progress.say("Checking the tables' names");
-        while (!cluster.take(step(id).setAskIfReviewed(true)).getReviewed()) {
-            Uninterruptibles.sleepUninterruptibly(REVIEW_POLL);
-        }
-        return new Result(
-                backup.name(),
-                BackupSummary.moment(manifest),
-                newest.moment().toString(),
-                tenants.stream().filter(tenant -> !tenant.getDeleted()).count(),
-                suspend,
-                BackupSummary.objects(manifest),
-                manifest.getObjectBytes());
+        return new Filled(
+                id,
+                new Result(
+                        backup.name(),
+                        BackupSummary.moment(manifest),
+                        newest.moment().toString(),
+                        tenants.stream().filter(tenant -> !tenant.getDeleted()).count(),
+                        suspend,
+                        BackupSummary.objects(manifest),
+                        manifest.getObjectBytes()));
     }
 
     /** Objects go first, so a shard that has its rows needs nothing more from a later run. */

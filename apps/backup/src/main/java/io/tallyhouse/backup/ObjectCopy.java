@@ -81,7 +81,9 @@ final class ObjectCopy {
     }
 
     private List<SavedObject> present(List<SavedObject> named) {
-        List<SavedObject> found = cluster.find(named);
+        List<SavedObject> found = cluster.find(named).stream()
+                .filter(object -> !missing.contains(ObjectParts.version(object)))
+                .toList();
         Set<ObjectVersion> absent = Sets.difference(versions(named), versions(found));
         missing.addAll(absent);
         cluster.reportMissing(absent.stream().map(ObjectParts::named).toList());
@@ -117,6 +119,11 @@ final class ObjectCopy {
         int length = ObjectParts.length(totalBytes, part);
         progress.awaitTurn(length);
         StepReply reply = cluster.take(step, length);
+        if (reply.getObjectsCount() > 0) {
+            missing.addAll(versions(reply.getObjectsList()));
+            throw Failure.NOT_FOUND.because(
+                    "the cluster has no sound copy of " + reply.getObjects(0).getKey());
+        }
         if (ObjectParts.checksum(reply.getContent()) != reply.getContentChecksum()) {
             throw Failure.UNAVAILABLE.because("bytes were damaged on their way from the cluster; run the backup again");
         }

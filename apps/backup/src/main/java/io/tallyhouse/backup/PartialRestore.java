@@ -22,7 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,11 +34,23 @@ import java.util.stream.Stream;
 public record PartialRestore(ClusterSteps cluster, Repository repository, Backup backup, CopyProgress progress) {
     private static final int TABLES_AT_ONCE = 4;
 
-    public record TableResult(String backup, String moment, String tenant, String tableUuid) {}
+    public sealed interface Result {
+        /** The keys of the files that were left out, since the cluster had lost them or their deletes before the backup. */
+        Set<String> lostObjects();
+    }
+
+    public record TableResult(String backup, String moment, String tenant, String tableUuid, Set<String> lostObjects)
+            implements Result {}
 
     /** @param credentials one for each that the tenant had, with a new secret */
     public record TenantResult(
-            String backup, String moment, String tenant, int tables, List<TenantCredentials> credentials) {}
+            String backup,
+            String moment,
+            String tenant,
+            int tables,
+            List<TenantCredentials> credentials,
+            Set<String> lostObjects)
+            implements Result {}
 
     /** @param into another tenant than the table's own, to get it */
     public TableResult table(String tenant, TableName name, Optional<String> into, TableName newName) {
@@ -51,12 +66,13 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
                     .setTenant(into.orElse(tenant))
                     .setTenantId(into.isPresent() ? 0 : saved.account().id())
                     .build();
-            TableCopy tables = new TableCopy(cluster, saved, owner, progress);
+            Set<String> lost = new TreeSet<>();
+            TableCopy tables = new TableCopy(cluster, saved, owner, progress, lost::add);
             progress.begin("Restoring", 1, "table");
             namespacesOf(newName).forEach(levels -> tables.createNamespace(levels, Map.of()));
             TableId copy =
                     tables.copy(source, newName, repository.packs(source.id().shard()));
-            return new TableResult(backup.name(), backup.moment().toString(), owner.getTenant(), copy.toString());
+            return new TableResult(backup.name(), backup.moment().toString(), owner.getTenant(), copy.toString(), lost);
         });
     }
 
@@ -67,9 +83,15 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
             TenantCredentials first = cluster.admin().createTenant(newName);
             try {
                 copyRetention(saved, newName);
-                int tables = copyTables(saved, newName);
+                Set<String> lost = new ConcurrentSkipListSet<>();
+                int tables = copyTables(saved, newName, lost::add);
                 return new TenantResult(
-                        backup.name(), backup.moment().toString(), newName, tables, copyCredentials(saved, first));
+                        backup.name(),
+                        backup.moment().toString(),
+                        newName,
+                        tables,
+                        copyCredentials(saved, first),
+                        lost);
             } catch (RuntimeException failure) {
                 abandon(newName);
                 throw failure;
@@ -88,9 +110,9 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
         }
     }
 
-    private int copyTables(SavedTenant saved, String newName) {
+    private int copyTables(SavedTenant saved, String newName, Consumer<String> leftOut) {
         TableCopy copies = new TableCopy(
-                cluster, saved, NewTableStep.newBuilder().setTenant(newName).build(), progress);
+                cluster, saved, NewTableStep.newBuilder().setTenant(newName).build(), progress, leftOut);
         List<SavedTenant.Named> tables = saved.tables();
         // It may have more tables than its limit now allows.
         cluster.admin().changeLimits(newName, Map.of("tables", tables.size() + 1L));

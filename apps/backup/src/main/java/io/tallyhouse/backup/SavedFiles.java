@@ -9,9 +9,13 @@ import io.tallyhouse.backup.repository.ShardPacks;
 import io.tallyhouse.catalog.buffer.AttachedReader;
 import io.tallyhouse.model.catalog.AttachedName;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.RangedInputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.SeekableInputStream;
 
@@ -33,6 +37,17 @@ final class SavedFiles {
     /** Such a file is no object of its own, but lies in the saved rows or in a part of an object. */
     boolean isAttached(FileEntry entry) {
         return AttachedName.parse(attached.table(), entry.getPath()).isPresent();
+    }
+
+    /** Those of the files that the cluster had lost before the backup, by themselves or with their packs. */
+    Stream<FileEntry> lostAmong(List<FileEntry> entries, Set<ObjectVersion> lost) {
+        Function<FileEntry, Stream<AttachedName>> name =
+                entry -> AttachedName.parse(attached.table(), entry.getPath()).stream();
+        Set<AttachedName> gone =
+                attached.lostAmong(entries.stream().flatMap(name).toList(), lost);
+        return entries.stream()
+                .filter(entry -> lost.contains(TableCopy.version(attached.table(), entry))
+                        || name.apply(entry).anyMatch(gone::contains));
     }
 
     List<ByteString> readAttached(List<FileEntry> entries) {

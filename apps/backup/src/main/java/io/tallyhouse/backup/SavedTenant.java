@@ -2,6 +2,7 @@ package io.tallyhouse.backup;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.repository.Backup;
+import io.tallyhouse.backup.wire.BackupManifest;
 import io.tallyhouse.backup.wire.SavedShard;
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.ShardMachine;
@@ -16,6 +17,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Inventory;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
@@ -23,12 +25,14 @@ import io.tallyhouse.replication.export.ReadOnlyGroups;
 import io.tallyhouse.replication.wire.CheckpointPosition;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One tenant as a backup has it. The catalog's own state machines answer for it, in this process. */
-record SavedTenant(TenantAccess access, TableShards.Readers catalog, HomeBackups home) {
+record SavedTenant(TenantAccess access, TableShards.Readers catalog, HomeBackups home, Set<ObjectVersion> lost) {
     private static final int TABLES_PER_PAGE = 100;
 
     record Named(TableId id, Head head) {}
@@ -40,12 +44,17 @@ record SavedTenant(TenantAccess access, TableShards.Readers catalog, HomeBackups
                 .findAny()
                 .orElseThrow(
                         () -> Failure.NOT_FOUND.because("backup %s has no tenant %s".formatted(backup.name(), name)));
-        List<UnaryOperator<ByteString>> shards = backup.manifest().getShardsList().stream()
+        BackupManifest manifest = backup.manifest();
+        List<UnaryOperator<ByteString>> shards = manifest.getShardsList().stream()
                 .map(shard -> answering(backup, shard))
                 .toList();
         Groups groups = new ReadOnlyGroups((shard, query) ->
                 CompletableFuture.completedFuture(shards.get(shard - 1).apply(query)));
-        return new SavedTenant(access, TableShards.readOnly(groups, shards::size), new HomeBackups(groups));
+        return new SavedTenant(
+                access,
+                TableShards.readOnly(groups, shards::size),
+                new HomeBackups(groups),
+                manifest.getLostList().stream().map(ObjectParts::version).collect(Collectors.toSet()));
     }
 
     TenantAccount account() {

@@ -7,6 +7,7 @@ import io.tallyhouse.backup.wire.NewTableStep;
 import io.tallyhouse.backup.wire.SavedObject;
 import io.tallyhouse.backup.wire.StepReply;
 import io.tallyhouse.backup.wire.StepRequest;
+import io.tallyhouse.data.deletes.DeleteIndex;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.AttachedFiles;
 import io.tallyhouse.model.catalog.Commit;
@@ -26,12 +27,16 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectVersion;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -42,8 +47,10 @@ import org.apache.iceberg.util.UUIDUtil;
  * properties and rows of the saved one's head, and none of its history, whose snapshots name files of the old location.
  *
  * @param owner names the tenant that gets them
+ * @param leftOut is told the key of each file that a copy lacks
  */
-record TableCopy(ClusterSteps cluster, SavedTenant saved, NewTableStep owner, CopyProgress progress) {
+record TableCopy(
+        ClusterSteps cluster, SavedTenant saved, NewTableStep owner, CopyProgress progress, Consumer<String> leftOut) {
     private static final int FILES_PER_COMMIT = 500;
     private static final int ATTACHED_PER_STEP = ObjectParts.PART_BYTES / AttachedFiles.MAX_FILE_BYTES;
 
@@ -68,16 +75,17 @@ record TableCopy(ClusterSteps cluster, SavedTenant saved, NewTableStep owner, Co
         TableId copy = made(take(step.setStage(unguarded)));
         step.setTableUuid(copy.toString());
         SavedFiles contents = new SavedFiles(saved.catalog().attached().apply(source.id()), packs);
-        sendDataFiles(source.id(), copy, packs, contents);
+        Set<String> unusable = unusablePaths(source.id(), contents);
+        Supplier<Stream<FileEntry>> usable =
+                () -> files(source.id()).filter(file -> !unusable.contains(file.getPath()));
+        unusable.forEach(path -> leftOut.accept(TablePaths.key(source.id(), path)));
+        sendDataFiles(source.id(), usable, copy, packs, contents);
         commitFiles(
-                source.id(),
-                copy,
-                new SavedDeletes(source.id(), layout, contents),
-                commit -> take(step.setCommit(commit)));
+                usable, copy, new SavedDeletes(source.id(), layout, contents), commit -> take(step.setCommit(commit)));
         take(step.setCommit(Commit.newBuilder()
                 .setDefinitionVersion(1)
                 .setDefinitionChange(DefinitionChange.newBuilder()
-                        .setNext(first.getNext())
+                        .setNext(relocated(first.getNext(), source.id(), copy))
                         .setWidensColumn(source.head().hasNarrowFiles()))));
         take(step.setPublish(true));
         return copy;
@@ -114,7 +122,39 @@ record TableCopy(ClusterSteps cluster, SavedTenant saved, NewTableStep owner, Co
                 .build();
     }
 
-    private void sendDataFiles(TableId source, TableId copy, ShardPacks packs, SavedFiles contents) {
+    /** Properties such as {@code write.data.path} name places within the table's own location. */
+    private static Definition relocated(Definition definition, TableId source, TableId copy) {
+        Map<String, String> properties = new HashMap<>(definition.getPropertiesMap());
+        properties.replaceAll(
+                (key, value) -> key.startsWith("write.") ? value.replace(source.location(), copy.location()) : value);
+        return definition.toBuilder().putAllProperties(properties).build();
+    }
+
+    /** The lost files, and the data files whose deleted rows would come back without them. */
+    private Set<String> unusablePaths(TableId source, SavedFiles contents) {
+        Set<String> paths = new HashSet<>();
+        if (saved.lost().stream().noneMatch(version -> version.key().startsWith(source.keyPrefix()))) {
+            return paths;
+        }
+        DeleteIndex<FileEntry> lostDeletes = new DeleteIndex<>(entry -> entry);
+        files(source)
+                .gather(Gatherers.windowFixed(FILES_PER_COMMIT))
+                .flatMap(some -> contents.lostAmong(some, saved.lost()))
+                .forEach(file -> {
+                    paths.add(file.getPath());
+                    if (file.getKind() != FileKind.DATA) {
+                        lostDeletes.add(file);
+                    }
+                });
+        files(source)
+                .filter(file -> file.getKind() == FileKind.DATA
+                        && !lostDeletes.applyingTo(file).isEmpty())
+                .forEach(file -> paths.add(file.getPath()));
+        return paths;
+    }
+
+    private void sendDataFiles(
+            TableId source, Supplier<Stream<FileEntry>> files, TableId copy, ShardPacks packs, SavedFiles contents) {
         ObjectReturn objects = new ObjectReturn(cluster, progress);
         UnaryOperator<SavedObject> moved = object -> object.toBuilder()
                 .setKey(TablePaths.key(copy, TablePaths.pathOfKey(object.getKey())))
@@ -122,14 +162,14 @@ record TableCopy(ClusterSteps cluster, SavedTenant saved, NewTableStep owner, Co
                 .build();
         SideBySide.forEach(
                 packs
-                        .locate(files(source)
+                        .locate(files.get()
                                 .filter(file -> file.getKind() == FileKind.DATA && !contents.isAttached(file))
                                 .map(file -> version(source, file)))
                         .entrySet()
                         .stream(),
                 ObjectReturn.PACKS_AT_ONCE,
                 needed -> objects.send(needed.getKey(), needed.getValue(), moved));
-        files(source)
+        files.get()
                 .filter(contents::isAttached)
                 .gather(Gatherers.windowFixed(ATTACHED_PER_STEP))
                 .forEach(some -> objects.sendSmall(
@@ -138,11 +178,12 @@ record TableCopy(ClusterSteps cluster, SavedTenant saved, NewTableStep owner, Co
     }
 
     /** A listing gives every delete file before any data file. */
-    private void commitFiles(TableId source, TableId copy, SavedDeletes deletes, Consumer<Commit> committing) {
+    private void commitFiles(
+            Supplier<Stream<FileEntry>> files, TableId copy, SavedDeletes deletes, Consumer<Commit> committing) {
         try (deletes) {
             AtomicLong head = new AtomicLong();
-            files(source).takeWhile(file -> file.getKind() != FileKind.DATA).forEach(deletes::add);
-            files(source)
+            files.get().takeWhile(file -> file.getKind() != FileKind.DATA).forEach(deletes::add);
+            files.get()
                     .filter(file -> file.getKind() == FileKind.DATA)
                     .gather(Gatherers.windowFixed(FILES_PER_COMMIT))
                     .forEach(some -> committing.accept(Commit.newBuilder()

@@ -58,6 +58,7 @@ import io.tallyhouse.s3.auth.SignedCredentials;
 import io.tallyhouse.server.config.Members;
 import io.tallyhouse.server.config.NodeConfig;
 import io.tallyhouse.store.StoreService;
+import io.tallyhouse.store.disk.Surroundings;
 import io.tallyhouse.transport.AddressBook;
 import io.tallyhouse.transport.ClockSync;
 import io.tallyhouse.transport.ClusterClock;
@@ -155,6 +156,7 @@ public final class Node implements AutoCloseable {
             return transport;
         }
         requireOwnCluster(transport);
+        Surroundings.note(directory.store(), config.secret(), config.self().peerAddress());
         StoreService store = own(StoreService.start(directory.store(), transport, cluster, settings, clock, metrics));
         registerGauges(cluster, transport);
         NodeProbes probes =

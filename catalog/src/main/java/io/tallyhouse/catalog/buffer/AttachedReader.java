@@ -14,9 +14,11 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.AttachedName;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.StoredObject;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,16 @@ public record AttachedReader(ShardClient shards, TableId table) {
         return Lists.partition(names, FILES_A_QUERY).stream()
                 .flatMap(some -> read(some, locate(some, true), source).stream())
                 .toList();
+    }
+
+    /** Those of the files that have no place, or lie in one of these packs. */
+    public Set<AttachedName> lostAmong(List<AttachedName> names, Set<ObjectVersion> lostPacks) {
+        Set<AttachedName> lost = new HashSet<>(names);
+        locate(names, false).stream()
+                .filter(place ->
+                        !isPack(place) || !lostPacks.contains(objectOf(place).version()))
+                .forEach(place -> place.getFilesList().forEach(file -> lost.remove(WriteBuffer.name(file))));
+        return lost;
     }
 
     /** Those of the files that exist, and perhaps others of the same numbers. */

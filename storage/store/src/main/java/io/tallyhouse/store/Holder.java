@@ -178,6 +178,7 @@ final class Holder {
         PackCompactor compactor =
                 new PackCompactor(disk, copies, coordinator.clock(), settings.get(StoreSettings.ERASE));
         onceCaughtUp("compaction", compactor::compactAll);
+        resources.register(disk.index()::cancelPurges);
         onceCaughtUp("erase", compactor::eraseLogIfDue);
         jobs.repeat("checkpoint", CHECKPOINT_PAUSE, disk.log()::keepUp);
         onceCaughtUp(

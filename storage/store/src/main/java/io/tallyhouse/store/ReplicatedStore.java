@@ -131,7 +131,7 @@ public final class ReplicatedStore implements ObjectStore {
                 position -> writes.set(
                         position,
                         writes.get(position)
-                                .filter(write -> TieredReader.hasCopy(
+                                .filter(write -> TieredReader.hasSoundCopy(
                                         bucket, coordinator.placement(), keys.get(position), write))));
         return writes;
     }

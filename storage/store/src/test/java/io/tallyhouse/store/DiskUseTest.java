@@ -3,8 +3,11 @@ package io.tallyhouse.store;
 import static io.tallyhouse.store.StoreCluster.assertFails;
 import static io.tallyhouse.store.StoreCluster.bytes;
 import static io.tallyhouse.store.StoreCluster.eventually;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.ByteStreams;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectStore;
@@ -12,6 +15,7 @@ import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.disk.Blocks;
 import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -78,6 +82,46 @@ class DiskUseTest extends ThreeNodeTest {
         for (StoredObject object : objects.subList(2, 100)) {
             assertThat(readOwnCopy("a", object)).isEqualTo(contentOf(object.key()));
         }
+    }
+
+    @Test
+    void aDeletedKeyAndItsBytesLeaveEveryFileThoughADamagedObjectKeepsTheirPack() throws IOException {
+        StoredObject secret = cluster.put("a", "data/person=Quetzalcoatl/1", "Tlaloc".getBytes(UTF_8));
+        cluster.put("a", "damaged", "kept, though hurt".getBytes(UTF_8));
+        cluster.awaitRepaired();
+        for (String node : cluster.holders) {
+            cluster.restartWith(node, StoreSettings.ERASE, 1);
+            eventually(() -> assertThat(filesWith(cluster.directory(node).resolve("redo"), "hurt"))
+                    .isEmpty());
+        }
+        cluster.holders.forEach(cluster::awaitCaughtUp);
+        for (String node : cluster.holders) {
+            Path pack = filesWith(cluster.directory(node).resolve("packs"), "Tlaloc")
+                    .getFirst();
+            Files.writeString(pack, Files.readString(pack, ISO_8859_1).replace("hurt", "HURT"), ISO_8859_1);
+        }
+
+        deleteAll("a", List.of(secret));
+
+        for (String text : List.of("Tlaloc", "Quetzalcoatl")) {
+            eventually(() -> assertThat(filesWith(cluster.directory("a"), text)).isEmpty());
+        }
+        assertThat(filesWith(cluster.directory("a").resolve("packs"), "kept, though HURT"))
+                .hasSize(1);
+    }
+
+    /** Files come and go meanwhile. */
+    private static List<Path> filesWith(Path directory, String text) {
+        return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(directory.toFile()))
+                .map(File::toPath)
+                .filter(file -> {
+                    try {
+                        return Files.readString(file, ISO_8859_1).contains(text);
+                    } catch (IOException goneOrADirectory) {
+                        return false;
+                    }
+                })
+                .toList();
     }
 
     @Test

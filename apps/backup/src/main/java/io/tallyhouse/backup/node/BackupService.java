@@ -50,9 +50,7 @@ public final class BackupService {
         long id = step.getId();
         switch (step.getStepCase()) {
             case DESCRIBE_CLUSTER ->
-                reply.setClusterId(cluster.identity().id())
-                        .setRules(CommandRules.CURRENT)
-                        .setHasHadTenants(restore.hasHadTenants());
+                restore.describe(reply.setClusterId(cluster.identity().id()).setRules(CommandRules.CURRENT));
             case BEGIN_BACKUP_MS ->
                 reply.addAllShards(checkpoints.begin(id, Duration.ofMillis(step.getBeginBackupMs())));
             case KEEP_HOLD_MS -> checkpoints.hold(id, Duration.ofMillis(step.getKeepHoldMs()));
@@ -65,8 +63,8 @@ public final class BackupService {
                 reply.addAllObjects(objects.find(step.getFindObjects().getObjectsList()));
             case MISSED_OBJECTS -> checkpoints.missed(step.getMissedObjects().getObjectsList());
             case READ_OBJECTS ->
-                reply.setContent(objects.read(step.getReadObjects().getObjectsList()));
-            case READ_PART -> reply.setContent(objects.readPart(step.getReadPart()));
+                reply.mergeFrom(objects.read(step.getReadObjects().getObjectsList()));
+            case READ_PART -> reply.mergeFrom(objects.readPart(step.getReadPart()));
             case WRITE_OBJECTS -> objects.write(step.getWriteObjects().getObjectsList(), step.getContent());
             case WRITE_PART -> objects.writePart(step.getWritePart(), step.getContent());
             case JOIN_PARTS -> objects.joinParts(step.getJoinParts());
@@ -74,7 +72,8 @@ public final class BackupService {
             case FILL_SHARD -> restore.shard(step).fill(step.getFillShard());
             case COMPLETE_SHARD -> restore.shard(step).goOnFrom(step.getCheckpoint());
             case RESTORE_ACCESS -> restore.restoreAccess(step);
-            case SERVE -> restore.serve(id, step.getServe());
+            case SERVE -> restore.serve(id, step.getServe(), step.getContent().toStringUtf8());
+            case FORGET_REPORT -> restore.forgetReport(id);
             case ASK_IF_REVIEWED -> reply.setReviewed(restore.isReviewed());
             case NEW_TABLE ->
                 newTables.take(step.getNewTable()).ifPresent(table -> reply.setTableUuid(table.toString()));

@@ -1,16 +1,25 @@
 package io.tallyhouse.backup.node;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.ObjectParts;
 import io.tallyhouse.backup.wire.StepReply;
+import io.tallyhouse.catalog.buffer.AttachedReader;
 import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.AttachedName;
 import io.tallyhouse.model.catalog.Inventory;
 import io.tallyhouse.model.catalog.Inventory.KnownObject;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.TableState;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.model.store.StoredObject;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -31,15 +40,10 @@ record NamedObjects(TableShards checkpoint, ObjectStore store) {
         int seen = 0;
         for (TableId table : tables) {
             Function<String, List<KnownObject>> listing = landing.contains(table)
-                    ? key -> allStored(table, key)
+                    ? key -> knownOrStored(table, key)
                     : key -> inventory.objects(table, key, OBJECTS_PER_PAGE);
             for (List<KnownObject> found = listing.apply(after); !found.isEmpty(); found = listing.apply(after)) {
-                found.stream()
-                        .filter(object -> !object.doomed())
-                        // An attached file is saved with the rows, or with its pack.
-                        .filter(object ->
-                                AttachedName.ofKey(object.version().key()).isEmpty())
-                        .forEach(object -> page.addObjects(ObjectParts.named(object.version())));
+                needed(table, found).forEach(version -> page.addObjects(ObjectParts.named(version)));
                 after = found.getLast().version().key();
                 seen += found.size();
                 if (seen >= OBJECTS_PER_PAGE) {
@@ -52,11 +56,39 @@ record NamedObjects(TableShards checkpoint, ObjectStore store) {
         return page.build();
     }
 
-    /** The files of a commit that is landing are among these, since they were stored before it began. */
-    private List<KnownObject> allStored(TableId table, String afterKey) {
-        return store.list(table.keyPrefix(), afterKey, OBJECTS_PER_PAGE).stream()
-                .map(object -> new KnownObject(
-                        object.version(), TablePaths.pathOfKey(object.key()).startsWith(TablePaths.UPLOADS)))
+    /** An attached file is saved with the rows or with its pack. One that is in neither is named, and so found to be lost. */
+    private Stream<ObjectVersion> needed(TableId table, List<KnownObject> known) {
+        List<ObjectVersion> live = known.stream()
+                .filter(object -> !object.doomed())
+                .map(KnownObject::version)
                 .toList();
+        Set<AttachedName> placeless = new AttachedReader(checkpoint.backups().shards(), table)
+                .lostAmong(
+                        live.stream()
+                                .flatMap(version -> AttachedName.ofKey(version.key()).stream())
+                                .toList(),
+                        Set.of());
+        // A dropped table's last sweep takes its files without dooming them.
+        boolean missesThem = !placeless.isEmpty()
+                && checkpoint.catalog().tables().head(TableRef.byId(table)).getState() != TableState.DROPPED;
+        return live.stream()
+                .filter(version -> AttachedName.ofKey(version.key())
+                        .map(name -> missesThem && placeless.contains(name))
+                        .orElse(true));
+    }
+
+    /** The files of a commit that is landing are among these, since they were stored before it began. */
+    private List<KnownObject> knownOrStored(TableId table, String afterKey) {
+        SortedMap<ByteString, KnownObject> byKey = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+        for (StoredObject object : store.list(table.keyPrefix(), afterKey, OBJECTS_PER_PAGE)) {
+            boolean unneeded = TablePaths.pathOfKey(object.key()).startsWith(TablePaths.UPLOADS)
+                    || AttachedName.ofKey(object.key()).isPresent();
+            byKey.put(ByteString.copyFromUtf8(object.key()), new KnownObject(object.version(), unneeded));
+        }
+        // The store's listing leaves out what the store has lost.
+        for (KnownObject known : checkpoint.catalog().inventory().objects(table, afterKey, OBJECTS_PER_PAGE)) {
+            byKey.put(ByteString.copyFromUtf8(known.version().key()), known);
+        }
+        return byKey.values().stream().limit(OBJECTS_PER_PAGE).toList();
     }
 }

@@ -53,7 +53,10 @@ record NewTableSteps(Commits commits, Home home) {
             case COMMIT ->
                 commits.commit(
                         TableRef.byId(table(step, tenant)),
-                        step.getCommit().toBuilder().addKeys(step.getKey()).build());
+                        step.getCommit().toBuilder()
+                                .addKeys(step.getKey())
+                                .setFromBackup(true)
+                                .build());
             case PUBLISH -> home.names().publish(tenant, table(step, tenant), name, key);
             case ACTION_NOT_SET -> throw Failure.INVALID.because("the step does not say what to do with the table");
         }

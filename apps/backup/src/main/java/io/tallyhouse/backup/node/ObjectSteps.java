@@ -1,6 +1,7 @@
 package io.tallyhouse.backup.node;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
@@ -8,8 +9,10 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.backup.ObjectParts;
 import io.tallyhouse.backup.SideBySide;
 import io.tallyhouse.backup.wire.SavedObject;
+import io.tallyhouse.backup.wire.StepReply;
 import io.tallyhouse.backup.wire.StepRequest.ObjectPart;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
@@ -22,6 +25,7 @@ import java.io.SequenceInputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -38,7 +42,30 @@ record ObjectSteps(ObjectStore store) {
                 .toList();
     }
 
-    ByteString read(List<SavedObject> objects) {
+    StepReply read(List<SavedObject> objects) {
+        return contentOrLost(objects, () -> contentOf(objects));
+    }
+
+    StepReply readPart(ObjectPart wanted) {
+        return contentOrLost(List.of(wanted.getObject()), () -> contentOf(wanted));
+    }
+
+    /** The first read to meet damage fails as in an outage, and only then does the store know of it. */
+    private StepReply contentOrLost(List<SavedObject> objects, Supplier<ByteString> read) {
+        try {
+            return StepReply.newBuilder().setContent(read.get()).build();
+        } catch (RequestException failure) {
+            Set<SavedObject> lost = failure.failure() == Failure.UNAVAILABLE
+                    ? Sets.difference(Set.copyOf(objects), Set.copyOf(find(objects)))
+                    : Set.of();
+            if (lost.isEmpty()) {
+                throw failure;
+            }
+            return StepReply.newBuilder().addAllObjects(lost).build();
+        }
+    }
+
+    private ByteString contentOf(List<SavedObject> objects) {
         if (ObjectParts.totalBytes(objects) > ObjectParts.PART_BYTES) {
             throw Failure.TOO_LARGE.because("these objects do not fit in one part");
         }
@@ -47,7 +74,7 @@ record ObjectSteps(ObjectStore store) {
                 .toList()));
     }
 
-    ByteString readPart(ObjectPart wanted) {
+    private ByteString contentOf(ObjectPart wanted) {
         StoredObject object = stored(wanted.getObject());
         int length = ObjectParts.length(object.size(), wanted.getPart());
         try (InputStream content = store.read(object, ObjectParts.offset(wanted.getPart()), length)) {

@@ -27,14 +27,21 @@ import java.util.stream.Gatherers;
 record RestoreSteps(Groups groups, Supplier<List<Integer>> shards, ClusterAdmin admin, AuditLog log) {
     private static final int SHARDS_AT_ONCE = 32;
 
+    void describe(StepReply.Builder reply) {
+        ImportState registry = GroupImport.stateOf(groups, HomeShards.REGISTRY);
+        reply.setHasHadTenants(registry.getPhase() == Phase.SERVING && hasHadTenants());
+        if (!registry.getReport().isEmpty() && registry.getPhase() == Phase.SERVING) {
+            reply.setUnreportedSource(registry.getSource())
+                    .setReport(registry.getReport())
+                    .setRestoreId(registry.getId());
+        }
+    }
+
     /**
      * Deleted ones count, since nodes remember them by ids that restored tenants may have too. The homes are asked, because
-     * a rebuilt registry may have forgotten some. Those of an unfinished restore do not count.
+     * a rebuilt registry may have forgotten some.
      */
-    boolean hasHadTenants() {
-        if (GroupImport.stateOf(groups, HomeShards.REGISTRY).getPhase() != Phase.SERVING) {
-            return false;
-        }
+    private boolean hasHadTenants() {
         HomeBackups homes = new HomeBackups(groups);
         return shards.get().stream()
                 .anyMatch(shard -> !homes.accessAfter(shard, 0, 1).isEmpty());
@@ -81,16 +88,20 @@ record RestoreSteps(Groups groups, Supplier<List<Integer>> shards, ClusterAdmin 
                         .toList());
     }
 
-    void serve(long id, String backup) {
+    void serve(long id, String backup, String report) {
         SideBySide.forEach(
                 shards.get().stream().filter(shard -> shard != HomeShards.REGISTRY),
                 SHARDS_AT_ONCE,
                 shard -> new GroupImport(groups, shard, id).serve());
-        new GroupImport(groups, HomeShards.REGISTRY, id).serve();
+        new GroupImport(groups, HomeShards.REGISTRY, id).serve(report);
         log.aroundOperator(new AuditLog.Act("restore-from-backup", backup, ""), () -> {
             new HomeBackups(groups).askForReview();
             return true;
         });
+    }
+
+    void forgetReport(long id) {
+        new GroupImport(groups, HomeShards.REGISTRY, id).forgetReport();
     }
 
     boolean isReviewed() {

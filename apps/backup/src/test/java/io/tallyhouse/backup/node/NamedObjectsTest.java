@@ -10,10 +10,13 @@ import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Upkeep;
+import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.Settings;
 import java.io.ByteArrayInputStream;
@@ -67,6 +70,58 @@ class NamedObjectsTest {
     }
 
     @Test
+    void soAreThatTablesLostFiles() {
+        TableRef table = newTable();
+        SnapshotDraft files = upload(table, 3_000).getSnapshots(0);
+        Commit first = Commit.newBuilder()
+                .addSnapshots(SnapshotDraft.newBuilder().addAdd(files.getAdd(0)))
+                .build();
+        Commit rest =
+                Commit.newBuilder().addSnapshots(files.toBuilder().removeAdd(0)).build();
+        shards.catalog().commits().commit(table, first);
+        String lost = keys(table, first).getFirst();
+        memory.store().deleteAll(List.of(memory.store().find(lost).orElseThrow().version()));
+        assertThatThrownBy(() -> clients(new DyingOnceLanding(table.id()))
+                        .catalog()
+                        .commits()
+                        .commit(table, rest))
+                .hasMessageContaining("begun to land");
+
+        assertThat(listed()).hasSize(3_000).contains(lost);
+    }
+
+    @Test
+    void aPostedFileThatARebuildHasLeftWithoutAPlaceIsNamed() {
+        TableRef table = memory.createTable(
+                SCHEMA, PartitionSpec.unpartitioned(), Map.of("history.expire.max-snapshots-to-keep", "1"));
+        Commit.Builder post = Commit.newBuilder();
+        SnapshotDraft.Builder append = post.addSnapshotsBuilder();
+        for (String path : List.of("data/a", "data/b")) {
+            append.addAddBuilder().setPath(path).setSizeBytes(1).setRecordCount(1);
+            post.addAttachmentsBuilder().setPath(path).setContent(ByteString.copyFromUtf8("x"));
+        }
+        shards.catalog().commits().commit(table, post.build());
+        packAndCollect();
+        assertThat(listed()).hasSize(1);
+        String gone = shards.catalog()
+                .tables()
+                .files(table, FileScan.newBuilder().setLimit(1).build())
+                .getFiles(0)
+                .getPath();
+        Runnable rebuild = memory.groups().saveForRebuild(1);
+        Commit.Builder removal = Commit.newBuilder().setBaseSnapshotId(1);
+        removal.addSnapshotsBuilder().setOperation(Operation.DELETE).addRemove(gone);
+        shards.catalog().commits().commit(table, removal.build());
+        packAndCollect();
+        packAndCollect();
+
+        rebuild.run();
+        shards.packer().recoverPacks(table.id());
+
+        assertThat(listed()).hasSize(2).contains(TablePaths.key(table.id(), gone));
+    }
+
+    @Test
     void aHoldHidesGarbageFromTheCollectorUntilItIsReleasedOrLapses() {
         TableRef table = newTable();
         shards.catalog().commits().commit(table, upload(table, 3));
@@ -81,6 +136,19 @@ class NamedObjectsTest {
         memory.advance(Duration.ofMinutes(2));
         assertThat(upkeep.doomed(table.id(), 10)).hasSize(3);
         assertThat(shards.survey(1).hasBackupAgeMs()).isFalse();
+    }
+
+    private void packAndCollect() {
+        memory.advance(Duration.ofHours(2));
+        Upkeep upkeep = shards.catalog().upkeep();
+        upkeep.claim(1, Upkeep.Chore.PACK, 10, Duration.ofMinutes(1))
+                .forEach(due -> upkeep.pack(due, memory.groups().clock()));
+        memory.tidy();
+        for (TableId table : upkeep.claim(1, Upkeep.Chore.COLLECT, 10, Duration.ofMinutes(1))) {
+            List<ObjectVersion> doomed = upkeep.doomed(table, 10);
+            memory.store().deleteAll(doomed);
+            upkeep.forget(table, doomed, true);
+        }
     }
 
     private List<String> listed() {

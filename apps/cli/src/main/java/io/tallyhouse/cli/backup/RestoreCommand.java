@@ -13,6 +13,7 @@ import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.ClusterConnection;
 import io.tallyhouse.cli.DottedNames;
 import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.TableName;
 import java.io.IOException;
 import java.util.List;
@@ -92,13 +93,18 @@ public final class RestoreCommand extends ClientCommand {
             Backup backup = repository.choose(Optional.ofNullable(name));
             if (tenant != null && newName != null) {
                 PartialRestore part = new PartialRestore(cluster, repository, backup, progress);
-                print(
-                        table == null
-                                ? part.tenant(tenant, newName)
-                                : part.table(tenant, parse(table), Optional.ofNullable(intoTenant), parse(newName)));
+                PartialRestore.Result result = table == null
+                        ? part.tenant(tenant, newName)
+                        : part.table(tenant, parse(table), Optional.ofNullable(intoTenant), parse(newName));
+                print(result);
+                if (!result.lostObjects().isEmpty()) {
+                    throw Failure.NOT_FOUND.because(
+                            "everything is restored but the rows of %d files, which the backup does not have whole"
+                                    .formatted(result.lostObjects().size()));
+                }
                 return 0;
             }
-            print(new ClusterRestore(cluster, repository, backup, progress).run(!resume));
+            new ClusterRestore(cluster, repository, backup, progress).run(!resume, this::print);
             if (!resume) {
                 spec.commandLine()
                         .getErr()

@@ -93,7 +93,15 @@ public final class ExportingMachine implements StateMachine {
                 ifAt(
                         Phase.ADJUSTING,
                         command,
-                        () -> state = state.toBuilder().setPhase(Phase.SERVING).build());
+                        () -> state = state.toBuilder()
+                                .setPhase(Phase.SERVING)
+                                .setReport(command.getReport())
+                                .build());
+            case FORGET_REPORT ->
+                ifAt(
+                        Phase.SERVING,
+                        command,
+                        () -> state = state.toBuilder().clearReport().build());
             case STEP_NOT_SET -> throw new IllegalStateException("unknown step of an export or import");
         }
         return state.toByteString();

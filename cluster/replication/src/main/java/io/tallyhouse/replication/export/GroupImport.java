@@ -57,9 +57,19 @@ public record GroupImport(Groups groups, int group, long id) {
     }
 
     public void serve() {
-        if (propose(ExportCommand.newBuilder().setServe(true)).getPhase() != ImportState.Phase.SERVING) {
+        serve("");
+    }
+
+    /** @param report stays in the state until {@link #forgetReport}, for an importer that dies in between */
+    public void serve(String report) {
+        if (propose(ExportCommand.newBuilder().setServe(true).setReport(report)).getPhase()
+                != ImportState.Phase.SERVING) {
             throw Failure.CONFLICT.because("group " + group + " does not have all of its rows yet");
         }
+    }
+
+    public void forgetReport() {
+        advance(ExportCommand.newBuilder().setForgetReport(true));
     }
 
     private ImportState advance(ExportCommand.Builder step) {

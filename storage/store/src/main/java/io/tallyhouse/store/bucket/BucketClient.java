@@ -2,6 +2,8 @@ package io.tallyhouse.store.bucket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.io.BaseEncoding;
 import com.google.common.util.concurrent.RateLimiter;
 import io.micrometer.core.instrument.Counter;
@@ -13,6 +15,7 @@ import io.tallyhouse.model.store.BucketException;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.disk.Blocks;
+import io.tallyhouse.store.format.Read;
 import java.io.Closeable;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -33,6 +37,7 @@ import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.SdkSystemSetting;
+import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -53,9 +58,11 @@ public final class BucketClient implements Closeable {
     /** A socket's timeout bounds no write, and no answer that trickles. */
     private static final Duration ATTEMPT_LIMIT = Duration.ofMinutes(1);
 
-    private static final long SLOWEST_BYTES_PER_SECOND = 128 << 10;
+    private static final long SLOW_BYTES_PER_SECOND = 1 << 20;
+    private static final long SLOWEST_BYTES_PER_SECOND = 16 << 10;
     private static final String PROBE = "probe";
     private static final int ATTEMPTS = 2;
+    private static final int REMEMBERED_DAMAGES = 10_000;
     private static final double WARNINGS_PER_SECOND = 0.1;
     private static final long LEAST_PART_BLOCKS = 512;
     private static final long MAX_PARTS = 10_000;
@@ -76,6 +83,11 @@ public final class BucketClient implements Closeable {
     private final S3Client chores;
     private final Counter failures;
     private final RateLimiter warnings = RateLimiter.create(WARNINGS_PER_SECOND);
+    private final Cache<CopyName, Read> damagedRanges =
+            CacheBuilder.newBuilder().maximumSize(REMEMBERED_DAMAGES).build();
+    /** Halved whenever both attempts at a request run out of time, so that a slow link still gets its uploads through. */
+    private final AtomicLong slowBytesPerSecond = new AtomicLong(SLOW_BYTES_PER_SECOND);
+
     private volatile BooleanSupplier isOwner = () -> false;
 
     public BucketClient(
@@ -157,7 +169,7 @@ public final class BucketClient implements Closeable {
         long blocks = Blocks.count(size);
         long partBlocks = Math.max(LEAST_PART_BLOCKS, Math.ceilDiv(blocks, MAX_PARTS));
         Duration limit =
-                ATTEMPT_LIMIT.plusSeconds(Math.min(blocks, partBlocks) * Blocks.BLOCK_BYTES / SLOWEST_BYTES_PER_SECOND);
+                ATTEMPT_LIMIT.plusSeconds(Math.min(blocks, partBlocks) * Blocks.BLOCK_BYTES / slowBytesPerSecond.get());
         AwsRequestOverrideConfiguration bounded = AwsRequestOverrideConfiguration.builder()
                 .apiCallAttemptTimeout(limit)
                 .build();
@@ -271,6 +283,11 @@ public final class BucketClient implements Closeable {
                 problem);
     }
 
+    /** Where this node's reads have last met damage in each copy. */
+    Map<CopyName, Read> damagedRanges() {
+        return damagedRanges.asMap();
+    }
+
     RequestException damage(CopyName name) {
         return failure("gave damaged bytes", urlOf(name) + " is damaged", null);
     }
@@ -307,6 +324,9 @@ public final class BucketClient implements Closeable {
         try {
             return request.get();
         } catch (SdkException | UncheckedIOException | IllegalStateException problem) {
+            if (problem instanceof ApiCallAttemptTimeoutException) {
+                slowBytesPerSecond.updateAndGet(pace -> Math.max(pace / 2, SLOWEST_BYTES_PER_SECOND));
+            }
             throw failure(problem);
         }
     }

@@ -7,6 +7,7 @@ import io.tallyhouse.store.disk.Blocks;
 import io.tallyhouse.store.format.Read;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -27,6 +28,10 @@ final class BucketRange implements Closeable {
     }
 
     ByteString fetch(Read read) {
+        return fetchIfIntact(read).orElseThrow(() -> bucket.damage(name));
+    }
+
+    Optional<ByteString> fetchIfIntact(Read read) {
         long start = read.getFirstBlock() * Blocks.FRAMED_BLOCK_BYTES;
         if (response == null || position != start) {
             close();
@@ -48,9 +53,10 @@ final class BucketRange implements Closeable {
         ByteString blocks = UnsafeByteOperations.unsafeWrap(bytes);
         if (!Blocks.areIntact(read.getKey(), read.getFirstBlock(), blocks)) {
             close();
-            throw bucket.damage(name);
+            bucket.damagedRanges().put(name, read);
+            return Optional.empty();
         }
-        return blocks;
+        return Optional.of(blocks);
     }
 
     /** Closing the response would read the rest of it. */

@@ -36,11 +36,21 @@ public final class TieredReader implements Closeable {
     }
 
     /** Whether the bucket has an object of the right name and size. */
-    public static boolean hasCopy(Optional<BucketClient> bucket, Placement placement, String key, Write write) {
+    static boolean hasCopy(Optional<BucketClient> bucket, Placement placement, String key, Write write) {
         return require(bucket)
                 .find(CopyName.of(placement, Index.Claim.of(key, write)))
                 .filter(found -> found.framedSize() == Blocks.framedSize(write.getSize()))
                 .isPresent();
+    }
+
+    /** The same, unless a read has met damage in it that is still there. */
+    public static boolean hasSoundCopy(Optional<BucketClient> bucket, Placement placement, String key, Write write) {
+        CopyName name = CopyName.of(placement, Index.Claim.of(key, write));
+        Read suspect = require(bucket).damagedRanges().get(name);
+        try (BucketRange range = new BucketRange(require(bucket), name, write.getSize(), write.getSize())) {
+            return hasCopy(bucket, placement, key, write)
+                    && (suspect == null || range.fetchIfIntact(suspect).isPresent());
+        }
     }
 
     public ByteString fetch(Read read) {

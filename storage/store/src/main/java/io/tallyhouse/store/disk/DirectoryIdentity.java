@@ -10,7 +10,15 @@ import java.nio.file.attribute.FileTime;
 
 /** Tells a store's directory from a copy that was made of it file by file. */
 final class DirectoryIdentity {
+    private static final String ORIGIN = "origin";
+
     private DirectoryIdentity() {}
+
+    static void forget(Path directory) throws IOException {
+        if (Files.deleteIfExists(directory.resolve(ORIGIN))) {
+            DurableFiles.sync(directory);
+        }
+    }
 
     /** Returns the directory's identity, and records whose state this is if none is recorded yet. */
     static String establish(Path directory, DiskState found, BatchWriter writer) throws IOException {
@@ -24,7 +32,7 @@ final class DirectoryIdentity {
 
     /** The inode and the birth of a file that never changes. A device's number can change at a reboot. */
     private static String of(Path directory) throws IOException {
-        Path file = directory.resolve("origin");
+        Path file = directory.resolve(ORIGIN);
         if (!Files.exists(file)) {
             DurableFiles.replace(file, new byte[0]);
         }

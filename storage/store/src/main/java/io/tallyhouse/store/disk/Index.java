@@ -53,6 +53,15 @@ public final class Index {
         return tenures;
     }
 
+    void purge() {
+        database.purge();
+    }
+
+    /** For good, since a purge cannot be interrupted. */
+    public void cancelPurges() {
+        database.cancelPurges();
+    }
+
     /** As of the last synced batch. */
     public DiskState state() {
         return state;

@@ -3,6 +3,7 @@ package io.tallyhouse.store.disk;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.runtime.FlushWatch;
+import io.tallyhouse.runtime.RocksManifests;
 import io.tallyhouse.store.format.Redo;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,8 +19,13 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -55,7 +61,11 @@ public final class IndexDatabase implements Closeable {
     // and must not count: each would have most of the index rewritten.
     private final TablePropertiesCollectorFactory compactDeletions =
             TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(0, 0, 0.8);
-    private final Options options = new Options();
+    private final Options options = withFreshManifests();
+    private final CompactRangeOptions purging = new CompactRangeOptions()
+            .setBottommostLevelCompaction(BottommostLevelCompaction.kForce)
+            .setExclusiveManualCompaction(false)
+            .setCanceled(false);
     private final WriteOptions synced = new WriteOptions().setSync(true);
     private final StampedLock closing = new StampedLock();
     private final FlushWatch flushes = new FlushWatch();
@@ -83,6 +93,8 @@ public final class IndexDatabase implements Closeable {
                 .setAllowFAllocate(false)
                 .setMaxLogFileSize(4 << 20)
                 .setKeepLogFileNum(2)
+                // Its notes on compactions quote keys.
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(cache)
                         .setFilterPolicy(filter)
@@ -166,6 +178,27 @@ public final class IndexDatabase implements Closeable {
         });
     }
 
+    /** Rewrites every file, so that none has a deleted key. */
+    void purge() {
+        access(() -> {
+            try {
+                rocks.compactRange(null, null, null, purging);
+            } catch (RocksDBException problem) {
+                if (!purging.canceled()) {
+                    throw problem;
+                }
+            }
+            if (purging.canceled()) {
+                throw Failure.UNAVAILABLE.because("the store is stopping");
+            }
+            return purging;
+        });
+    }
+
+    void cancelPurges() {
+        access(() -> purging.setCanceled(true));
+    }
+
     boolean flushIsStuck(long nowNanos) {
         return flushes.isStuck(access(() -> rocks.getLongProperty("rocksdb.num-entries-imm-mem-tables")), nowNanos);
     }
@@ -230,8 +263,16 @@ public final class IndexDatabase implements Closeable {
         return new UncheckedIOException(new IOException("the store's index failed", cause));
     }
 
+    private static Options withFreshManifests() {
+        try (DBOptions database = DBOptions.getDBOptionsFromProps(RocksManifests.alwaysFresh());
+                ColumnFamilyOptions family = new ColumnFamilyOptions()) {
+            return new Options(database, family);
+        }
+    }
+
     private void closeOptions() {
         synced.close();
+        purging.close();
         options.close();
         compactDeletions.close();
         filter.close();

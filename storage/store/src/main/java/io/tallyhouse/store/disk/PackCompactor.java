@@ -1,5 +1,8 @@
 package io.tallyhouse.store.disk;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.store.format.Location;
@@ -7,10 +10,14 @@ import io.tallyhouse.store.format.Payload;
 import io.tallyhouse.store.format.Row;
 import io.tallyhouse.store.repair.Periods;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -30,6 +37,7 @@ public final class PackCompactor {
     private final LocalCopies copies;
     private final InstantSource clock;
     private final Duration eraseWithin;
+    private final Map<Long, Long> liveBytesWhenBlanked = new HashMap<>();
     private final DrainingPacks draining = new DrainingPacks();
 
     public PackCompactor(StoreDisk disk, LocalCopies copies, InstantSource clock, Duration eraseWithin) {
@@ -53,7 +61,7 @@ public final class PackCompactor {
         }
     }
 
-    /** A quiet node's redo log would otherwise keep deleted bytes for ever. */
+    /** A quiet node's redo log and index would otherwise keep deleted bytes and keys for ever. */
     public void eraseLogIfDue() throws IOException {
         long nowMs = clock.millis();
         if (Periods.isOver(eraseWithin, disk.index().state().getLogErasedAtMs(), nowMs)) {
@@ -61,6 +69,9 @@ public final class PackCompactor {
             while (disk.log().isErasing()) {
                 disk.log().checkpoint();
                 Futures.await(disk.writer().flush());
+            }
+            if (!disk.space().isNearlyFull()) {
+                disk.index().purge();
             }
             disk.writer().commit(batch -> batch.state().setLogErasedAtMs(nowMs));
         }
@@ -101,6 +112,42 @@ public final class PackCompactor {
                 .map(page -> read(pack, page))
                 .forEach(moves -> disk.writer().commit(batch -> moves.forEach(move -> apply(move, batch))));
         disk.packs().deleteIfUnused(pack);
+        long liveBytes = disk.packs().liveBytes(pack);
+        if (liveBytes == 0) {
+            liveBytesWhenBlanked.remove(pack);
+        } else if (liveBytesWhenBlanked.getOrDefault(pack, 0L) != liveBytes && blankGarbage(pack)) {
+            liveBytesWhenBlanked.put(pack, liveBytes);
+        }
+    }
+
+    /** Writes zeros over all of a finished pack but its live objects. False if it cannot be written now, which must not hold up other packs. */
+    private boolean blankGarbage(long pack) {
+        try (FileChannel file = FileChannel.open(disk.packs().path(pack), StandardOpenOption.WRITE)) {
+            RangeSet<Long> garbage = TreeRangeSet.create(List.of(Range.closedOpen(0L, file.size())));
+            pages(pack)
+                    .flatMap(List::stream)
+                    .map(packed -> disk.index().row(packed.getValue()))
+                    .filter(row -> row.getLocation().getPack() == pack)
+                    .forEach(row -> {
+                        long offset = row.getLocation().getOffset();
+                        garbage.remove(Range.closedOpen(
+                                offset,
+                                offset
+                                        + Blocks.framedSize(
+                                                row.getVote().getWrite().getSize())));
+                    });
+            ByteBuffer zeros = ByteBuffer.allocate(Blocks.CHUNK_BYTES);
+            for (Range<Long> range : garbage.asRanges()) {
+                for (long at = range.lowerEndpoint(); at < range.upperEndpoint(); ) {
+                    at += file.write(
+                            zeros.clear().limit((int) Math.min(zeros.capacity(), range.upperEndpoint() - at)), at);
+                }
+            }
+            file.force(false);
+            return true;
+        } catch (IOException unwritable) {
+            return false;
+        }
     }
 
     private List<Move> read(long pack, List<Map.Entry<Long, String>> page) {

@@ -4,9 +4,11 @@ import static io.tallyhouse.store.StoreCluster.CLIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.bucket.LoopbackBucket.Blob;
+import io.tallyhouse.store.disk.Surroundings;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -63,6 +65,31 @@ class BucketOwnershipTest extends BucketCase {
         awaitMoved(2);
         assertReadable(own);
         staysSo(() -> assertThat(bucket.copies()).hasSize(2).containsAnyElementsOf(live));
+    }
+
+    @Test
+    void aCopyOfTheBlocksThatStartsFirstIsKnownByItsSecretAndAddresses() throws IOException {
+        cluster.startAll();
+        restartWith("a", "here");
+        StoredObject shared = put("shared", JUST_LARGE);
+        awaitMoved(1);
+        restartWith("a", "moved");
+        awaitOwners();
+
+        restartWith("b", "beside");
+        store().deleteAll(List.of(shared.version()));
+
+        staysSo(() -> assertThat(bucket.copies()).hasSize(1));
+        assertThat(total("store.bucket.owned")).isZero();
+    }
+
+    private void restartWith(String secret, String address) throws IOException {
+        for (String node : cluster.holders) {
+            cluster.stop(node);
+            Surroundings.note(cluster.directory(node), new ClusterSecret(secret.repeat(32)), address);
+        }
+        cluster.holders.forEach(cluster::start);
+        cluster.holders.forEach(cluster::awaitCaughtUp);
     }
 
     /** The archive has the directories of four holders, and the bucket to which they had moved one object of zeros. */

@@ -1,5 +1,6 @@
 package io.tallyhouse.store.bucket;
 
+import static io.tallyhouse.store.StoreCluster.CLIENT;
 import static io.tallyhouse.store.StoreCluster.assertFails;
 import static io.tallyhouse.store.StoreCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Bytes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.StoredObject;
-import io.tallyhouse.store.StoreCluster;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.Uploader;
 import io.tallyhouse.store.bucket.LoopbackBucket.Blob;
@@ -111,8 +111,13 @@ class BucketTest extends BucketCase {
         StoredObject object = put("k", LARGE);
         awaitMoved(1);
 
+        Blob sound = bucket.get(bucket.copies().getFirst());
         String copy = damageTheCopy();
         assertUnreadable(object, "damaged bytes");
+        assertThatThrownBy(() -> cluster.read(CLIENT, object)).hasMessageContaining("damaged bytes");
+        assertThat(store().findIntact(List.of("k"))).containsExactly(Optional.empty());
+        bucket.put(copy, sound);
+        assertThat(store().findIntact(List.of("k"))).containsExactly(Optional.of(object));
 
         bucket.delete(copy);
         assertUnreadable(object, "has lost");
@@ -248,7 +253,7 @@ class BucketTest extends BucketCase {
 
         assertStartFails("s3://absent/cold", "cannot use the bucket s3://absent/cold/");
         set(StoreSettings.BUCKET, "s3://bucket/other");
-        List.of(StoreCluster.CLIENT, "d").forEach(cluster::restart);
+        List.of(CLIENT, "d").forEach(cluster::restart);
         assertStartFails("s3://bucket/other", "s3://bucket/other/ours/in-use is missing");
         assertStartFails("", "needs store.bucket.url");
         assertStartFails("bucket", "s3://bucket/prefix");

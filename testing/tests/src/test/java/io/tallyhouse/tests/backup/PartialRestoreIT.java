@@ -108,6 +108,18 @@ class PartialRestoreIT {
     }
 
     @Test
+    void aCopysDataPathLiesInItsOwnLocation() {
+        Table table = BackupCase.uncompacted(tenant, "clicks");
+        table.updateProperties(update -> update.set("write.data.path", table.location() + "/mine"));
+        backUp();
+
+        restoreTable("app.clicks", "app.copy").json();
+
+        Table copy = tenant.table(name("copy"));
+        assertThat(copy.properties()).containsEntry("write.data.path", copy.location() + "/mine");
+    }
+
+    @Test
     void aDeletedTenantComesBackAsANewOneWithNewSecrets() {
         Clicks.create(tenant, "clicks").append(Clicks.rows(1, 2));
         Clicks.create(tenant, "empty");
@@ -173,7 +185,7 @@ class PartialRestoreIT {
                 Clicks.parquet(ids));
     }
 
-    private static void deletePosition(Table table, String dataFile, long position) {
+    static void deletePosition(Table table, String dataFile, long position) {
         InMemoryOutputFile file = new InMemoryOutputFile();
         RowWriter writer = new RowWriter(file, DeletedPositions.COLUMNS, MetricsConfig.forPositionDelete(), 1);
         writer.add(GenericRecord.create(DeletedPositions.COLUMNS)

@@ -6,8 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhouse.backup.wire.StepRequest;
 import io.tallyhouse.client.Commit;
+import io.tallyhouse.model.catalog.RequestKey;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
@@ -16,6 +19,7 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.util.UUIDUtil;
 import org.junit.jupiter.api.Test;
 
 /** A value never shows under another column, whatever ids its file has and whatever became of its column's name. */
@@ -112,6 +116,27 @@ class ColumnIdentityIT extends ColumnsTest {
         compact();
         assertThat(table("t").files().dataFiles()).hasSize(1);
         assertRows(values, "1|null|null|3|null|null|5|null|null");
+    }
+
+    @Test
+    void aRestoreMayCommitAFileThatOnlyEarlierReleasesAccepted() {
+        run("CREATE TABLE t (id BIGINT, city VARCHAR)" + UNCOMPACTED);
+        DataFile old = upload("1::BIGINT AS id, 'Oslo' AS city", "id: 1");
+        StepRequest.Builder step = StepRequest.newBuilder();
+        step.getNewTableBuilder()
+                .setTenant(tenant.name())
+                .setTableUuid(table("t").uuid().toString())
+                .setKey(RequestKey.newBuilder().setKey(UUIDUtil.generateUuidV7().toString()))
+                .getCommitBuilder()
+                .addSnapshotsBuilder()
+                .addAddBuilder()
+                .setPath(old.location().substring(table("t").location().length() + 1))
+                .setSizeBytes(old.fileSizeInBytes())
+                .setRecordCount(1);
+
+        CLUSTER.admin().backupStep(step.build().toByteArray(), Duration.ZERO);
+
+        assertRows("SELECT id FROM t", "1");
     }
 
     @Test

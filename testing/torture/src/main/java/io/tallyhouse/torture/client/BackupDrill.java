@@ -112,8 +112,8 @@ public final class BackupDrill {
         try (FileStorage files = new DirectoryStorage(directory)) {
             Repository repository = Repository.open(files);
             Backup backup = repository.choose(Optional.of(chosen.name()));
-            var _ = new ClusterRestore(new ClusterSteps(house.admin(adminToken)), repository, backup, progress)
-                    .run(false);
+            new ClusterRestore(new ClusterSteps(house.admin(adminToken)), repository, backup, progress)
+                    .run(false, _ -> {});
         }
         for (Expected expected : chosen.tables()) {
             read(house.tenant(expected.tenant()), expected.table(), chosen.span());

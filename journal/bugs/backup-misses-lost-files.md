@@ -1,0 +1,13 @@
+# A backup could lack a lost file and pass for whole
+
+**Found by** an earlier review, by reading. An independent tester (a model) noted the second case.
+
+**How it showed.** Only in the tests below. One case is a small posted file that a rebuild has left in no pack. The other is a lost file of a table in which a large commit is landing.
+
+**Cause.** The backup named only packs in the first case, and only what the store listed in the second.
+
+**Fix.** It also names each posted file that has no place in the checkpoint, and each file that the landing table's rows know. Those are then found to be lost. A lost file of the landing commit itself is still not named, since the table does not list it yet.
+
+**What it costs.** One more query of the checkpoint for each 128 posted files.
+
+**Test.** `NamedObjectsTest#aPostedFileThatARebuildHasLeftWithoutAPlaceIsNamed` and `#soAreThatTablesLostFiles`.
