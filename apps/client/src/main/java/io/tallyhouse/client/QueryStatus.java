@@ -3,6 +3,7 @@ package io.tallyhouse.client;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.model.Failure;
+import java.net.HttpURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,10 @@ public record QueryStatus(
     /** Throws the query's own failure, or a {@code CONFLICT} if it was cancelled or is still open. */
     public Result requireResult() {
         if (error != null) {
-            throw Rest.failure(error.code(), error.type()).because(error.message());
+            Failure failure = error.code() == HttpURLConnection.HTTP_UNAVAILABLE
+                    ? Failure.UNAVAILABLE
+                    : Rest.failure(error.code(), error.type());
+            throw failure.because(error.message());
         }
         if (result == null) {
             throw Failure.CONFLICT.because("the query is " + state);

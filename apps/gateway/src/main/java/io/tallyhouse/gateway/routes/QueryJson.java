@@ -8,6 +8,7 @@ import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.Result;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.model.Failure;
+import java.net.HttpURLConnection;
 import java.util.Locale;
 
 /** A query as the routes show it. */
@@ -56,7 +57,11 @@ final class QueryJson {
             json.putObject("error")
                     .put("message", withText ? query.getProblem().getMessage() : WITHHELD)
                     .put("type", failure.errorType())
-                    .put("code", failure.httpStatus());
+
+                    // 429 would mean that the same request may yet succeed, but this query has ended.
+                    .put(
+                            "code",
+                            failure == Failure.UNAVAILABLE ? HttpURLConnection.HTTP_UNAVAILABLE : failure.httpStatus());
         }
         return json;
     }

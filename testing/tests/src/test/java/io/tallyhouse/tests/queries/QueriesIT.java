@@ -178,6 +178,7 @@ class QueriesIT {
         assertThatThrownBy(() ->
                         Stream.generate(pages::next).forEach(page -> rows.addAll(ArrowRows.of(page.orElseThrow()))))
                 .hasMessageContaining("had been read");
+        assertThat(query.status().error().code()).isEqualTo(503);
         assertThat(rows)
                 .isEqualTo(IntStream.range(0, rows.size())
                         .mapToObj(Integer::toString)
