@@ -1,4 +1,4 @@
-# The JDBC driver cannot cancel a write (open)
+# The JDBC driver cannot cancel a write 
 
 **Found by** an independent tester (a model), on SQL.
 
@@ -14,6 +14,6 @@ is described with columns. It then sets the update count to -1 and reports a res
 writes. We expected closing the connection to cancel
 the write, and a test showed that it does not. A connection that breaks does.
 
-**Cost.** None.
+**Cost.** The driver's writes are therefore [refused by default](jdbc-shifts-times-and-ignores-rollback.md).
 
-**Test.** `FlightSqlIT#aWriteIsCancelledWhenItsClientGoesAway`. `#aWriteIsCancelledWithItsStatement` is expected to fail.
+**Test.** `FlightSqlIT#aWriteIsCancelledWhenItsClientGoesAway`. `#aRollbackUndoesAWriteOrIsRefused` checks the refusal.

@@ -21,6 +21,7 @@ It applies the calendar's offset with the wrong sign, and then reads the result 
 The only way left to stop a lost rollback is to refuse all writes through this driver, which would break every program that writes as the manual says.
 [Cancelling a write](jdbc-cannot-cancel-a-write.md) fails for the same reason: nothing reaches the server.
 
-**Fix.** None in the server. The manual names the version, and the calls that are right in every zone.
+**Fix.** Its writes are now refused unless the URL has `allowWrites=true`. Version 18.3.0 does not name itself, so the server refuses any write that gRPC's
+Java client prepares. The times have no fix in the server. The manual names the version, and the calls that are right in every zone.
 
-**Test.** `FlightSqlIT#theManualsCallsReadTimesRightInAnyZone`. `#getTimestampIsRightOutsideUtc` and `#aRollbackUndoesAWriteOrIsRefused` are expected to fail.
+**Test.** `FlightSqlIT#theManualsCallsReadTimesRightInAnyZone`. `#aRollbackUndoesAWriteOrIsRefused` checks the refusal. `#getTimestampIsRightOutsideUtc` is expected to fail.

@@ -29,14 +29,15 @@ final class Callers implements CallHeaderAuthenticator {
 
     private static final String BY_TOKEN = "token ";
 
-    private static final int MAX_CALLERS = 10_000;
-    private static final int MAX_HEADER_CHARS = 2048;
+    private static final int MAX_CACHED_CHARS = 20 << 20;
+    private static final int CHARS_PER_CALLER = 2 << 10;
 
     private final Tallyhouse house;
     private final SignInTokens tokens;
     private final Consumer<String> onCall;
     private final Cache<String, Tenant> signedIn = Caffeine.newBuilder()
-            .maximumSize(MAX_CALLERS)
+            .maximumWeight(MAX_CACHED_CHARS)
+            .<String, Tenant>weigher((caller, _) -> CHARS_PER_CALLER + caller.length())
             .expireAfterWrite(Duration.ofSeconds(30))
             .build();
 
@@ -53,7 +54,6 @@ final class Callers implements CallHeaderAuthenticator {
                 .map(tokens::seal)
                 .or(() -> Optional.ofNullable(
                         AuthUtilities.getValueFromAuthHeader(headers, Auth2Constants.BEARER_PREFIX)))
-                .filter(given -> given.length() <= MAX_HEADER_CHARS)
                 .orElseThrow(() -> Statuses.of(Failure.UNAUTHENTICATED.because(
                         "sign in with a client id as the user and its secret as the password")));
         String caller = Statuses.translating(
@@ -85,6 +85,17 @@ final class Callers implements CallHeaderAuthenticator {
                 .in(session.flatMap(SessionCookie::namespace)
                         .orElse(Objects.requireNonNullElse(headers.get("namespace"), "")))
                 .inTimeZone(session.map(SessionCookie::timeZone).orElse(""));
+    }
+
+    /** Arrow's JDBC driver prepares every statement, and nothing else tells it from Arrow's other clients in Java. */
+    static void requireMayPrepareWrites(CallContext call) {
+        CallHeaders headers = call.getMiddleware(FlightConstants.HEADER_KEY).headers();
+        if (String.valueOf(headers.get("user-agent")).contains("grpc-java")
+                && !"true".equals(headers.get("allowwrites"))) {
+            throw Statuses.of(Failure.UNSUPPORTED.because(
+                    "Arrow's JDBC driver can neither roll back nor cancel a write, so use PostgreSQL's driver;"
+                            + " to write anyway, add allowWrites=true to the URL, or send it as a header"));
+        }
     }
 
     private Tenant tenant(String caller) {

@@ -12,6 +12,7 @@ import io.tallyhouse.client.QueryStatus;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.statement.Statements;
 import io.tallyhouse.query.engine.syntax.Placeholders;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.time.Duration;
@@ -44,6 +45,9 @@ final class SqlProducer extends CatalogProducer {
     public void createPreparedStatement(
             FlightSql.ActionCreatePreparedStatementRequest request, CallContext call, StreamListener<Result> listener) {
         Placeholders placeholders = Statuses.translating(() -> Placeholders.in(request.getQuery()));
+        if (!Statements.onlyReads(request.getQuery())) {
+            Callers.requireMayPrepareWrites(call);
+        }
         List<?> nulls = Collections.nCopies(placeholders.count(), NullNode.getInstance());
         Schema columns = Statuses.translating(() ->
                 QueryResults.schema(callers.queries(call).describe(request.getQuery(), nulls), call::isCancelled));

@@ -277,7 +277,7 @@ class AccessIT {
         TenantCredentials reader =
                 world.operator().access(world.credentials.name()).create("flight", TenantRole.READ);
         FurnishedTenant.SECRETS.add(reader.clientSecret());
-        String url = "jdbc:arrow-flight-sql://%s?useSystemTrustStore=false&tlsRootCerts=%s"
+        String url = "jdbc:arrow-flight-sql://%s?allowWrites=true&useSystemTrustStore=false&tlsRootCerts=%s"
                 .formatted(flightUrl().getAuthority(), TestAuthority.TRUSTED.certificate());
         Connection connection = DriverManager.getConnection(url, reader.clientId(), reader.clientSecret());
         try (Statement sql = connection.createStatement()) {

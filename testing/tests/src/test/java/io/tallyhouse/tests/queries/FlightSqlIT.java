@@ -30,13 +30,13 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.TimeZone;
@@ -166,16 +166,15 @@ class FlightSqlIT {
     @Test
     void aRollbackUndoesAWriteOrIsRefused() throws Exception {
         sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
-        try (Connection connection = connect(sql.credentials());
+        try (Connection connection = DriverManager.getConnection(url().replace("&allowWrites=true", "") + "&token="
+                        + sql.tenant().token());
                 Statement statement = connection.createStatement()) {
             assertThat(connection.getMetaData().supportsTransactions()).isFalse();
             connection.setAutoCommit(false);
-            statement.executeUpdate("DELETE FROM t");
-            connection.rollback();
+            assertThatThrownBy(() -> statement.executeUpdate("DELETE FROM t"))
+                    .hasStackTraceContaining("PostgreSQL's driver");
+            assertThat(rows(statement.executeQuery("FROM t"), "id")).containsExactly("1");
         }
-        List<String> left = sql.rows("SELECT count(*) FROM t");
-
-        KnownBug.stillFails("[0]", () -> assertThat(left).containsExactly("[1]"));
     }
 
     @Test
@@ -295,22 +294,13 @@ class FlightSqlIT {
         TenantSql.awaitState(write, "cancelled");
     }
 
-    /** The driver sends nothing when an update is cancelled. */
     @Test
-    void aWriteIsCancelledWithItsStatement() throws Exception {
-        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
-        try (Connection connection = connect(sql.credentials());
-                Statement statement = connection.createStatement()) {
-            Thread client =
-                    Thread.startVirtualThread(() -> catchThrowable(() -> statement.executeUpdate(ENDLESS_WRITE)));
-            Query write = awaitWrite();
-
-            statement.cancel();
-            String state = write.status(Duration.ofSeconds(3)).state();
-            write.cancel();
-            client.join();
-
-            KnownBug.stillFails("\"running\"", () -> assertThat(state).isEqualTo("cancelled"));
+    void theTokenOfACredentialWithManyGrantsIsTaken() throws Exception {
+        String[] grants = Collections.nCopies(50, "read:app." + "t".repeat(25)).toArray(String[]::new);
+        var analyst = CLUSTER.client().tenant(sql.tenant().access().create("analyst", TenantRole.READ, grants));
+        try (Connection connection = DriverManager.getConnection(url() + "&token=" + analyst.token())) {
+            assertThat(rows(connection.createStatement().executeQuery("SELECT 1 AS n"), "n"))
+                    .containsExactly("1");
         }
     }
 
@@ -474,7 +464,7 @@ class FlightSqlIT {
 
     private static String url() throws IOException {
         URI flight = ClusterFile.read(CLUSTER.directory()).nodes().getFirst().flightUrl();
-        return "jdbc:arrow-flight-sql://%s?namespace=app&tlsRootCerts=%s"
+        return "jdbc:arrow-flight-sql://%s?namespace=app&allowWrites=true&tlsRootCerts=%s"
                 .formatted(flight.getAuthority(), TestAuthority.TRUSTED.certificate());
     }
 
