@@ -4,6 +4,7 @@ import datetime as dt
 import math
 import select
 import subprocess
+import time
 from contextlib import ExitStack, closing
 from decimal import Decimal
 
@@ -239,3 +240,60 @@ def test_constants_of_drivers_keep_their_values_or_are_refused(url: str) -> None
             assert cursor.fetchall() == [(exact, exact)]
         with pytest.raises(psycopg.Error, match="38 digits"):
             db.execute("SELECT %s", [[Decimal("1e30"), Decimal("1e-20")]])
+
+
+def test_a_cursor_gives_no_rows_after_a_failed_fetch(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("DECLARE c CURSOR WITH HOLD FOR SELECT {'a': repeat('x', n)} FROM unnest([1, 9000000, 1]) t(n)")
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+            db.execute("FETCH 2 c")
+        with pytest.raises(psycopg.errors.InvalidCursorName):
+            db.execute("FETCH ALL c")
+
+
+def test_a_cursor_ends_with_its_credential(tenant: Tenant) -> None:
+    analyst = tenant.narrowed(f"read:{NAMESPACE}")
+    with closing(psycopg.connect(url_of(analyst), autocommit=True)) as db:
+        db.execute("DECLARE c CURSOR WITH HOLD FOR FROM range(650)")
+        tenant.call("DELETE", f"credentials/{analyst.client_id.rpartition('-')[2]}")
+
+        def fetch_for_over_a_minute() -> None:
+            while db.execute("FETCH c").fetchone():
+                time.sleep(0.1)
+
+        with pytest.raises(psycopg.OperationalError):
+            fetch_for_over_a_minute()
+
+
+def test_a_transaction_stays_read_only_once_it_has_read(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("SET default_transaction_read_only = on")
+        with pytest.raises(psycopg.errors.ActiveSqlTransaction):
+            db.execute("BEGIN; SELECT 1; SET TRANSACTION READ WRITE")
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            db.execute("ROLLBACK; BEGIN; SET default_transaction_read_only = off; CREATE SCHEMA s")
+
+
+def test_savepoints_count_against_their_tenants_memory(url: str) -> None:
+    with closing(psycopg.connect(url, prepare_threshold=None)) as db, pytest.raises(psycopg.errors.OutOfMemory):
+        _ = [db.execute(b"SAVEPOINT " + b"s" * 250_000) for _ in range(300)]
+
+
+def test_sqlalchemys_numbers_are_not_rounded_in_silence(url: str) -> None:
+    engine = sa.create_engine(url.replace("postgresql:", "postgresql+psycopg:"), poolclass=sa.NullPool)
+    frame = pd.DataFrame({"float": [123456789.123456]})
+    frame.to_sql("wide", engine, index=False, dtype={"float": sa.Float()})
+    assert pd.read_sql("FROM wide", engine).equals(frame)
+    with pytest.raises(sa.exc.NotSupportedError, match="precision and scale"):
+        frame.to_sql("exact", engine, index=False, dtype={"float": sa.Numeric()})
+
+
+def test_to_sql_works_with_its_defaults_and_a_rollback_tells_the_first_error(url: str) -> None:
+    engine = sa.create_engine(url.replace("postgresql:", "postgresql+psycopg:"), poolclass=sa.NullPool)
+    pd.DataFrame({"id": [4]}).to_sql("t", engine)
+    with closing(psycopg.connect(url)) as db:
+        assert db.execute("FROM t").fetchall() == [(0, 4)]
+        with pytest.raises(psycopg.Error):
+            db.execute("CREATE TABLE u (id INT); CREATE UNIQUE INDEX i ON u (id)")
+        with pytest.raises(psycopg.Error, match="UNIQUE"):
+            db.rollback()

@@ -1,11 +1,14 @@
 package io.tallyhouse.postgres.session;
 
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.postgres.wire.BackendWriter;
 import io.tallyhouse.postgres.wire.FrontendParser;
 import io.tallyhouse.postgres.wire.PgSocket;
 import io.tallyhouse.postgres.wire.SqlState;
 import io.tallyhouse.postgres.wire.SqlStateException;
+import io.tallyhouse.query.service.AccessCheck;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -64,7 +67,9 @@ public final class PgConversation implements Runnable {
                 client.settings(),
                 out,
                 port.memory(),
-                () -> isCancelled || !socket.channel().isOpen())) {
+                () -> isCancelled || socket.isLost(out::probe))) {
+            AccessCheck access = new AccessCheck(client.tenant());
+            socket.whileQuiet(() -> endIfHoldingRowsWithout(access, session));
             out.authenticationOk();
             out.backendKey(key);
             QueryProtocol protocol = new QueryProtocol(session, out, client.isFromJdbc());
@@ -80,11 +85,34 @@ public final class PgConversation implements Runnable {
         }
     }
 
+    /** A deleted tenant's rows must leave the node's memory too. */
+    private static void endIfHoldingRowsWithout(AccessCheck access, PgSession session) {
+        try {
+            if (!session.portals().isEmpty()) {
+                access.require();
+            }
+        } catch (RequestException refused) {
+            if (refused.failure() == Failure.UNAUTHENTICATED || refused.failure() == Failure.FORBIDDEN) {
+                throw SqlState.INVALID_PASSWORD.because(refused.getMessage());
+            }
+        }
+    }
+
     /** Answers a script, or a pipeline up to its Sync. After an error, the rest of that is skipped. False at the end. */
     private boolean serveRound(QueryProtocol protocol, Tenant tenant) throws IOException, InterruptedException {
         char type = (char) socket.read(1)[0];
         isCancelled = false;
-        port.connections().usedBy(socket.channel(), tenant.name());
+        port.connections().beginWork(socket.channel());
+        try {
+            return serveFrom(type, protocol, tenant);
+        } finally {
+            port.connections().endWork(socket.channel());
+        }
+    }
+
+    private boolean serveFrom(char first, QueryProtocol protocol, Tenant tenant)
+            throws IOException, InterruptedException {
+        char type = first;
         for (boolean hasFailed = false; type != 'X'; type = (char) socket.read(1)[0]) {
             int length = socket.readInt();
             if (length < Integer.BYTES || "QPBDECHSF".indexOf(type) < 0) {

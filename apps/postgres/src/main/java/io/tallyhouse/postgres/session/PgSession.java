@@ -32,6 +32,7 @@ record PgSession(
                 new TransactionHandle(tenant),
                 settings,
                 out,
+                reserve,
                 hasCommitted -> portals.closeAll(portal -> portal.endsWith(hasCommitted)));
         return new PgSession(
                 settings,

@@ -1,5 +1,8 @@
 package io.tallyhouse.postgres.session;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.tallyhouse.postgres.types.ParameterValues;
 import io.tallyhouse.postgres.types.PgColumn;
 import io.tallyhouse.postgres.types.PgType;
@@ -7,20 +10,25 @@ import io.tallyhouse.postgres.wire.BackendWriter;
 import io.tallyhouse.postgres.wire.FrontendMessage;
 import io.tallyhouse.postgres.wire.SqlState;
 import io.tallyhouse.query.engine.syntax.Placeholders;
+import io.tallyhouse.query.engine.syntax.PostgresTypeNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** A parsed statement, with the types of its parameters. */
 final class PreparedQuery {
     private static final Set<Integer> OPEN_TYPES = Set.of(0, 705);
 
-    private record Described(String name, PgType type) {}
+    /** A column with no alias is named after its expression, which has the parameters' values in it. */
+    private static final Pattern EXPRESSION = Pattern.compile("['(\\[]|^NULL$|^[-\\d.]+$");
 
     private final PgStatement statement;
     private final List<PgType> types = new ArrayList<>();
-    private Optional<List<Described>> told = Optional.empty();
+
+    /** A digest, since the columns can take far more memory than the statement is charged for. */
+    private Optional<HashCode> told = Optional.empty();
 
     /** One that has no parameters. */
     PreparedQuery(PgStatement statement) {
@@ -34,7 +42,8 @@ final class PreparedQuery {
             throw SqlState.SYNTAX_ERROR.because("a prepared statement cannot hold several statements");
         }
         PreparedQuery prepared = new PreparedQuery(PgStatement.of(statements.getFirst()));
-        for (String cast : Placeholders.in(statements.getFirst()).casts()) {
+        for (String cast : Placeholders.in(PostgresTypeNames.respelled(statements.getFirst()))
+                .casts()) {
             int oid =
                     prepared.types.size() < parse.types().size() ? parse.types().get(prepared.types.size()) : 0;
             prepared.types.add(OPEN_TYPES.contains(oid) ? PgType.named(cast) : PgType.withOid(oid));
@@ -80,9 +89,12 @@ final class PreparedQuery {
         }
     }
 
-    private static List<Described> described(List<PgColumn> columns) {
-        return columns.stream()
-                .map(column -> new Described(column.name(), column.type()))
-                .toList();
+    private HashCode described(List<PgColumn> columns) {
+        Hasher digest = Hashing.sha256().newHasher();
+        for (PgColumn column : columns) {
+            String name = !types.isEmpty() && EXPRESSION.matcher(column.name()).find() ? "" : column.name();
+            digest.putInt(column.type().oid()).putInt(name.length()).putUnencodedChars(name);
+        }
+        return digest.hash();
     }
 }

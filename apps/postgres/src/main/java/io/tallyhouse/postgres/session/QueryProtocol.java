@@ -115,6 +115,15 @@ record QueryProtocol(PgSession session, BackendWriter out, boolean isFromJdbc) {
         if (!portal.isDescribed) {
             portal.prepared.requireAsDescribed(cursor.columns());
         }
+        try {
+            sendRows(portal, cursor, maxRows);
+        } catch (RuntimeException problem) {
+            cursor.fail();
+            throw problem;
+        }
+    }
+
+    private void sendRows(Portal portal, RowCursor cursor, long maxRows) throws IOException, InterruptedException {
         ZoneId zone = session.settings().timeZone();
         for (long sent = 0; sent < maxRows; sent++) {
             session.workers().stopIfCancelled();

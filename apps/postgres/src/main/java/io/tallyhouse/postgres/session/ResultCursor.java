@@ -3,6 +3,7 @@ package io.tallyhouse.postgres.session;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.postgres.types.PgColumn;
 import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.query.service.AccessCheck;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,12 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a query's result as it is made, and holds one page of it at a time. */
 final class ResultCursor implements RowCursor {
+    private static final int COLUMN_BYTES = 512;
+
     private record OpenPage(PortMemory.Reservation reservation, ArrowStreamReader reader) {}
 
     private final Tenant tenant;
     private final Supplier<Optional<byte[]>> pages;
     private final Runnable onClose;
     private final PortMemory memory;
+    private final AccessCheck access;
+    private Optional<PortMemory.Reservation> forColumns = Optional.empty();
     private List<PgColumn> columns = List.of();
     private List<FieldVector> batch = List.of();
     private Optional<OpenPage> page = Optional.empty();
@@ -35,11 +40,17 @@ final class ResultCursor implements RowCursor {
         this.pages = pages;
         this.onClose = onClose;
         this.memory = memory;
+        this.access = new AccessCheck(tenant);
         try {
             openNextPage();
-        } catch (IOException damaged) {
-            close();
-            throw new UncheckedIOException(damaged);
+            forColumns = Optional.of(memory.reserve(
+                    tenant,
+                    columns.stream()
+                            .mapToLong(
+                                    column -> COLUMN_BYTES + 2L * column.name().length())
+                            .sum()));
+        } catch (IOException | RuntimeException problem) {
+            throw failedWith(problem);
         }
         if (columns.size() > Short.MAX_VALUE) {
             close();
@@ -55,9 +66,11 @@ final class ResultCursor implements RowCursor {
     @Override
     public boolean advance() {
         if (isClosed) {
-            throw SqlState.INVALID_CURSOR_NAME.because("the cursor has been closed");
+            throw SqlState.INVALID_CURSOR_NAME.because(
+                    "the cursor has been closed, or has failed; run its query again");
         }
         try {
+            access.require();
             for (row++; row >= batchRows; row = 0) {
                 batchRows = 0;
                 if (page.isPresent() && page.get().reader().loadNextBatch()) {
@@ -67,9 +80,14 @@ final class ResultCursor implements RowCursor {
                 }
             }
             return true;
-        } catch (IOException damaged) {
-            throw new UncheckedIOException(damaged);
+        } catch (IOException | RuntimeException problem) {
+            throw failedWith(problem);
         }
+    }
+
+    private RuntimeException failedWith(Exception problem) {
+        fail();
+        return problem instanceof IOException damaged ? new UncheckedIOException(damaged) : (RuntimeException) problem;
     }
 
     @Override
@@ -81,10 +99,13 @@ final class ResultCursor implements RowCursor {
     public void close() {
         isClosed = true;
         closePage();
+        columns = List.of();
+        forColumns.ifPresent(PortMemory.Reservation::close);
         onClose.run();
     }
 
     private void closePage() {
+        batch = List.of();
         if (page.isPresent()) {
             try (var _ = page.get().reservation();
                     var _ = page.get().reader()) {

@@ -17,6 +17,11 @@ interface RowCursor {
 
     default void close() {}
 
+    /** Rows that were taken may not have reached the client, so it must get no later ones. */
+    default void fail() {
+        close();
+    }
+
     static RowCursor ofText(String name, String text) {
         return new RowCursor() {
             private int steps;
@@ -57,6 +62,11 @@ interface RowCursor {
             @Override
             public @Nullable Object value(int column) {
                 return all.value(column);
+            }
+
+            @Override
+            public void fail() {
+                all.fail();
             }
         };
     }

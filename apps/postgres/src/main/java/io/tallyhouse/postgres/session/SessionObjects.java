@@ -43,6 +43,10 @@ final class SessionObjects<T> {
         byName.put(name, new Held<>(object, memory.apply(bytes + 2L * name.length() + OVERHEAD_BYTES)));
     }
 
+    boolean isEmpty() {
+        return byName.isEmpty();
+    }
+
     T get(String name) {
         Held<T> held = byName.get(name);
         if (held == null) {

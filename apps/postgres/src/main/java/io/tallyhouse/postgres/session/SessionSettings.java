@@ -69,6 +69,8 @@ final class SessionSettings {
     /** These end with the transaction. */
     private Map<String, String> local = new HashMap<>();
 
+    private boolean hasQueried;
+
     /** @param given by the client as it connects; RESET goes back to these */
     SessionSettings(Map<String, String> given) {
         given.forEach((name, value) -> initial.put(known(name).name(), checked(name, value)));
@@ -86,6 +88,10 @@ final class SessionSettings {
         String key = known.name();
         String value =
                 change.value().map(text -> checked(key, text)).orElse(initial.getOrDefault(key, known.initial()));
+        if (hasQueried && key.equals(READ_ONLY) && get(READ_ONLY).equals("on") && !value.equals("on")) {
+            throw SqlState.ACTIVE_SQL_TRANSACTION.because(
+                    "a transaction can become READ WRITE only before its first query");
+        }
         local.remove(key);
         (isLocal || key.equals(READ_ONLY) ? local : lasting).put(key, value);
     }
@@ -95,7 +101,17 @@ final class SessionSettings {
         local.keySet().retainAll(Set.of(READ_ONLY));
     }
 
+    /** A later change of the default is for later transactions. */
+    void beginTransaction() {
+        local.put(READ_ONLY, get(READ_ONLY));
+    }
+
+    void noteQuery() {
+        hasQueried = true;
+    }
+
     void endTransaction() {
+        hasQueried = false;
         local.clear();
     }
 

@@ -1,5 +1,6 @@
 package io.tallyhouse.postgres.session;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.QueryStatus;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * What lies between BEGIN and its end. Changes of rows wait for COMMIT. Any other write commits at once, so this counts
@@ -20,13 +22,20 @@ import java.util.function.Function;
  */
 final class TransactionBlock {
     private record Mark(
-            String name, int committedWrites, Optional<WrittenTable> heldWrites, SessionSettings.Saved settings) {}
+            String name,
+            int committedWrites,
+            Optional<WrittenTable> heldWrites,
+            SessionSettings.Saved settings,
+            PortMemory.Reservation reservation) {}
 
-    private static final int MAX_SAVEPOINTS = 64;
+    private static final int SAVEPOINT_BYTES = 2 << 10;
+
+    private static final int MAX_FAILURE_CHARS = 500;
 
     private final TransactionHandle handle;
     private final SessionSettings settings;
     private final BackendWriter out;
+    private final LongFunction<PortMemory.Reservation> memory;
     /** It is told whether the block committed. */
     private final Consumer<Boolean> onEnd;
     /** The block's start, and then its savepoints. It is empty outside a block. */
@@ -34,12 +43,19 @@ final class TransactionBlock {
     /** They cannot be undone. Outside a block, they are those of one script or pipeline, which PostgreSQL would undo together too. */
     private int committedWrites;
 
-    private boolean hasFailed;
+    /** The message of the first error in the block. */
+    private Optional<String> failure = Optional.empty();
 
-    TransactionBlock(TransactionHandle handle, SessionSettings settings, BackendWriter out, Consumer<Boolean> onEnd) {
+    TransactionBlock(
+            TransactionHandle handle,
+            SessionSettings settings,
+            BackendWriter out,
+            LongFunction<PortMemory.Reservation> memory,
+            Consumer<Boolean> onEnd) {
         this.handle = handle;
         this.settings = settings;
         this.out = out;
+        this.memory = memory;
         this.onEnd = onEnd;
     }
 
@@ -67,12 +83,13 @@ final class TransactionBlock {
         if (!isOpen()) {
             end(true);
         }
-        return hasFailed ? 'E' : isOpen() ? 'T' : 'I';
+        return failure.isPresent() ? 'E' : isOpen() ? 'T' : 'I';
     }
 
     void begin() {
         if (!isOpen()) {
-            marks.add(new Mark("", 0, Optional.empty(), settings.save()));
+            settings.beginTransaction();
+            marks.add(new Mark("", 0, Optional.empty(), settings.save(), memory.apply(0)));
         }
     }
 
@@ -82,7 +99,7 @@ final class TransactionBlock {
      * @param land commits the writes that are held
      */
     boolean commit(Runnable land) {
-        if (hasFailed) {
+        if (failure.isPresent()) {
             rollBack();
             return false;
         }
@@ -101,9 +118,11 @@ final class TransactionBlock {
 
     /** The block ends even if this fails. */
     void rollBack() {
-        int committed = committedWrites;
-        abandon();
-        requireNoneToUndo(committed);
+        try {
+            requireNoneToUndo(committedWrites);
+        } finally {
+            abandon();
+        }
     }
 
     /** Ends the block, and undoes all that can be undone. */
@@ -114,23 +133,21 @@ final class TransactionBlock {
 
     void savepoint(String name) {
         requireOpen("a savepoint");
-        if (marks.size() > MAX_SAVEPOINTS) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because(
-                    "a transaction has at most %d savepoints".formatted(MAX_SAVEPOINTS));
-        }
-        marks.add(new Mark(name, committedWrites, handle.writes(), settings.save()));
+        SessionSettings.Saved saved = settings.save();
+        long bytes = SAVEPOINT_BYTES + 2L * (name.length() + saved.toString().length());
+        marks.add(new Mark(name, committedWrites, handle.writes(), saved, memory.apply(bytes)));
     }
 
     void release(String savepoint) {
-        marks.subList(indexOf(savepoint), marks.size()).clear();
+        forgetMarksFrom(indexOf(savepoint));
     }
 
     void rollBackTo(String savepoint) {
-        marks.subList(indexOf(savepoint) + 1, marks.size()).clear();
+        forgetMarksFrom(indexOf(savepoint) + 1);
         requireNoneToUndo(committedWrites - marks.getLast().committedWrites());
         handle.rollBackTo(marks.getLast().heldWrites());
         settings.restore(marks.getLast().settings());
-        hasFailed = false;
+        failure = Optional.empty();
     }
 
     /** @param submit takes the token to send with a write that commits by itself */
@@ -147,7 +164,9 @@ final class TransactionBlock {
 
     /** Notes an error, and returns it as the client is to see it. Code 40001 would make it run the whole block again. */
     SqlStateException failedWith(SqlStateException error) {
-        hasFailed = isOpen();
+        if (isOpen() && failure.isEmpty()) {
+            failure = Optional.of(Ascii.truncate(error.getMessage(), MAX_FAILURE_CHARS, "..."));
+        }
         return committedWrites == 0 || error.state() == SqlState.INVALID_TRANSACTION_STATE
                 ? error
                 : (error.state() == SqlState.SERIALIZATION_FAILURE ? SqlState.INVALID_TRANSACTION_STATE : error.state())
@@ -156,7 +175,7 @@ final class TransactionBlock {
     }
 
     void requireUsable() {
-        if (hasFailed) {
+        if (failure.isPresent()) {
             throw SqlState.IN_FAILED_SQL_TRANSACTION.because("the transaction has failed; end it with ROLLBACK");
         }
     }
@@ -168,12 +187,18 @@ final class TransactionBlock {
     }
 
     private void end(boolean hasCommitted) {
-        marks.clear();
+        forgetMarksFrom(0);
         handle.reset();
         committedWrites = 0;
-        hasFailed = false;
+        failure = Optional.empty();
         settings.endTransaction();
         onEnd.accept(hasCommitted);
+    }
+
+    private void forgetMarksFrom(int index) {
+        while (marks.size() > index) {
+            marks.removeLast().reservation().close();
+        }
     }
 
     private int indexOf(String savepoint) {
@@ -184,10 +209,12 @@ final class TransactionBlock {
         return index;
     }
 
-    private static void requireNoneToUndo(int writes) {
+    private void requireNoneToUndo(int writes) {
         if (writes > 0) {
             throw SqlState.INVALID_TRANSACTION_STATE.because(
-                    "only changes of rows after BEGIN can be rolled back, so %d write(s) stay".formatted(writes));
+                    "only changes of rows after BEGIN can be rolled back, so %d write(s) stay".formatted(writes)
+                            + failure.map(first -> "; the transaction had failed with: " + first)
+                                    .orElse(""));
         }
     }
 }

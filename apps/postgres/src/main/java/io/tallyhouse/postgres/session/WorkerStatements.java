@@ -50,6 +50,9 @@ record WorkerStatements(
     }
 
     private Query submit(String token, String sql, List<?> parameters) {
+        if (transaction.isOpen()) {
+            settings.noteQuery();
+        }
         return queries().inTransaction(token).submit(ParameterValues.fitted(sql, parameters), parameters);
     }
 
@@ -58,6 +61,10 @@ record WorkerStatements(
         if (settings.get(SessionSettings.READ_ONLY).equals("on")) {
             throw SqlState.READ_ONLY_SQL_TRANSACTION.because(
                     "cannot run %s in a read-only transaction".formatted(statement.verb()));
+        }
+        if (statement.verb().equals("CREATE INDEX")) {
+            // It changes no answer, and pandas sends one unasked, after it has dropped the table's former rows.
+            return 0;
         }
         if (transaction.isOpen() && (statement.changesRows() || statement.verb().equals("TRUNCATE"))) {
             return rowsChanged(submit(transaction.token(), statement.sql(), parameters));
@@ -108,9 +115,12 @@ record WorkerStatements(
     }
 
     private List<PgColumn> columns(String sql, List<?> parameters) {
-        RowCursor none = rows(queries().inTransaction(transaction.token()).describe(sql, parameters));
+        RowCursor none = rows(queries()
+                .inTransaction(transaction.token())
+                .describe(ParameterValues.fitted(sql, parameters), parameters));
+        List<PgColumn> columns = none.columns();
         none.close();
-        return none.columns();
+        return columns;
     }
 
     private RowCursor rows(Query query) {

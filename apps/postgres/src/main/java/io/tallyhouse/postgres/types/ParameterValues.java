@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.postgres.wire.FrontendParser;
 import io.tallyhouse.postgres.wire.SqlState;
 import io.tallyhouse.query.engine.syntax.PostgresConstants;
+import io.tallyhouse.query.engine.syntax.PostgresTypeNames;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -48,7 +49,8 @@ public final class ParameterValues {
 
     /** The statement, with casts that keep these values and its own constants whole. */
     public static String fitted(String sql, List<?> values) {
-        return PostgresConstants.respelled(sql, Lists.transform(values, ParameterValues::texts));
+        return PostgresConstants.respelled(
+                PostgresTypeNames.respelled(sql), Lists.transform(values, ParameterValues::texts));
     }
 
     private static List<String> texts(Object value) {

@@ -66,7 +66,8 @@ final class TextForms {
             elements.add(
                     next.group(1) != null
                             ? Optional.of(next.group(1).replaceAll("(?s)\\\\(.)", "$1"))
-                            : Optional.of(next.group(2).trim()).filter(word -> !word.equalsIgnoreCase("NULL")));
+                            : Optional.of(CharMatcher.anyOf(" \t\n\r\f\013").trimFrom(next.group(2)))
+                                    .filter(word -> !word.equalsIgnoreCase("NULL")));
         }
         if (!isBraced || end < inside.length()) {
             throw SqlState.INVALID_TEXT_REPRESENTATION.because("a parameter is not an array of one dimension");

@@ -89,6 +89,13 @@ public final class BackendWriter {
         message('S', () -> List.of(name, value).forEach(this::string));
     }
 
+    /** A message that tells the client nothing new. It does not wait here. */
+    public ByteBuf probe() {
+        BackendWriter apart = new BackendWriter(socket);
+        apart.parameterStatus("server_encoding", "UTF8");
+        return apart.out;
+    }
+
     public void readyForQuery(char transactionStatus) {
         message('Z', () -> out.writeByte(transactionStatus));
     }

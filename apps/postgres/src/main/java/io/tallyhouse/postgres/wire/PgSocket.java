@@ -1,11 +1,13 @@
 package io.tallyhouse.postgres.wire;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tallyhouse.transport.Tls;
@@ -15,7 +17,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /** A client's channel as its own virtual thread uses it, with reads and writes that block. */
 public final class PgSocket extends ChannelInboundHandlerAdapter {
@@ -25,12 +29,16 @@ public final class PgSocket extends ChannelInboundHandlerAdapter {
     private static final int PIECE_BYTES = 64;
 
     private static final Duration MAX_STALL = Duration.ofHours(1);
+    private static final long PROBE_MS = 200;
+    private static final long QUIET_SECONDS = 20;
     private static final ByteBuffer END = ByteBuffer.allocate(0);
 
     private final Channel channel;
     private final BlockingQueue<ByteBuffer> arrived = new LinkedBlockingQueue<>();
     private final AtomicInteger waitingBytes = new AtomicInteger();
     private ByteBuffer current = END;
+    private final Stopwatch sinceProbe = Stopwatch.createStarted();
+    private Runnable whileQuiet = () -> {};
 
     /** The channel must not read by itself. */
     public PgSocket(Channel channel) {
@@ -109,6 +117,26 @@ public final class PgSocket extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /**
+     * A close waits behind all that the client has sent, so once reading has stopped, only a write that fails reveals it.
+     *
+     * @param probe a message that the client can take at any time
+     */
+    public boolean isLost(Supplier<ByteBuf> probe) {
+        if (waitingBytes.get() >= READ_AHEAD_BYTES
+                && channel.isWritable()
+                && sinceProbe.elapsed(TimeUnit.MILLISECONDS) >= PROBE_MS) {
+            sinceProbe.reset().start();
+            var _ = channel.writeAndFlush(probe.get()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        }
+        return !channel.isOpen();
+    }
+
+    /** A read that waits runs this now and then. */
+    public void whileQuiet(Runnable check) {
+        whileQuiet = check;
+    }
+
     public Channel channel() {
         return channel;
     }
@@ -122,7 +150,11 @@ public final class PgSocket extends ChannelInboundHandlerAdapter {
             if (arrived.isEmpty()) {
                 channel.read();
             }
-            current = arrived.take();
+            ByteBuffer next;
+            while ((next = arrived.poll(QUIET_SECONDS, TimeUnit.SECONDS)) == null) {
+                whileQuiet.run();
+            }
+            current = next;
             if (!current.hasRemaining()) {
                 throw new EOFException("the client has left");
             }

@@ -47,6 +47,11 @@ final class FlightConnections implements ServerInterceptor {
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
         SocketAddress peer = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
+        Optional.ofNullable(byPeer.get(peer)).ifPresent(channel -> {
+            bound.beginWork(channel);
+            // gRPC cancels a call's context however the call ends.
+            Context.current().addListener(_ -> bound.endWork(channel), Runnable::run);
+        });
         return Contexts.interceptCall(Context.current().withValue(PEER, peer), call, headers, next);
     }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.service.AccessCheck;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,7 +28,7 @@ final class FlightStreams {
         void sendTo(Sink sink) throws IOException;
     }
 
-    record Sink(ServerStreamListener listener, BackpressureStrategy pace, BufferAllocator memory) {
+    record Sink(ServerStreamListener listener, BackpressureStrategy pace, BufferAllocator memory, AccessCheck access) {
         /** Sends the rows that the stream's root holds now. */
         void put() {
             if (pace.waitForListener(STALL_MS) != BackpressureStrategy.WaitResult.READY) {
@@ -35,6 +36,7 @@ final class FlightStreams {
                         .withDescription("the client has stopped reading")
                         .toRuntimeException();
             }
+            access.require();
             listener.putNext();
         }
     }
@@ -65,7 +67,7 @@ final class FlightStreams {
             try {
                 BufferAllocator share = open(tenant.name());
                 try {
-                    source.sendTo(new Sink(listener, pace, share));
+                    source.sendTo(new Sink(listener, pace, share, new AccessCheck(tenant)));
                 } finally {
                     close(tenant.name());
                 }

@@ -1,5 +1,8 @@
 package io.tallyhouse.query.service;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import io.netty.channel.Channel;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,14 +22,18 @@ public final class FairConnections {
     private final Map<Channel, String> holders = new HashMap<>();
     private final Map<String, SequencedSet<Channel>> byHolder = new HashMap<>();
 
+    private final Multiset<Channel> working = HashMultiset.create();
+
     public FairConnections(int max) {
         this.max = max;
     }
 
     public synchronized void opened(Channel channel) {
         if (holders.size() >= max) {
-            Channel unused = Collections.max(byHolder.values(), Comparator.comparingInt(SequencedSet::size))
-                    .getFirst();
+            SequencedSet<Channel> most =
+                    Collections.max(byHolder.values(), Comparator.comparingInt(SequencedSet::size));
+            Channel unused =
+                    Iterables.tryFind(most, each -> !working.contains(each)).or(most.getFirst());
             forget(unused);
             var _ = unused.close();
         }
@@ -38,6 +45,16 @@ public final class FairConnections {
         if (forget(channel)) {
             remember(channel, tenant);
         }
+    }
+
+    /** Until its work ends, it is closed only if all of its holder's connections are at work. */
+    public synchronized void beginWork(Channel channel) {
+        working.add(channel);
+    }
+
+    public synchronized void endWork(Channel channel) {
+        working.remove(channel);
+        usedBy(channel, holders.getOrDefault(channel, STRANGERS));
     }
 
     private void remember(Channel channel, String holder) {

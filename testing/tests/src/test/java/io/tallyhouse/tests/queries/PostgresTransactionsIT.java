@@ -161,10 +161,11 @@ class PostgresTransactionsIT {
     @Test
     void aReusedQueryTakesANullStringInsideATransaction() throws Exception {
         try (Connection connection = connect();
-                PreparedStatement echo = connection.prepareStatement("SELECT ? AS text")) {
+                PreparedStatement echo = connection.prepareStatement("SELECT ? AS text, upper(?)")) {
             connection.setAutoCommit(false);
             for (String text : Arrays.asList("a", "a", "a", "a", "a", "a", null, "b")) {
                 echo.setString(1, text);
+                echo.setString(2, text);
                 assertThat(rows(echo.executeQuery(), "text")).containsExactly(String.valueOf(text));
             }
             PreparedStatement compare = connection.prepareStatement("SELECT current_date > ? AS later");
@@ -296,6 +297,21 @@ class PostgresTransactionsIT {
             assertState("40001", connection::commit);
         }
         assertThat(sql.rows("FROM u")).containsExactly("[150]");
+    }
+
+    @Test
+    void aClientThatLeavesBehindALongBatchIsNoticed() throws Exception {
+        try (RawPostgres client = new RawPostgres(PostgresPortIT.url(CLUSTER), sql.credentials())) {
+            client.send("Q", TenantSql.ENDLESS + "\0");
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> CLUSTER.admin().openQueries().findAny().isPresent());
+            for (int each = 0; each < 100; each++) {
+                client.send("Q", "SELECT 1" + " ".repeat(1000) + "\0");
+            }
+        }
+
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> CLUSTER.admin().openQueries().findAny().isEmpty());
     }
 
     @Test
