@@ -166,6 +166,8 @@ def test_a_retry_of_a_full_refresh_keeps_the_batches_that_had_finished(project: 
     project.model("daily", f"materialized='incremental', {batches}", query)
     project.dbt("run", "--full-refresh", "--select", "+daily", succeeds=False)
     project.sql("UPDATE app.events SET name = 'visit'")
+    next_day = batches.replace(str(FIRST_DAY.date()), str(FIRST_DAY.date() + dt.timedelta(days=1)))
+    project.model("daily", f"materialized='incremental', {next_day}", query)
 
     project.dbt("retry")
 
@@ -232,6 +234,37 @@ def test_a_seed_keeps_offsets_and_edited_values_and_survives_a_failed_refresh(pr
     project.write("seeds/prices.yml", "seeds: [{name: prices, config: {column_types: {price: date}}}]")
     project.dbt("seed", "--full-refresh", "--select", "prices", succeeds=False)
     assert project.sql("SELECT price FROM marts.prices") == [[9.99]]
+
+
+def test_a_hook_cannot_write_in_a_transaction_that_it_calls_read_only(project: Project) -> None:
+    hook = "begin read only; create table marts.written as select 1 as id; commit"
+    project.model("hooked", f"materialized='view', post_hook='{hook}'", "select 1 as id")
+
+    assert "READ ONLY" in project.dbt("run", "--select", "hooked", succeeds=False)
+
+
+def test_each_run_stages_its_rows_under_a_name_of_its_own_and_clears_earlier_ones(project: Project) -> None:
+    config = "materialized='incremental', unique_key='id'"
+    tables = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'marts' AND table_name <> 'orders'"
+    project.sql("CREATE SCHEMA marts")
+    project.sql("CREATE TABLE marts.orders AS SELECT 1 AS id")
+    project.model("orders", config, "select unnest([1, 1]) as id")
+    left = []
+    for _ in range(2):
+        project.dbt("run", "--select", "orders", succeeds=False)
+        [[name]] = project.sql(tables)
+        left.append(name)
+
+    assert left[0] != left[1]
+
+
+def test_a_column_that_cannot_be_dropped_does_not_fail_a_model_whose_rows_have_landed(project: Project) -> None:
+    project.sql("CREATE SCHEMA marts")
+    project.sql("CREATE TABLE marts.sales PARTITIONED BY (region) AS SELECT 1 AS id, 'eu' AS region")
+    project.model("sales", "materialized='incremental', on_schema_change='sync_all_columns'", "select 2 as id")
+
+    assert "keeps its column region" in project.dbt("run", "--select", "sales")
+    assert project.sql("SELECT id FROM marts.sales ORDER BY id") == [[1], [2]]
 
 
 def is_running(tenant: Tenant, text: str) -> bool:

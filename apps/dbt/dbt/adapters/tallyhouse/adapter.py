@@ -4,10 +4,11 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import agate
-from dateutil.parser import isoparse
-from dbt.adapters.base import BaseRelation, available
+from dbt.adapters.base import BaseRelation, Column, available
 from dbt.adapters.contracts.relation import ComponentName, Policy
+from dbt.adapters.events.logging import AdapterLogger
 from dbt.adapters.sql import SQLAdapter
+from dbt_common.exceptions import DbtRuntimeError
 
 from .connections import TallyhouseConnections
 
@@ -56,11 +57,28 @@ class TallyhouseAdapter(SQLAdapter):
     def expand_column_types(self, goal: BaseRelation, current: BaseRelation) -> None:
         """Text has no length to expand."""
 
+    @available.parse_none
+    def drop_leftovers(self, model: BaseRelation, mark: str) -> None:
+        """Drops the relations whose names are the model's, followed by the mark."""
+        for relation in self.list_relations(model.database, model.schema or ""):
+            if f"{relation.identifier}".lower().startswith(f"{model.identifier}{mark}".lower()):
+                self.drop_relation(relation)
+
     @available
-    def is_later(self, time: object, other: object) -> bool:
-        """dbt takes the bounds of batches for UTC, whatever offset they were written with."""
-        first, second = (isoparse(str(each)).replace(tzinfo=None) for each in (time, other))
-        return bool(first > second)
+    def replace_relation(self, old: BaseRelation, built: BaseRelation, target: BaseRelation) -> None:
+        """A cancellation between the two statements would leave the model with neither a table nor a view."""
+        with self.connections.get_thread_connection().handle.uninterrupted:
+            self.drop_relation(old)
+            self.execute(f"alter {built.type} {built.render()} rename to {target.include(schema=False).render()}")
+
+    @available
+    def drop_unused_columns(self, table: BaseRelation, columns: list[Column]) -> None:
+        """The model's rows have landed, so it must not fail now: its retry would add them again."""
+        for column in columns:
+            try:
+                self.execute(f"alter table {table.render()} drop column {column.quoted}")
+            except DbtRuntimeError as refusal:
+                AdapterLogger("Tallyhouse").warning(f"{table} keeps its column {column.name}: {refusal.msg}")
 
     @available
     def seed_batches(self, seed: agate.Table) -> list[list[Any]]:

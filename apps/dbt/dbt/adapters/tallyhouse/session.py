@@ -36,7 +36,8 @@ class Session:
         self._fields = {"namespace": "", "time-zone": "UTC", "transaction": ""}
         self._latest_query = ""
         self._cancelled = False
-        self._submitting = threading.Lock()
+        # A cancellation waits for whoever holds this.
+        self.uninterrupted = threading.RLock()
 
     def cursor(self) -> "Cursor":
         return Cursor(self)
@@ -45,6 +46,8 @@ class Session:
         """Returns the finished query, or nothing for a BEGIN."""
         in_transaction = bool(self._fields["transaction"])
         if verb in ("BEGIN", "START"):
+            if any(token[0].upper() == "ONLY" for token in _tokens(sql)):
+                raise TallyhouseError("this adapter cannot make a transaction READ ONLY")
             self._fields["transaction"] = self._fields["transaction"] or "new"
             return {}
         body: dict[str, Any] = {"sql": sql, **self._fields}
@@ -73,7 +76,7 @@ class Session:
         self.run("ROLLBACK", "ROLLBACK", None)
 
     def cancel(self) -> None:
-        with self._submitting:
+        with self.uninterrupted:
             self._cancelled = True
         if self._latest_query:
             self.nodes.call("DELETE", f"queries/{self._latest_query}")
@@ -83,7 +86,7 @@ class Session:
 
     def _submit(self, verb: str, body: dict[str, Any]) -> dict[str, Any]:
         """It does not wait for the statement, because cancelling needs the id that the reply brings."""
-        with self._submitting:
+        with self.uninterrupted:
             if self._cancelled and verb != "ROLLBACK":
                 raise TallyhouseError("the statement was cancelled")
             query: dict[str, Any] = self.nodes.call("POST", "queries", {"wait-ms": 0}, body)
@@ -136,19 +139,26 @@ def _value(kind: str, json: Any) -> Any:
 
 def _statements(script: str) -> Iterator[tuple[str, str]]:
     """Each statement with its first word. A semicolon in a string, a quoted name or a comment ends none."""
-    verb, start, position = "", 0, 0
+    verb, start = "", 0
+    for token in _tokens(script):
+        if token[0] == ";":
+            if verb:
+                yield verb, script[start : token.start()]
+            verb, start = "", token.end()
+        elif not verb:
+            verb = token[0].upper()
+    if verb:
+        yield verb, script[start:]
+
+
+def _tokens(script: str) -> Iterator[re.Match[str]]:
+    position = 0
     while token := TOKEN.search(script, position):
         position = token.end()
         if token[0] == "/*":
             position = _end_of_comment(script, position)
-        elif token[0] == ";":
-            if verb:
-                yield verb, script[start : token.start()]
-            verb, start = "", position
-        elif not verb and not token[0].startswith("--"):
-            verb = token[0].upper()
-    if verb:
-        yield verb, script[start:]
+        elif not token[0].startswith("--"):
+            yield token
 
 
 def _end_of_comment(script: str, position: int) -> int:

@@ -16,7 +16,9 @@
   {% set strategy = adapter.get_incremental_strategy_macro(context, config.get('incremental_strategy') or 'default') %}
   {% set existing = load_cached_relation(this) %}
   {% set target = tallyhouse_start_build('table') %}
-  {% if existing is none or not existing.is_table or (should_full_refresh() and not tallyhouse_is_later_batch()) %}
+  {# A retry asks for a full refresh with the first batch that had failed, though earlier ones have landed. #}
+  {% set refreshes = should_full_refresh() and not config.model.previous_batch_results %}
+  {% if existing is none or not existing.is_table or refreshes %}
     {% do tallyhouse_replace(target) %}
   {% else %}
     {% set increment = make_temp_relation(target) %}
@@ -37,7 +39,7 @@
     }) %}
     {% call statement('main') %}{{ change }}{% endcall %}
     {% if changes %}
-      {% do alter_relation_add_remove_columns(target, [], changes['target_not_in_source']) %}
+      {% do adapter.drop_unused_columns(target, changes['target_not_in_source']) %}
     {% endif %}
     {% do adapter.drop_relation(increment) %}
   {% endif %}
@@ -57,23 +59,13 @@
 {% macro tallyhouse_replace(target) %}
   {% set existing = load_cached_relation(target) %}
   {% set changes_kind = existing is not none and existing.type != target.type %}
-  {% set built = make_intermediate_relation(target) if changes_kind else target %}
-  {% if changes_kind %}
-    {% do drop_relation_if_exists(load_cached_relation(built)) %}
-  {% endif %}
+  {% set built = make_temp_relation(target) if changes_kind else target %}
   {% call statement('main') %}
     {{ get_create_table_as_sql(false, built, sql) if target.is_table else get_create_view_as_sql(built, sql) }}
   {% endcall %}
   {% if changes_kind %}
-    {% do adapter.drop_relation(existing) %}
-    {% do run_query('alter ' ~ built.type ~ ' ' ~ built.render() ~ ' rename to ' ~ target.include(schema=false).render()) %}
+    {% do adapter.replace_relation(existing, built, target) %}
   {% endif %}
-{% endmacro %}
-
-{# A retry asks for a full refresh with the first batch that had failed, though earlier ones have landed. #}
-{% macro tallyhouse_is_later_batch() %}
-  {% set start = invocation_args_dict.get('event_time_start') or config.get('begin') %}
-  {{ return(model.batch and adapter.is_later(model.batch.event_time_start, start)) }}
 {% endmacro %}
 
 {% macro tallyhouse_finish_build(target) %}

@@ -18,12 +18,15 @@
   {{ return(run_query(query)) }}
 {% endmacro %}
 
+{# As SQL does, it tries a name as written first. #}
 {% macro tallyhouse__get_columns_in_relation(relation) %}
+  {% set schema, name = tallyhouse_string(relation.schema), tallyhouse_string(relation.identifier) %}
   {% set query %}
     select column_name, data_type
     from information_schema.columns
-    where table_schema = {{ tallyhouse_string(relation.stored('schema')) }}
-      and table_name = {{ tallyhouse_string(relation.stored('identifier')) }}
+    where table_schema in ({{ schema }}, {{ tallyhouse_string(relation.stored('schema')) }})
+      and table_name in ({{ name }}, {{ tallyhouse_string(relation.stored('identifier')) }})
+    qualify rank() over (order by table_schema <> {{ schema }}, table_name <> {{ name }}) = 1
     order by ordinal_position
   {% endset %}
   {{ return(sql_convert_columns_in_relation(run_query(query))) }}

@@ -16,6 +16,12 @@
   )
 {% endmacro %}
 
+{# Runs may overlap, and under one name each could take the other's rows. What failed runs have left is dropped. #}
+{% macro tallyhouse__make_temp_relation(base_relation, suffix) %}
+  {% do adapter.drop_leftovers(base_relation, '__dbt_run_') %}
+  {{ return(default__make_temp_relation(base_relation, '__dbt_run_' ~ invocation_id[:8] ~ suffix)) }}
+{% endmacro %}
+
 {% macro tallyhouse__create_view_as(relation, sql) %}
   {% if config.get('contract').enforced %}{{ get_assert_columns_equivalent(sql) }}{% endif %}
   {{ config.get('sql_header') or '' }}
