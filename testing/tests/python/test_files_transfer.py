@@ -187,6 +187,9 @@ def test_no_value_loses_the_note_that_it_depends_on(
             {"org.apache.spark.sql.parquet.row.metadata": '{"fields": [{"name": "v", "type": "interval second"}]}'}
         ),
         by_old_spark(datetime(1899, 12, 31, tzinfo=UTC), "legacyINT96"),
+        pa.table({"v": [date(1500, 6, 1)]}).replace_schema_metadata(
+            {"org.apache.spark.sql.parquet.row.metadata": "{}"}
+        ),
     ],
 )
 def test_nor_does_one_with_a_rarer_note(commands: Commands, rows: Any, tmp_path: Path) -> None:

@@ -16,6 +16,7 @@ import org.apache.iceberg.util.JsonUtil;
 public record WriterNotes(Function<String, List<String>> byKey) {
 
     private static final String SPARK = "org.apache.spark.";
+    private static final String SPARK_SCHEMA = SPARK + "sql.parquet.row.metadata";
 
     public static WriterNotes of(Map<String, String> notes) {
         return new WriterNotes(key -> Stream.ofNullable(notes.get(key)).toList());
@@ -42,7 +43,10 @@ public record WriterNotes(Function<String, List<String>> byKey) {
 
     /** Spark counts early dates and times by the Julian calendar before its release 3, and since then on request. */
     public boolean hasOldCalendar() {
-        return !byKey.apply(SPARK + "legacyDateTime").isEmpty() || isBySpark("[0-2]\\..*");
+        // Up to 2.4.5, it notes its schema but not its version.
+        boolean isByEarlySpark = byKey.apply(SPARK + "version").isEmpty()
+                && !byKey.apply(SPARK_SCHEMA).isEmpty();
+        return isByEarlySpark || !byKey.apply(SPARK + "legacyDateTime").isEmpty() || isBySpark("[0-2]\\..*");
     }
 
     /** Spark's default form of timestamps has its own setting, and kept the old calendar for one more release. */
@@ -61,7 +65,7 @@ public record WriterNotes(Function<String, List<String>> byKey) {
     }
 
     private Stream<String> sparkIntervals() {
-        return listed(SPARK + "sql.parquet.row.metadata", "fields")
+        return listed(SPARK_SCHEMA, "fields")
                 .filter(WriterNotes::hasInterval)
                 .map(field -> field.path("name").asText());
     }

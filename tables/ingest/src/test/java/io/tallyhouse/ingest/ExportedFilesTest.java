@@ -367,6 +367,23 @@ class ExportedFilesTest {
                 .doesNotHaveDuplicates();
     }
 
+    /** The sender's keys ignore options, so the first post stands for one that an earlier release took. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,region,n\n1,'[[1, 2\n3, 4]]',5",
+                "id,region,n\n1,'Jan, 20\nFeb, 30',5",
+                "id,region\n1,'Rooms\n12, 14'",
+                "id,region\n1,'Tags\nred,green\nblue'"
+            })
+    void aPostThatHasLandedGetsItsFirstAnswerThoughItsQuotesAreInDoubt(String text) {
+        Receipt first = sender.ingest.append(table.ref, Sender.post(Sender.bytes(text), "k", "quote=double"));
+
+        assertThat(first.rows()).isOne();
+        assertThat(sender.ingest.append(table.ref, Sender.post(Sender.bytes(text), "k", "")))
+                .isEqualTo(first);
+    }
+
     private StockTable regions() {
         return sender.table(optional(1, "region", Types.StringType.get()));
     }

@@ -76,6 +76,38 @@ class SkippedEventsTest {
                 .containsExactly("line 1, through line 5", "line 9, after its last whole event");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"}", "]}", " ,{'id':8}]}", ",'region':'eu'}"})
+    void norDoesAnObjectWithinALineWhoseStartIsCutOff(String rest) {
+        Receipt receipt = send("{'id':7}" + rest + "\n{'id':1}\n]}\n{'id':7}" + rest, SKIP);
+
+        assertThat(table.ids()).containsExactly(1L);
+        assertThat(receipt.rejected()).extracting(RejectedEvent::line).containsExactly(1L, 3L, 4L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Exported today", "Exported today,,\nPage 1"})
+    void aRowOfTotalsIsKnownAboveAFooter(String footer) {
+        String report = "region,id,n\neu,1,5\nTotal,9,5\n" + footer;
+        sender.refuses(table, Sender.bytes(report), SKIP, "line 3 looks like a row of totals");
+
+        Receipt receipt = send(report, SKIP + "&total-row=skip");
+
+        assertThat(table.ids()).containsExactly(1L);
+        assertThat(receipt.rejected()).hasSize((int) footer.lines().count());
+    }
+
+    @Test
+    void oneTextAmongTheNumbersOfANewFieldPutsItsTypeInDoubt() {
+        String events = "{'id':1,'n':5}\n{'id':2,'n':'3OO'}\n{'id':3,'n':40}";
+        sender.refuses(table, Sender.bytes(events), "", "line 2", "types=n:string");
+        sender.refuses(table, Sender.bytes("id,n\n1,1.10\n2,1.1\n3,1.10.1"), SKIP, "line 4", "types=n:string");
+
+        assertThat(send(events, SKIP + "&types=n:double").rejected())
+                .extracting(RejectedEvent::line)
+                .containsExactly(2L);
+    }
+
     @Test
     void aBadEventAddsNoColumnChoosesNoTypeAndCountsNoChange() {
         Receipt receipt = send("[{'region':'\\ud83d','junk':1,'n':'x','id':'anon'},[5],{'id':2,'n':3}]", SKIP);

@@ -63,6 +63,28 @@ public record EventOptions(
         boolean exact,
         boolean skipsBadEvents,
         List<String> eventsPath) {
+    /** Reads a text as these options do, but never asks which of two readings was meant. */
+    public EventOptions withoutDoubts() {
+        return new EventOptions(
+                format,
+                charset,
+                delimiter,
+                decimalMark,
+                timezone,
+                epochUnit,
+                ignored,
+                Optional.of(quoted.orElse(true)),
+                skippedLines,
+                Optional.of(keepsTotalRow.orElse(true)),
+                nullMarkers,
+                dayFirst,
+                types,
+                dropsLeadingZeros,
+                exact,
+                skipsBadEvents,
+                eventsPath);
+    }
+
     /** As a URL has them. */
     public static final Set<String> NAMES = Set.of(
             "format",

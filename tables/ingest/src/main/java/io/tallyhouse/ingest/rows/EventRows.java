@@ -133,9 +133,9 @@ public final class EventRows {
         return rows.count;
     }
 
-    /** How many events a post has, whether or not they would fit its table now. */
+    /** How many events a post has, whether or not this table and this release would take it now. */
     public static long count(EventPost post) {
-        try (EventReader events = open(post)) {
+        try (EventReader events = open(new EventPost(post.body(), post.options().withoutDoubts(), post.key()))) {
             long count = 0;
             while (events.next() != null) {
                 count++;

@@ -155,7 +155,10 @@ final class Guess {
                 NestedField.optional(id, name, type, type instanceof Types.StringType ? textComment() : null);
         String advice = "; to keep the field as text, set types=%s:string%s"
                 .formatted(name, isEventTime ? ", and partition-by to another field or none" : "");
+        // Text among numbers puts the type itself in doubt, as 1.10.1 does for 1.10, so skipping it would not help.
+        boolean isInDoubt = isMostlyNumbers() && shapes.contains(ValueShape.TEXT) && !EventTime.isTime(type);
         if (scalars.options().skipsBadEvents()
+                && !isInDoubt
                 && samples.values().stream().anyMatch(sample -> fits(sample.value(), type))) {
             return column;
         }
@@ -203,10 +206,7 @@ final class Guess {
 
     /** The rest are then taken for mistakes, unless a name or a leading zero shows that these are ids or codes. */
     private boolean isMostlyNumbers() {
-        return isCsv()
-                && numbersLessOthers > 0
-                && !hasCode
-                && !ID_NAME.matcher(name).matches();
+        return numbersLessOthers > 0 && !hasCode && !ID_NAME.matcher(name).matches();
     }
 
     /** Never {@code JSON}, even for objects: a later string would get quotes, which no comparison with it expects. */

@@ -6,8 +6,10 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.events.EventOptions;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ final class CsvSyntax implements EventReader.Syntax {
     private static final Pattern IDENTIFIER = Pattern.compile("[a-z]\\w*+");
 
     private static final CharMatcher OTHER_DELIMITERS = CharMatcher.anyOf("\t;|");
+    private static final int MAX_FOOTER_LINES = 100;
     private static final String TITLE_ADVICE = "if other lines come before the header, set skip-lines to their number";
 
     private final CsvRecords records;
@@ -32,7 +35,7 @@ final class CsvSyntax implements EventReader.Syntax {
     private final Optional<Boolean> keepsTotalRow;
     private List<String> header = List.of();
     private long events;
-    private @Nullable Event readAhead;
+    private final Queue<Event> readAhead = new ArrayDeque<>();
 
     /** @param delimiter empty if the sender named none and the first line has none */
     CsvSyntax(Reader text, Optional<Character> delimiter, EventOptions options) throws IOException {
@@ -48,16 +51,18 @@ final class CsvSyntax implements EventReader.Syntax {
 
     @Override
     public @Nullable Event next() throws IOException {
-        Event record = readAhead == null ? record() : readAhead;
-        readAhead = null;
-        if (record != null && events++ > 0 && !keepsTotalRow.orElse(false) && looksLikeTotals(record)) {
-            readAhead = record();
-            if (readAhead == null && keepsTotalRow.isEmpty()) {
+        Event record = readAhead.isEmpty() ? record() : readAhead.remove();
+        if (record != null
+                && events++ > 0
+                && !keepsTotalRow.orElse(false)
+                && looksLikeTotals(record)
+                && onlyAFooterFollows()) {
+            if (keepsTotalRow.isEmpty()) {
                 throw Failure.INVALID.because(
                         "line %d looks like a row of totals; set total-row=skip to leave it out, or total-row=keep if it is an event"
                                 .formatted(record.line()));
             }
-            return readAhead == null ? null : record;
+            return readAhead.poll();
         }
         return record;
     }
@@ -149,6 +154,20 @@ final class CsvSyntax implements EventReader.Syntax {
     private static RequestException notAHeader(Event record, String evidence) {
         return Failure.INVALID.because("line %d %s; %s, and if the file has one column, set delimiter=comma"
                 .formatted(record.line(), evidence, TITLE_ADVICE));
+    }
+
+    /** A footer's lines have the wrong number of cells, or were padded with empty ones. */
+    private boolean onlyAFooterFollows() throws IOException {
+        for (Event record = record(); record != null; record = record()) {
+            readAhead.add(record);
+            if (readAhead.size() > MAX_FOOTER_LINES
+                    || record.fields().stream()
+                            .skip(1)
+                            .anyMatch(cell -> !text(cell).isEmpty())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** A word such as Total, and after it only numbers and empty cells. */

@@ -117,6 +117,11 @@ final class JsonEvents implements EventReader.Syntax {
             parser.nextToken();
             event.add(name, JsonSyntax.value(parser));
         }
+        if (lines != null
+                && !isInArray
+                && lines.continuesOuterValue(parser.currentLocation().getCharOffset())) {
+            throw new JsonParseException(parser, "this is part of a larger value, whose start is missing");
+        }
         return event;
     }
 

@@ -42,6 +42,16 @@ final class RewindableLines extends Reader {
         }
     }
 
+    /** Whether the line goes on, from this offset of the present parser, as it does after a value inside another. */
+    boolean continuesOuterValue(long offset) throws IOException {
+        int parserPosition = position;
+        position = mark + (int) (offset - markOffset);
+        int next = nextOnLine();
+        boolean continues = next == '}' || next == ']' || (next == ',' && nextOnLine() >= 0);
+        position = parserPosition;
+        return continues;
+    }
+
     long markedLine() {
         return markLine;
     }
@@ -80,6 +90,14 @@ final class RewindableLines extends Reader {
 
     @Override
     public void close() {}
+
+    /** Reads past the next character that is not blank. Negative at the end of the line. */
+    private int nextOnLine() throws IOException {
+        while (peek() == ' ' || peek() == '\t') {
+            position++;
+        }
+        return peek() < 0 || peek() == '\n' || peek() == '\r' ? -1 : kept.charAt(position++);
+    }
 
     /** Returns how many of them were on the line where it stops. */
     private int skipBlanks() throws IOException {
