@@ -69,9 +69,9 @@ class Tenant:
     def call(self, method: str, route: str, **options: Any) -> Any:
         return _call(method, f"{self.url}/v1/{self.name}/{route}", self.token, **options)
 
-    def narrowed(self, *grants: str) -> "Tenant":
+    def narrowed(self, *grants: str, name: str | None = None) -> "Tenant":
         """The same tenant, through a new credential of the role write with these grants."""
-        request = {"credential": uuid.uuid4().hex, "role": "write", "grants": grants}
+        request = {"credential": name or uuid.uuid4().hex, "role": "write", "grants": grants}
         other = copy.copy(self)
         other._sign_in(self.call("POST", "credentials", json=request))
         return other

@@ -707,6 +707,8 @@ def test_unsaved_sql_outlasts_an_expired_sign_in_for_its_author_alone(
     console.type("[name=client_id]", tenant.client_id if is_same_user else other["client-id"])
     console.type("[name=client_secret]", tenant.client_secret if is_same_user else other["client-secret"])
     console.press("Sign in")
+    console.sees("SQL" if is_same_user else "Tables", "h1")
+    console.press("SQL")
 
     console.sees("No queries yet")
     assert editor_text(console) == ("SELECT 'unsaved'" if is_same_user else "")
@@ -763,3 +765,47 @@ def test_a_create_that_the_limit_refused_is_not_called_unknown(browser: Browser,
 
     refusal = browser.until(lambda: browser.texts(".outcome [role=alert]"))
     assert refusal == ["this tenant is at its limit 'tables' of 1"]
+
+
+def test_back_shows_nothing_of_the_same_tenants_last_credential(console: Browser, tenant: Tenant) -> None:
+    name, analyst = tenant.create_table().name, tenant.narrowed("read:marts")
+    console.press(NAMESPACE)
+    console.press(name)
+    console.sees(name, "h1")
+    console.press("Usage")
+    console.sees("Usage", "h1")
+    console.press("Sign out")
+    console.type("[name=client_id]", analyst.client_id)
+    console.type("[name=client_secret]", analyst.client_secret)
+    console.press("Sign in")
+    console.sees(tenant.name, ".who")
+
+    console.script("addEventListener('hashchange', () => { window.wentBack = true; })")
+    console.driver.back()
+    console.until(lambda: console.script("return window.wentBack"))
+    console.until(lambda: name not in console.driver.current_url + console.texts("main")[0])
+
+
+def test_a_credential_is_shown_with_its_grants(console: Browser, tenant: Tenant) -> None:
+    tenant.narrowed("read:marts", "append:web.views", name="narrow")
+    console.press("Credentials")
+
+    assert "read:marts, append:web.views" in console.sees_row("narrow")
+    assert "The whole tenant" in console.sees_row("default")
+
+
+def test_a_page_does_not_ask_again_for_what_is_forbidden(browser: Browser, tenant: Tenant) -> None:
+    analyst = tenant.narrowed("read:marts")
+    browser.sign_in(tenant.url, "Tenant", client_id=analyst.client_id, client_secret=analyst.client_secret)
+    browser.press("Usage")
+    browser.sees("covers the whole tenant")
+    time.sleep(3)
+
+    requested = browser.script("return performance.getEntriesByType('resource').map(each => each.name)")
+    assert sum("/usage?" in url for url in requested) == 1
+
+
+def test_the_operators_list_of_queries_says_how_old_it_is(browser: Browser, cluster: Cluster) -> None:
+    as_operator(browser, cluster)
+    browser.press("Queries")
+    browser.sees("As of ", "main")

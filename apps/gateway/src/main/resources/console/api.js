@@ -99,7 +99,8 @@ async function send(url, request) {
 function refusal({ status, text }, mayHaveApplied) {
   const body = text.startsWith("{") ? JSON.parse(text) : {};
   const cause = body.error?.message ?? body.error_description ?? `the server answered ${status}`;
-  return new Error(mayHaveApplied ? `The change may or may not have been made: ${cause}` : cause);
+  const message = mayHaveApplied ? `The change may or may not have been made: ${cause}` : cause;
+  return Object.assign(new Error(message), { status });
 }
 
 /** A long that a double would round keeps its digits, and a negative zero its sign. */

@@ -47,6 +47,7 @@ export function credentialsPage() {
     column("Name", (each) => each.credential),
     column("Role", (each) => badge(each.role)),
     column("Client id", (each) => code(each["client-id"])),
+    column("Covers", (each) => each.grants?.join(", ") ?? "The whole tenant"),
     column("Secret made", (each) => time(each["secret-made-at-ms"])),
     column("Old secret ends", (each) => time(each["previous-secret-ends-at-ms"])),
     numeric("", (each) => [button("Rotate", () => rotate(each)), button("Revoke", () => revoke(each), "danger")]),
@@ -58,7 +59,11 @@ export function credentialsPage() {
     });
   refresh();
   return [
-    heading("Credentials", "A role covers the whole tenant.", button("New credential", create, "primary")),
+    heading(
+      "Credentials",
+      "One that is made here has no grants to narrow it.",
+      button("New credential", create, "primary"),
+    ),
     card("All credentials", list),
   ];
 }

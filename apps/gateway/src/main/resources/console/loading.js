@@ -59,10 +59,11 @@ export function listing(fetchPage, render) {
   });
 }
 
-/** Refreshes until the page is left, and says so whenever what it shows is out of date. */
+/** Refreshes until the page is left or forbidden, and says so whenever what it shows is out of date. */
 export function live(periodMs, signal, render) {
   const notice = h("div.notice", { role: "status" });
   const content = h("div.stack");
+  let isForbidden = false;
   const refresh = async () => {
     const late = setTimeout(() => show(notice, "Not up to date: waiting for an answer"), LATE_MS);
     try {
@@ -73,12 +74,13 @@ export function live(periodMs, signal, render) {
         show(content, fresh);
       }
     } catch (error) {
+      isForbidden = error.status === 403;
       show(notice, `Not up to date: ${error.message}`);
     }
     clearTimeout(late);
   };
   (async () => {
-    while (!signal.aborted) {
+    while (!signal.aborted && !isForbidden) {
       if (!document.hidden) {
         await refresh();
       }

@@ -48,7 +48,7 @@ function render() {
 
 /** An address holds names, so one that somebody else visited in this tab is dropped. */
 function claimHistoryEntry() {
-  const owner = session().tenant ?? "";
+  const owner = session().clientId ?? "";
   const isAnothers = (history.state?.owner ?? owner) !== owner;
   history.replaceState({ owner }, "", isAnothers ? location.pathname : location.href);
 }

@@ -66,7 +66,10 @@ export function openQueriesPage() {
     column("Worker", (query) => query.worker),
     numeric("", (query) => button("Stop", () => cancel(query))),
   ];
-  const render = (reply) => grid(columns, reply.queries, "Nothing is queued or running.");
+  const render = (reply) => [
+    grid(columns, reply.queries, "Nothing is queued or running."),
+    h("footer", `As of ${time(Date.now())}`),
+  ];
   const refresh = () => list.load(async () => listing((page) => get("/admin/v1/queries", page), render));
   refresh();
   return [heading("Queries", "Every tenant's SQL.", button("Refresh", refresh)), card("Queued and running", list)];

@@ -65,7 +65,7 @@ export function usageView(route, signal) {
       figures({
         "Tables and views": count(usage.used.tables),
         Connections: count(usage.used.connections),
-        "Refused requests": count(usage.refused),
+        "Refused by limits": count(usage.refused),
         "Slowed for a backlog": usage.slowdown > 1 ? `${usage.slowdown}×` : "no",
       }),
       card("Against limits", grid(columns, rows)),
