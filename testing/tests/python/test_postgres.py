@@ -145,8 +145,7 @@ def test_a_resend_tells_nothing_of_what_has_left_the_grants(url: str, tenant: Te
 
     writer = tenant.narrowed(f"write:{NAMESPACE}")
     for path, body, key in [(route, creation, "create"), (f"{route}/k", update, "update")]:
-        with pytest.raises(AssertionError, match="cannot be shown"):
-            writer.call("POST", path, json=body, headers={"Idempotency-Key": key})
+        assert writer.call("POST", path, json=body, headers={"Idempotency-Key": key}) is None
 
 
 @pytest.mark.parametrize("nothing", [[], None])

@@ -4,6 +4,7 @@ import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.repository.Repository;
 import io.tallyhouse.backup.repository.ShardPacks;
 import io.tallyhouse.backup.wire.NewTableStep;
+import io.tallyhouse.catalog.home.proto.CredentialRow;
 import io.tallyhouse.catalog.names.NameRepairs;
 import io.tallyhouse.catalog.names.NameRules;
 import io.tallyhouse.catalog.tenants.Client;
@@ -148,11 +149,24 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
                         Stream.of(first),
                         saved.access().getKeyring().getCredentialsList().stream()
                                 .filter(credential -> !credential.getName().equals(Client.FIRST))
-                                .map(credential -> access.create(
-                                        credential.getName(),
-                                        TenantRole.named(credential.getRole()),
-                                        credential.getGrantsList().toArray(String[]::new))))
+                                .flatMap(credential -> copy(credential, access).stream()))
                 .toList();
+    }
+
+    /** A grant that names both a namespace and a table is refused, and that must not cost the tenant its data. */
+    private Optional<TenantCredentials> copy(CredentialRow credential, Access access) {
+        try {
+            return Optional.of(access.create(
+                    credential.getName(),
+                    TenantRole.named(credential.getRole()),
+                    credential.getGrantsList().toArray(String[]::new)));
+        } catch (RequestException refusal) {
+            if (refusal.failure() != Failure.CONFLICT) {
+                throw refusal;
+            }
+            progress.say("The credential %s was left out: %s".formatted(credential.getName(), refusal.getMessage()));
+            return Optional.empty();
+        }
     }
 
     private void abandon(String tenant) {

@@ -11,7 +11,6 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.catalog.Catalog;
-import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
@@ -73,15 +72,13 @@ public record Backend(Catalog catalog, Home home, StorageAccess storage, Instant
     }
 
     /**
-     * For a request that finds its table by id alone. The client's grants are checked against the table's name, or the one
-     * that it was staged for. Returns the client with the role that it has there.
+     * For a request that finds its table by id alone. Returns the client with the role that it has there.
      */
     public Client authorize(Client client, Privilege needed, TableId table) {
         if (!client.grants().isNarrowed()) {
             return client;
         }
-        Head head = catalog.tables().head(TableRef.byId(table));
-        TableName name = head.hasName() ? head.getName() : head.getStagedName();
+        TableName name = Grants.nameOf(catalog.tables().head(TableRef.byId(table)));
         if (!client.grants().allows(needed, Grants.path(name))) {
             throw Failure.NO_SUCH_TABLE.because("no table has this UUID");
         }

@@ -19,6 +19,8 @@ import java.util.OptionalLong;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryRoutesTest extends GatewayTestBase {
     @Test
@@ -169,6 +171,21 @@ class HistoryRoutesTest extends GatewayTestBase {
         assertThat(table.files("tag=good")).containsExactlyInAnyOrder("a", "b");
         acme.caller.keyed("set").delete(tag).refused(400, "different request");
         acme.caller.keyed("set").send("PUT", tag + "2", "").refused(400, "different request");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItLandAfterACopyFoundNoTable(boolean givesUuid) {
+        String tag = table.path() + "/tags/good" + (givesUuid ? "?table-uuid=" + table.id() : "");
+        table.append("a");
+        acme.caller.send("PUT", tag, "").ok();
+        acme.rename("t", "u").ok();
+        acme.caller.keyed("drop").delete(tag).refused(404, "");
+        acme.rename("u", "t").ok();
+
+        acme.caller.keyed("drop").delete(tag).refused(givesUuid ? 400 : 404, "");
+
+        assertThat(table.files("tag=good")).containsExactly("a");
     }
 
     @Test

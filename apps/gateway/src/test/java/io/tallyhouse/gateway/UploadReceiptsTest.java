@@ -68,11 +68,11 @@ class UploadReceiptsTest extends GatewayTestBase {
         for (int index = 0; index < receipt.length(); index++) {
             StringBuilder altered = new StringBuilder(receipt);
             altered.setCharAt(index, receipt.charAt(index) == 'A' ? 'B' : 'A');
-            append(file("a", altered.toString())).refused(400, NOT_ISSUED);
-            append(file("a", receipt.substring(0, index))).refused(400, NOT_ISSUED);
+            append(file("a", altered.toString())).refused(403, NOT_ISSUED);
+            append(file("a", receipt.substring(0, index))).refused(403, NOT_ISSUED);
         }
         for (String other : List.of(receipt + "A", receipt + "=", "é !", receipt.repeat(1000))) {
-            append(file("a", other)).refused(400, NOT_ISSUED);
+            append(file("a", other)).refused(403, NOT_ISSUED);
         }
         append(table.file("a", ",'upload-receipt':7")).refused(400, "upload-receipt");
 
@@ -85,11 +85,11 @@ class UploadReceiptsTest extends GatewayTestBase {
         String receipt = receipts.issue(object);
         TestTable other = acme.table("other");
 
-        append(file("b", receipt)).refused(400, NOT_ISSUED);
-        other.commit(other.body("append", other.file("a", field(receipt)), "")).refused(400, NOT_ISSUED);
+        append(file("b", receipt)).refused(403, NOT_ISSUED);
+        other.commit(other.body("append", other.file("a", field(receipt)), "")).refused(403, NOT_ISSUED);
         append(file("a", new UploadReceipts(new ClusterSecret("x".repeat(32))).issue(object)))
-                .refused(400, NOT_ISSUED);
-        append(file("a", receipt).replace("bytes':10", "bytes':11")).refused(400, "size of 10 bytes, not 11");
+                .refused(403, NOT_ISSUED);
+        append(file("a", receipt).replace("bytes':10", "bytes':11")).refused(403, "size of 10 bytes, not 11");
 
         assertThat(table.get("/head").snapshotId()).isZero();
     }
@@ -161,8 +161,8 @@ class UploadReceiptsTest extends GatewayTestBase {
     @Test
     void aCommitWhoseReceiptIsCorrectedOrLeftOutMayKeepItsKey() {
         String a = file("a", receipts.issue(upload("a")));
-        send("first", file("a", "damaged"), "").refused(400, NOT_ISSUED);
-        send("second", file("b", receipts.issue(upload("a"))), "").refused(400, NOT_ISSUED);
+        send("first", file("a", "damaged"), "").refused(403, NOT_ISSUED);
+        send("second", file("b", receipts.issue(upload("a"))), "").refused(403, NOT_ISSUED);
 
         assertThat(send("first", a, "").snapshotId()).isEqualTo(1);
         assertThat(send("second", table.file("b", ""), "").snapshotId()).isEqualTo(2);

@@ -102,17 +102,16 @@ public final class Committer implements Commits {
 
     @Override
     public CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys) {
-        return restores.runOrJoin(
-                table,
-                snapshotId,
-                keys,
-                () -> firstAnswer(table.id(), keys)
-                        .orElseGet(() -> new Restore(shards, tables, pins, random, othersCommit)
-                                .run(
-                                        table,
-                                        snapshotId,
-                                        keys,
-                                        new WriterPause(pause -> pauseWriters(table.id(), pause)))));
+        return firstAnswer(table.id(), keys).orElseGet(() -> {
+            // A copy that is to be refused must not wait for one that began earlier.
+            var _ = tables.snapshot(table, snapshotId);
+            return restores.runOrJoin(
+                    table,
+                    snapshotId,
+                    keys,
+                    () -> new Restore(shards, tables, pins, random, othersCommit)
+                            .run(table, snapshotId, keys, new WriterPause(pause -> pauseWriters(table.id(), pause))));
+        });
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.NamespaceChange;
+import io.tallyhouse.catalog.names.GrantedNames;
 import io.tallyhouse.catalog.names.KeyRows;
 import io.tallyhouse.catalog.names.NameRows;
 import io.tallyhouse.catalog.names.NameRules;
@@ -68,6 +69,7 @@ public final class HomeMachine implements StateMachine {
 
     private static HomeReply run(HomeCommand command, LogPosition position, WritableRows rows) {
         int tenant = command.getTenant();
+        GrantedNames.check(command, rows);
         return switch (command.getActionCase()) {
             case REGISTER -> KeyRows.remember(command, RegistryRows.register(command, rows), position, rows);
             case REPLACE_SECRET ->

@@ -9,6 +9,7 @@ import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DropProtection;
 import io.tallyhouse.model.catalog.TableName;
@@ -82,6 +83,9 @@ public final class TableNaming {
     /** One tombstone, whatever the table holds. */
     public static void drop(TableEdit table) {
         if (!table.isDropped()) {
+            if (table.follows(CommandRules.RELEASE_0_5)) {
+                table.editHead().setDroppedName(Grants.nameOf(table.head()));
+            }
             table.editHead()
                     .setState(TableState.DROPPED)
                     .clearName()

@@ -67,8 +67,18 @@ record QueryRows(Rows rows, LogPosition now) {
         byte[] from = listing.hasAfter() ? Bytes.concat(kind.of(listing.getAfter()), new byte[1]) : kind.of(tenant);
         byte[] to = tenant == 0 ? kind.end() : kind.of(tenant + 1L);
         int limit = Math.clamp(listing.getLimit(), 1, QueryLedger.MAX_LISTED);
-        List<Query> queries = kind == Kind.OPEN ? indexed(from, to, limit) : take(from, to, limit, Query.parser());
-        return queries.stream().map(query -> shortened(forUser(query))).toList();
+        List<QueryRecord> listed = new ArrayList<>();
+        try (Rows.Cursor cursor = rows.scan(from, to)) {
+            for (; cursor.valid() && listed.size() < limit; cursor.next()) {
+                Query query = kind == Kind.OPEN
+                        ? require(parse(QueryId.parser(), cursor.value()))
+                        : parse(Query.parser(), cursor.value());
+                if (!listing.hasOnlyOf() || QuerySubmitters.sent(listing.getOnlyOf(), query)) {
+                    listed.add(shortened(forUser(query)));
+                }
+            }
+        }
+        return listed;
     }
 
     List<Query> of(int tenant, int limit) {

@@ -22,6 +22,12 @@ public final class QuerySubmitters {
                 .build();
     }
 
+    /** A credential that is made again under its name, with other grants, is not the one that sent it. */
+    public static boolean sent(Submitter submitter, Query query) {
+        return query.getSubmitter().getCredential().equals(submitter.getCredential())
+                && query.getSubmitter().getGrantsList().equals(submitter.getGrantsList());
+    }
+
     public static Client clientOf(Query query) {
         Submitter submitter = query.getSubmitter();
         return new Client(

@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.retention;
 
 import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.CommandRules;
+import io.tallyhouse.catalog.commit.WriterPauses;
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.ScannedRow;
@@ -45,6 +46,9 @@ public final class Leases {
                 throw Failure.UNAVAILABLE.because("%d pins already reserve the table".formatted(MAX_RESERVATIONS));
             }
             table.row.putReservations(number, snapshotId);
+        }
+        if (request.getPauseWritersMs() > 0) {
+            WriterPauses.set(table, request.getPauseWritersMs());
         }
         table.row.setLastPinNumber(number);
         if (counted) {

@@ -43,8 +43,9 @@ public record ShardPins(ShardClient shards, Duration longestLife, Duration holdD
     }
 
     @Override
-    public Pin reserve(TableRef table, Duration lease) {
-        return take(table, TableCommand.TakePin.newBuilder().setReserve(true), lease);
+    public Pin reserve(TableRef table, Duration lease, Duration pause) {
+        return take(
+                table, TableCommand.TakePin.newBuilder().setReserve(true).setPauseWritersMs(pause.toMillis()), lease);
     }
 
     @Override

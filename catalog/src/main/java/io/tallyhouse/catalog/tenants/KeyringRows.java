@@ -15,6 +15,7 @@ import io.tallyhouse.catalog.home.proto.RestoredKeyring;
 import io.tallyhouse.catalog.home.proto.SecretRow;
 import io.tallyhouse.catalog.home.proto.Suspension;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
@@ -143,6 +144,13 @@ public final class KeyringRows {
                 position,
                 rows);
         return HomeReply.getDefaultInstance();
+    }
+
+    /** Those of all the tenant's credentials. */
+    public static Stream<Grants.Entry> grants(int tenant, Rows rows) {
+        return HomeRows.get(rows, HomeKeys.keyring(tenant), Keyring.parser()).stream()
+                .flatMap(keyring -> keyring.getCredentialsList().stream())
+                .flatMap(credential -> Grants.parse(credential.getGrantsList()).entries().stream());
     }
 
     static Stream<SecretRow> secrets(CredentialRow credential) {

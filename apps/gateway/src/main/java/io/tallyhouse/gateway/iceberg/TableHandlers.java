@@ -60,7 +60,9 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         TableId table = staged
                 ? names().stage(request.tenant(), name, definition, request.requestKey())
                 : names().create(request.tenant(), Kind.TABLE, name, definition, request.requestKey());
-        authorizeReply(backend, request, table);
+        if (isHidden(backend, request, table)) {
+            return Response.noContent();
+        }
         TableListing listing = iceberg.loader().afterCreate(table).with(guards);
         return MetadataReply.to(request, listing::writeMetadata, access(request, listing, !staged, now));
     }
@@ -125,16 +127,31 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         Optional<TableId> meant = commit.tableUuid().flatMap(request.tenant()::tableWithUuid);
         Applied applied =
                 commit.createsTable() ? completeStaged(request, commit, meant) : auditedChange(request, commit, meant);
-        authorizeReply(backend, request, applied.table());
+        if (isHidden(backend, request, applied.table())) {
+            return Response.noContent();
+        }
         TableListing listing =
                 iceberg.loader().afterCommit(applied, commit.keys()).with(guards(request));
         return MetadataReply.to(
                 request, listing::writeMetadata, Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
     }
 
-    /** A resend finds its table or view by its key, also if that has since been moved out of the sender's grants. */
-    static void authorizeReply(Backend backend, Request request, TableId changed) {
-        var _ = IcebergRefusals.afterChange(() -> backend.authorize(request.client(), Privilege.WRITE, changed));
+    /**
+     * A resend finds its table or view by its key, also if that has since been moved out of the sender's grants. It must
+     * still get a success, since after a refusal an engine deletes the files that it wrote.
+     */
+    static boolean isHidden(Backend backend, Request request, TableId changed) {
+        return IcebergRefusals.afterChange(() -> {
+            try {
+                backend.authorize(request.client(), Privilege.WRITE, changed);
+                return false;
+            } catch (RequestException refusal) {
+                if (refusal.failure() != Failure.NO_SUCH_TABLE) {
+                    throw refusal;
+                }
+                return true;
+            }
+        });
     }
 
     private Applied auditedChange(Request request, CommitRequest commit, Optional<TableId> meant) {

@@ -64,7 +64,9 @@ record ViewHandlers(Backend backend, Names names, Views views) {
     }
 
     private Response afterChange(Request request, TableId view) {
-        TableHandlers.authorizeReply(backend, request, view);
+        if (TableHandlers.isHidden(backend, request, view)) {
+            return Response.noContent();
+        }
         return reply(IcebergRefusals.afterChange(() -> views.load(TableRef.byId(view))));
     }
 

@@ -25,7 +25,7 @@ public record NamespaceRoutes(Namespaces namespaces, Paging paging) implements R
     public void addTo(Routes routes) {
         routes.standard(GET, Routes.PREFIX + "/namespaces", this::list);
         routes.standard(POST, Routes.PREFIX + "/namespaces", this::create);
-        routes.standard(GET, Routes.NAMESPACE, request -> described(request.namespace(), properties(request)));
+        routes.standard(GET, Routes.NAMESPACE, this::describe);
         routes.standard(HEAD, Routes.NAMESPACE, this::exists);
         routes.standard(DELETE, Routes.NAMESPACE, this::drop);
         routes.standard(POST, Routes.NAMESPACE + "/properties", this::update);
@@ -49,6 +49,13 @@ public record NamespaceRoutes(Namespaces namespaces, Paging paging) implements R
         request.client().grants().require(Privilege.WRITE, levels);
         namespaces.create(request.tenant(), levels, properties, request.requestKey());
         return described(levels, properties);
+    }
+
+    /** A grant on something inside the namespace shows only that it exists. */
+    private Response describe(Request request) {
+        Map<String, String> properties = properties(request);
+        return described(
+                request.namespace(), request.client().grants().covers(request.namespace()) ? properties : Map.of());
     }
 
     private Response exists(Request request) {

@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.hash.Hashing;
 import io.tallyhouse.admission.Limit;
 import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.data.columns.NameHistories;
@@ -18,6 +19,7 @@ import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.NameHistory;
 import io.tallyhouse.model.catalog.Pin;
@@ -76,15 +78,12 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
                     "%s needs %s, and is at most %d".formatted(PAUSE_WRITERS, RESERVE, WriterPause.LONGEST.toMillis()));
         }
         return backend.onTable(request, table -> {
-            if (pause.isPositive()) {
-                backend.catalog().commits().pauseWriters(table.id(), pause);
-            }
             Pins own = pins().heldBy(
-                            request.client().credential(),
+                            holder(request.client()),
                             backend.admission().allowed(request.tenant().id(), Limit.PINS_PER_SHARD));
             Pin pin = SnapshotChoice.following(
                     () -> choice.resolve(backend.catalog().tables(), table),
-                    snapshotId -> reserve ? own.reserve(table, lease) : own.pin(table, snapshotId, lease));
+                    snapshotId -> reserve ? own.reserve(table, lease, pause) : own.pin(table, snapshotId, lease));
             return described(request, table.id(), pin, withLayout);
         });
     }
@@ -108,7 +107,7 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
         Client client = request.client();
         try {
             if (!client.role().includes(TenantRole.WRITE) || client.grants().isNarrowed()) {
-                requireHolder(client, pins().find(id.table(), id.number()));
+                requireHolder(client, id.table(), pins().find(id.table(), id.number()));
             }
         } catch (RequestException refusal) {
             // An ended pin never comes back, so it may be released again.
@@ -119,8 +118,21 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
         return id;
     }
 
-    private static void requireHolder(Client client, Pin pin) {
-        if (!pin.getHolder().equals(client.credential())) {
+    /** A credential that is made again under its name, with other grants, is another holder. */
+    private static String holder(Client client) {
+        return client.grants().isNarrowed()
+                ? client.credential() + "/"
+                        + Hashing.sha256()
+                                .hashUnencodedChars(
+                                        String.join("\n", client.grants().texts()))
+                : client.credential();
+    }
+
+    private void requireHolder(Client client, TableId table, Pin pin) {
+        if (pin.getHolder().equals(client.credential())) {
+            // The pin records no grants, so it says nothing of what this client may read.
+            backend.authorize(client, Privilege.READ, table);
+        } else if (!pin.getHolder().equals(holder(client))) {
             throw Failure.FORBIDDEN.because("this credential can use only its own pins");
         }
     }
@@ -129,7 +141,7 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
         PinId id = PinId.inPath(request);
         Pin pin = pins().find(id.table(), id.number());
         if (request.client().grants().isNarrowed()) {
-            requireHolder(request.client(), pin);
+            requireHolder(request.client(), id.table(), pin);
         }
         long snapshotId = pin.getSnapshot().getId();
         return files.page(request, "pins/" + id, TableRef.byId(id.table()), () -> OptionalLong.of(snapshotId));

@@ -33,6 +33,8 @@ import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.Grants;
+import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
 import java.nio.ByteBuffer;
@@ -61,7 +63,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     @Override
     public void addTo(Routes routes) {
         routes.tenant(TenantRole.READ, POST, QUERIES, this::submit);
-        routes.tenant(GET, QUERIES, request -> list(request, request.tenant()));
+        routes.tenant(GET, QUERIES, this::listAsTenant);
         routes.tenant(GET, QUERIES + ONE, request -> awaited(request, find(request)));
         routes.tenant(TenantRole.READ, DELETE, QUERIES + ONE, this::cancelAsTenant);
         routes.tenant(GET, QUERIES + ONE + "/rows", this::rows);
@@ -72,6 +74,10 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     }
 
     private Response submit(Request request) {
+        Grants grants = request.client().grants();
+        if (!grants.allowsAny(Privilege.READ)) {
+            throw Failure.FORBIDDEN.because("SQL needs a grant to read or write, which the credential lacks");
+        }
         Fields body = new Fields(request.json())
                 .allowing(Set.of(
                         "sql", "parameters", "namespace", "time-zone", "describe-only", "timeout-ms", "transaction"));
@@ -89,7 +95,11 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                 .setKey(request.requestKey()
                         .orElseGet(() -> RequestKey.newBuilder().setKey(uuid).build()))
                 .setMaxOpen(backend.admission().allowed(tenant.id(), Limit.OPEN_QUERIES)));
-
+        // A tenant's credentials share their keys, and a statement's outcome depends on its sender's grants.
+        if (!isVisible(request.client(), submitted)
+                || !QuerySubmitters.clientOf(submitted.getQuery()).grants().equals(grants)) {
+            throw Failure.FORBIDDEN.because("another credential has used this request key");
+        }
         return awaited(request, submitted);
     }
 
@@ -172,19 +182,26 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         return Math.min(request.queryNumber("wait-ms").orElse(0), MAX_WAIT_MS);
     }
 
-    /** A credential that only reads, or is narrowed, must not stop another's work. */
+    /** A credential that only reads must not stop another's work. */
     private Response cancelAsTenant(Request request) {
         if (!isSender(request.client(), find(request))) {
             request.client().require(TenantRole.WRITE);
-            if (request.client().grants().isNarrowed()) {
-                throw Failure.FORBIDDEN.because("a credential with grants can cancel only its own queries");
-            }
         }
         return cancel(request, request.tenant());
     }
 
     private Response cancel(Request request, TenantAccount tenant) {
         return Response.json(shown(request, queries.ledgers().of(tenant).cancel(idInPath(request, tenant.id()))));
+    }
+
+    private Response listAsTenant(Request request) {
+        Client client = request.client();
+        return list(
+                request,
+                client.tenant().id(),
+                listing -> queries.ledgers()
+                        .of(client.tenant())
+                        .list(client.grants().isNarrowed() ? listing.setOnlyOf(QuerySubmitters.of(client)) : listing));
     }
 
     private Response list(Request request, TenantAccount tenant) {
@@ -281,17 +298,22 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         return request.isFromAdmin() || isSender(request.client(), record);
     }
 
-    /** A credential that is made again under its name, with other grants, is not the one that sent it. */
+    private static boolean isVisible(Client client, QueryRecord record) {
+        return !client.grants().isNarrowed() || isSender(client, record);
+    }
+
     private static boolean isSender(Client client, QueryRecord record) {
-        Client sender = QuerySubmitters.clientOf(record.getQuery());
-        return sender.credential().equals(client.credential())
-                && sender.grants().equals(client.grants());
+        return QuerySubmitters.sent(QuerySubmitters.of(client), record.getQuery());
     }
 
     private QueryRecord find(Request request) {
-        return queries.ledgers()
+        QueryRecord record = queries.ledgers()
                 .of(request.tenant())
                 .find(idInPath(request, request.tenant().id()));
+        if (!isVisible(request.client(), record)) {
+            throw QueryLedger.noSuchQuery();
+        }
+        return record;
     }
 
     private TenantAccount namedTenant(Request request) {

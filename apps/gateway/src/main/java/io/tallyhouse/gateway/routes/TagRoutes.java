@@ -16,6 +16,7 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.gateway.writes.BindingKeys;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.Commit;
@@ -113,12 +114,12 @@ public record TagRoutes(Backend backend) implements RouteSet {
         long subject = Hashing.farmHashFingerprint64()
                 .hashString(action + " " + request.path("tag"), UTF_8)
                 .asLong();
-        List<RequestKey> keys = request.requestKey().stream()
-                .map(key -> key.toBuilder()
-                        .setFingerprint(key.getFingerprint() ^ subject)
-                        .build())
-                .toList();
-        return backend.onTable(request, table -> {
+        Optional<RequestKey> key = request.requestKey()
+                .map(given -> given.toBuilder()
+                        .setFingerprint(given.getFingerprint() ^ subject)
+                        .build());
+        List<RequestKey> keys = key.stream().toList();
+        return backend.onPostedTable(request, key, key.map(given -> BindingKeys.of(request, given, "tag")), table -> {
             try {
                 return change.applyAsLong(table, keys);
             } catch (RequestException refusal) {

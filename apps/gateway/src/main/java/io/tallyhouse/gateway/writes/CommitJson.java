@@ -50,18 +50,7 @@ final class CommitJson {
     private static final LoadingCache<Schema, Long> NUMBERINGS =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(Numbering::of);
 
-    /** The cause of a refusal that the same commit would not get with other receipts. */
-    private static final class BadReceipt extends Exception {
-        BadReceipt() {
-            super(null, null, false, false);
-        }
-    }
-
     private CommitJson() {}
-
-    static boolean isOfReceipt(RequestException refusal) {
-        return refusal.getCause() instanceof BadReceipt;
-    }
 
     static Commit read(Fields body, TableId table, TableLayout layout, List<RequestKey> keys, UploadReceipts receipts) {
         body.allowing(FIELDS);
@@ -94,7 +83,7 @@ final class CommitJson {
             try {
                 knownUpload(file, table, entry, receipts, numbering).ifPresent(commit::addKnownUploads);
             } catch (RequestException refusal) {
-                throw refusal.failure().because(ofFile(snapshot.getAddCount(), refusal), new BadReceipt());
+                throw refusal.failure().because(ofFile(snapshot.getAddCount(), refusal));
             }
             if (entry.getDataSequenceNumber() != 0 && snapshot.getOperation() != Operation.REPLACE) {
                 throw Failure.INVALID.because("only a replace may give its files a data-sequence-number");
@@ -124,7 +113,10 @@ final class CommitJson {
                 : entry;
     }
 
-    /** Empty if the commit must ask the store, for the file or for its footer. */
+    /**
+     * Empty if the commit must ask the store, for the file or for its footer. A bad receipt gets no final refusal, since a
+     * copy of the commit with a sound one may land.
+     */
     private static Optional<KnownUpload> knownUpload(
             Fields file, TableId table, FileEntry entry, UploadReceipts receipts, Supplier<Long> numbering) {
         if (!file.has(UploadReceipts.FIELD)) {
@@ -132,7 +124,7 @@ final class CommitJson {
         }
         Receipt receipt = receipts.verify(TablePaths.key(table, entry.getPath()), file.text(UploadReceipts.FIELD));
         if (receipt.getSizeBytes() != entry.getSizeBytes()) {
-            throw Failure.INVALID.because("the %s gives a size of %d bytes, not %d"
+            throw Failure.FORBIDDEN.because("the %s gives a size of %d bytes, not %d"
                     .formatted(UploadReceipts.FIELD, receipt.getSizeBytes(), entry.getSizeBytes()));
         }
         boolean numberedRightly = receipt.hasNumbering()

@@ -27,10 +27,7 @@ record PostedCommit(
     @Override
     public CommitResult settle(RequestException refusal) {
         try {
-            // Receipts are not in the fingerprint, so keeping this refusal would shut out the corrected commit too.
-            return CommitJson.isOfReceipt(refusal)
-                    ? commits.firstAnswer(table.id(), keys).orElseThrow(() -> refusal)
-                    : commits.firstAnswerOrRefuse(table, keys, refusal);
+            return commits.firstAnswerOrRefuse(table, keys, refusal);
         } catch (RequestException settled) {
             // Whatever the refusal was, a key from before the upgrade looks like that of a different request.
             if (settled.failure() != Failure.INVALID) {

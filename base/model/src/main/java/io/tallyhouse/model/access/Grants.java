@@ -2,6 +2,7 @@ package io.tallyhouse.model.access;
 
 import com.google.common.base.Splitter;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.HeadOrBuilder;
 import io.tallyhouse.model.catalog.TableName;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -46,6 +47,14 @@ public record Grants(List<Entry> entries) {
                 .toList();
     }
 
+    /** The name by which grants apply to a table, even one that is staged or dropped. */
+    public static TableName nameOf(HeadOrBuilder head) {
+        if (head.hasName()) {
+            return head.getName();
+        }
+        return head.hasStagedName() ? head.getStagedName() : head.getDroppedName();
+    }
+
     public List<String> texts() {
         return entries.stream().map(Entry::toString).toList();
     }
@@ -74,6 +83,11 @@ public record Grants(List<Entry> entries) {
             throw Failure.FORBIDDEN.because(
                     "this needs the grant %s, which the credential lacks".formatted(new Entry(needed, path)));
         }
+    }
+
+    public boolean allowsAny(Privilege needed) {
+        return !isNarrowed()
+                || entries.stream().anyMatch(grant -> grant.privilege().includes(needed));
     }
 
     /** Whether any grant covers it. */

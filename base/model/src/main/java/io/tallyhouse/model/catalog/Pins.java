@@ -34,7 +34,12 @@ public interface Pins {
     Pin pin(TableRef table, OptionalLong snapshotId, Duration lease);
 
     /** Pins the head for a writer that will rewrite some of its files. Until the pin ends, no replace removes any. */
-    Pin reserve(TableRef table, Duration lease);
+    default Pin reserve(TableRef table, Duration lease) {
+        return reserve(table, lease, Duration.ZERO);
+    }
+
+    /** If it succeeds, it also does what {@link Commits#pauseWriters} does. */
+    Pin reserve(TableRef table, Duration lease, Duration pause);
 
     /** The same, taking pins for a tenant's credential: {@code UNAVAILABLE} once the tenant has this many in the shard. */
     Pins heldBy(String credential, long maxPerShard);

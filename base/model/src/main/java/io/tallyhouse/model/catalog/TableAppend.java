@@ -51,9 +51,8 @@ public record TableAppend(Tables tables, TableRef table, Steps steps) {
 
     private CompletableFuture<CommitOutcome> againIfChanged(
             TableLayout used, Refused refused, Write write, int attemptsLeft) {
-        // A table that was found by its name may have lost it, and then its layout must refuse nothing.
-        long version =
-                tables.head(table.byName() ? table : TableRef.byId(table.id())).getDefinitionVersion();
+        // The table may have lost the name that the sender has access to, and then no refusal may describe it.
+        long version = tables.head(table).getDefinitionVersion();
         if (version <= used.definition().getVersion()) {
             return completedFuture(refused);
         }
@@ -64,6 +63,6 @@ public record TableAppend(Tables tables, TableRef table, Steps steps) {
 
     private static boolean mayComeFromLayout(Refused refused) {
         Failure failure = refused.reason().failure();
-        return failure == Failure.INVALID || failure == Failure.CONFLICT || failure == Failure.TOO_LARGE;
+        return failure.settlesKey() || failure == Failure.TOO_LARGE || failure == Failure.FORBIDDEN;
     }
 }

@@ -58,7 +58,7 @@ public final class UploadReceipts {
         return sign(object.key(), receipt.build().toByteArray());
     }
 
-    /** Refuses with {@code INVALID} any text but one that {@link #issue} gave for this key. */
+    /** Refuses with {@code FORBIDDEN} any text but one that {@link #issue} gave for this key. */
     public Receipt verify(String key, String text) {
         try {
             byte[] bytes = text.length() > MAX_CHARS
@@ -70,7 +70,7 @@ public final class UploadReceipts {
             }
             Receipt receipt = Receipt.parseFrom(fields);
             if (receipt.getFormatVersion() != FORMAT_VERSION) {
-                throw Failure.INVALID.because("the " + FIELD + " has an unknown format version");
+                throw Failure.FORBIDDEN.because("the " + FIELD + " has an unknown format version");
             }
             return receipt;
         } catch (IllegalArgumentException | InvalidProtocolBufferException malformed) {
@@ -93,6 +93,6 @@ public final class UploadReceipts {
     }
 
     private static RequestException notIssued() {
-        return Failure.INVALID.because("the " + FIELD + " is not one that this cluster issued for that file-path");
+        return Failure.FORBIDDEN.because("the " + FIELD + " is not one that this cluster issued for that file-path");
     }
 }

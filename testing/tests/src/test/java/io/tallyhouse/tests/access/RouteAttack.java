@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 record RouteAttack(ApiOperation operation, Sample sample, Cast cast) {
     /** What a credential may ask whatever its grants. The replies must still hold nothing of the hidden tables. */
     private static final Pattern OPEN_TO_ALL =
-            Pattern.compile("GET /v1/config|GET .*/namespaces|.* /v1/.prefix./queries|GET .*/.query-id.");
+            Pattern.compile("GET /v1/config|GET .*/namespaces|.* /v1/.prefix./queries");
 
     private static final Pattern OPEN_TO_APPENDERS = Pattern.compile(
             "POST .*/(events|files)|HEAD .*/.(namespace|table).|GET .*/(.namespace.|tables|views|head|properties)");
@@ -148,9 +148,11 @@ record RouteAttack(ApiOperation operation, Sample sample, Cast cast) {
         Answer answer =
                 send(cast.owner().node, cast.owner().narrowedToken(grant), sample, cast.owner()::value, Map.of());
 
+        boolean isOpen = OPEN_TO_ALL.matcher(sample.route()).matches()
+                && !(grant.equals(APPENDER) && sample.route().startsWith("POST"));
         assertThat(answer.status())
                 .as("with %s: %s", grant, answer.body())
-                .isIn(OPEN_TO_ALL.matcher(sample.route()).matches() ? Set.of(200) : Set.of(403, 404));
+                .isIn(isOpen ? Set.of(200) : Set.of(403, 404));
         assertThat(answer.body())
                 .as("with %s", grant)
                 .doesNotContain(cast.owner().privateValues());

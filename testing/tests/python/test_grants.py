@@ -1,0 +1,111 @@
+"""What a credential with grants can reach, as names and credentials change around it."""
+
+from typing import Any
+
+import pytest
+
+from tenants import NAMESPACE, SCHEMA, NativeTable, Tenant, parquet, rows
+
+TABLES = f"namespaces/{NAMESPACE}/tables"
+
+
+def hide(table: NativeTable) -> str:
+    """Moves the table to a namespace that no test grants, and returns its route."""
+    table.tenant.call("POST", "namespaces", json={"namespace": ["payroll"]})
+    source, destination = {"namespace": [NAMESPACE], "name": table.name}, {"namespace": ["payroll"], "name": "pay"}
+    table.tenant.call("POST", "tables/rename", json={"source": source, "destination": destination})
+    return "namespaces/payroll/tables/pay"
+
+
+def refused(status: int, sender: Tenant, method: str, route: str, **options: Any) -> None:
+    with pytest.raises(AssertionError, match=f": {status} "):
+        sender.call(method, route, **options)
+
+
+@pytest.mark.parametrize(("lease", "status"), [(0, 400), (60, 404)])
+def test_a_refused_pin_pauses_no_writer(tenant: Tenant, table: NativeTable, lease: int, status: int) -> None:
+    hidden = hide(table)
+    pin = {"reserve": True, "pause-writers-ms": 30_000, "lease-seconds": lease}
+
+    refused(status, tenant.narrowed(f"write:{NAMESPACE}"), "POST", f"{TABLES}/{table.name}/pins", json=pin)
+
+    assert tenant.call("POST", f"{hidden}/files", data=parquet(rows(1)))["snapshot-id"] == 1
+
+
+@pytest.mark.parametrize("route", ["commits", "files", "events"])
+def test_a_refusal_does_not_describe_a_hidden_table(tenant: Tenant, table: NativeTable, route: str) -> None:
+    misfiled = table.upload(1) | {"partition": [7]}
+    body: dict[str, Any] = {
+        "commits": {"json": {"table-uuid": table.uuid, "operation": "append", "add-files": [misfiled]}},
+        "files": {"data": parquet(rows(1).rename_columns(["kind", "id"])), "params": {"table-uuid": table.uuid}},
+        "events": {"json": [{"id": "text"}], "params": {"table-uuid": table.uuid}},
+    }
+    writer = tenant.narrowed(f"write:{NAMESPACE}")
+    refused(400, writer, "POST", f"{TABLES}/{table.name}/{route}", **body[route])
+    hide(table)
+
+    refused(404, writer, "POST", f"{TABLES}/{table.name}/{route}", **body[route])
+
+
+def test_a_dropped_table_keeps_the_grants_of_its_last_name(tenant: Tenant) -> None:
+    writer = tenant.narrowed(f"write:{NAMESPACE}")
+    creation: dict[str, Any] = {"json": {"name": "t", "schema": SCHEMA}, "headers": {"Idempotency-Key": "k"}}
+    made = writer.call("POST", TABLES, **creation)["metadata"]["table-uuid"]
+    tenant.call("DELETE", f"{TABLES}/t")
+
+    assert writer.call("POST", TABLES, **creation)["metadata"]["table-uuid"] == made
+    assert writer.call("GET", f"tables/{made}/credentials")["storage-credentials"]
+    refused(404, tenant.narrowed("write:other"), "GET", f"tables/{made}/credentials")
+
+
+def test_no_grant_names_both_a_table_and_a_namespace(tenant: Tenant, table: NativeTable) -> None:
+    tenant.call("POST", "namespaces", json={"namespace": [NAMESPACE, "billing"]})
+    tenant.narrowed(f"read:{table.identifier}", f"read:{NAMESPACE}.billing")
+    source, destination = ({"namespace": [NAMESPACE], "name": name} for name in (table.name, "billing"))
+
+    refused(400, tenant, "POST", "namespaces", json={"namespace": [NAMESPACE, table.name]})
+    refused(400, tenant, "POST", TABLES, json={"name": "billing", "schema": SCHEMA})
+    refused(400, tenant, "POST", "tables/rename", json={"source": source, "destination": destination})
+
+    tenant.call("POST", "namespaces", json={"namespace": [NAMESPACE, "both"]})
+    tenant.call("POST", TABLES, json={"name": "both", "schema": SCHEMA})
+    with pytest.raises(AssertionError, match="both a namespace and a table"):
+        tenant.narrowed(f"read:{NAMESPACE}.both")
+
+
+def test_a_credential_that_only_appends_runs_no_sql(tenant: Tenant) -> None:
+    refused(403, tenant.narrowed(f"append:{NAMESPACE}"), "POST", "queries", json={"sql": "SELECT 1"})
+
+
+def test_a_narrowed_credential_sees_only_its_own_queries(tenant: Tenant) -> None:
+    analyst = tenant.narrowed(f"read:{NAMESPACE}")
+    sent = [
+        sender.call("POST", "queries", json={"sql": "SELECT 1"}, headers={"Idempotency-Key": str(key)})["query-id"]
+        for key, sender in enumerate([tenant, analyst, tenant, analyst, tenant])
+    ]
+
+    listed = analyst.call("GET", "queries", params={"pageSize": 2})["queries"]
+    assert {query["query-id"] for query in listed} == {sent[1], sent[3]}
+    refused(404, analyst, "GET", f"queries/{sent[0]}")
+    refused(404, analyst, "DELETE", f"queries/{sent[0]}")
+    refused(403, analyst, "POST", "queries", json={"sql": "SELECT 1"}, headers={"Idempotency-Key": "0"})
+    refused(403, tenant, "POST", "queries", json={"sql": "SELECT 1"}, headers={"Idempotency-Key": "1"})
+
+
+def test_a_pin_does_not_pass_to_a_namesake_with_other_grants(tenant: Tenant, table: NativeTable) -> None:
+    reader = tenant.narrowed(f"read:{NAMESPACE}", name="reader")
+    pin = reader.call("POST", f"{TABLES}/{table.name}/pins", json={})["pin-id"]
+    hide(table)
+    assert reader.call("POST", f"pins/{pin}/renew", json={})["storage-credentials"]
+    tenant.call("DELETE", "credentials/reader")
+    namesake = tenant.narrowed("read:other", name="reader")
+
+    refused(403, namesake, "POST", f"pins/{pin}/renew", json={})
+    refused(403, namesake, "GET", f"pins/{pin}/files")
+
+
+def test_a_grant_on_a_table_shows_no_properties_of_its_namespace(tenant: Tenant) -> None:
+    tenant.call("POST", "namespaces", json={"namespace": ["hr"], "properties": {"comment": "layoffs"}})
+
+    assert tenant.narrowed("read:hr").call("GET", "namespaces/hr")["properties"] == {"comment": "layoffs"}
+    assert tenant.narrowed("read:hr.rooms").call("GET", "namespaces/hr")["properties"] == {}
