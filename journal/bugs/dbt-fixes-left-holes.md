@@ -6,8 +6,8 @@
 
 **Cause.** We had guessed at a retry by comparing the batch with `begin`. Drops of columns had moved after the commit, and could still fail. A cancellation could come between a drop and a rename. Names were looked up only in lower case. The adapter ignored the words after `BEGIN`.
 
-**Fix.** The macro reads dbt's own record of earlier batches. A column that cannot be dropped stays, with a warning. A cancellation waits for the rename. A name is tried as written first, as SQL does. `READ ONLY` is refused.
+**Fix.** The macro reads dbt's own record of earlier batches. A column that cannot be dropped stays, with a warning. A cancellation waits for the rename; our first form of that deadlocked on dbt's lock of its connections, which the tester's script showed. A name is tried as written first, as SQL does. `READ ONLY` is refused.
 
 **Cost.** The adapter relies on `previous_batch_results`, which dbt does not document. If dbt is killed between the drop and the rename, the next run must build the model again.
 
-**Test.** In `test_dbt.py`, the tests of the retry, the column and the hook failed before the fix. The sample, the cancellation and the source have only the tester's scripts.
+**Test.** In `test_dbt.py`, the tests of the retry, the column, the hook and the interrupt failed before the fix. The sample and the source have only the tester's scripts.

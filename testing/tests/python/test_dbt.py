@@ -267,5 +267,26 @@ def test_a_column_that_cannot_be_dropped_does_not_fail_a_model_whose_rows_have_l
     assert project.sql("SELECT id FROM marts.sales ORDER BY id") == [[1], [2]]
 
 
+def test_an_interrupt_leaves_each_model_its_table_or_its_view(project: Project) -> None:
+    names = [f"m{number}" for number in range(6)]
+    project.sql("CREATE SCHEMA marts")
+    for name in names:
+        project.sql(f"CREATE TABLE marts.{name} AS SELECT 1 AS id")
+        project.model(name, "materialized='view'", "select 1 as id")
+    run = project.start("run", "--select", *names)
+    while set(names) <= set(relations(project.tenant)) and run.poll() is None:
+        time.sleep(0.005)
+
+    run.send_signal(signal.SIGINT)
+
+    run.communicate(timeout=120)
+    assert set(names) <= set(relations(project.tenant))
+
+
+def relations(tenant: Tenant) -> list[str]:
+    listings = [tenant.call("GET", f"namespaces/marts/{kind}") for kind in ("tables", "views")]
+    return [each["name"] for listing in listings for each in listing["identifiers"]]
+
+
 def is_running(tenant: Tenant, text: str) -> bool:
     return any(text in query["sql"] for query in tenant.call("GET", "queries?open=true")["queries"])

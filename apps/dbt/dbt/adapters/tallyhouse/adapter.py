@@ -67,9 +67,12 @@ class TallyhouseAdapter(SQLAdapter):
     @available
     def replace_relation(self, old: BaseRelation, built: BaseRelation, target: BaseRelation) -> None:
         """A cancellation between the two statements would leave the model with neither a table nor a view."""
-        with self.connections.get_thread_connection().handle.uninterrupted:
-            self.drop_relation(old)
-            self.execute(f"alter {built.type} {built.render()} rename to {target.include(schema=False).render()}")
+        session = self.connections.get_thread_connection().handle
+        sql = f"drop {old.type} if exists {old}; alter {built.type} {built} rename to {target.include(schema=False)}"
+        self.cache_dropped(old)
+        # Not through dbt's connections, whose lock a waiting cancellation holds.
+        with self.connections.exception_handler(sql), session.uninterrupted:
+            session.cursor().execute(sql)
 
     @available
     def drop_unused_columns(self, table: BaseRelation, columns: list[Column]) -> None:
