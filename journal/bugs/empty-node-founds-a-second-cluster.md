@@ -17,3 +17,16 @@ Three nodes that all lose the directory itself, and name only each other, still 
 
 **Tests.** `ClusterServiceTest#anEmptyNodeFoundsNoOtherClusterWhileTheMembersThatItsConfigurationLeavesOutAreDown` was expected to fail, and now passes.
 `WrongDiskIT#aTokenIsWorthlessInAClusterThatWasFoundedAgainWithTheSameSecret` sees a real node wait for the file, and then delete it.
+
+## Missing directories still did
+
+**Found by** an independent tester (a model). Nodes whose directories were missing, as when no volume is mounted after a power cut, founded a second cluster untold.
+
+**Fix.** A configuration asks for a cluster only once. Each node leaves `FILE.started` beside it, and asks only if it has just made that file and the machine's memory has no record of the node either.
+
+**What no rule can cover.** Scripts for 0.4.0 write three configurations and start three nodes, with no directories. Rebooted machines that have lost everything but their configurations show a node exactly the same bytes.
+So one of the two must go: such scripts, or safety in that case. We kept the scripts. The files in `deploy/` are safe in that case too, since systemd makes the directory.
+
+**Cost.** Nodes whose configurations are in a read-only folder, or that are started afresh with used configurations, need `new-cluster`.
+
+**Test.** `WrongDiskIT#nodesWhoseDirectoriesAreAllMissingFoundNothing`.

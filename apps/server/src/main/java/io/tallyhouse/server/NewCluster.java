@@ -19,14 +19,27 @@ public final class NewCluster {
         DurableFiles.replace(directory.resolve(FILE), new byte[0]);
     }
 
-    /** A file that lists a whole replicated cluster asks for one too, by naming a directory that has yet to be made. */
+    /** A file that lists a whole replicated cluster asks for one too, once, if it names a directory yet to be made. */
     static void askIfConfigured(NodeConfig config) throws IOException {
         long catalogNodes = config.members().stream()
                 .filter(node -> node.roles().contains(Role.CATALOG))
                 .count();
-        if (catalogNodes >= REPLICATED_SIZE && Files.notExists(config.directory())) {
+        if (claimFirstStart(config) && catalogNodes >= REPLICATED_SIZE && Files.notExists(config.directory())) {
             askFor(config.directory());
         }
+    }
+
+    /** A start that cannot be recorded does not count as the first, or every start would. */
+    private static boolean claimFirstStart(NodeConfig config) throws IOException {
+        if (!Files.notExists(config.startMarker())) {
+            return false;
+        }
+        try {
+            DurableFiles.replace(config.startMarker(), new byte[0]);
+        } catch (IOException readOnly) {
+            return false;
+        }
+        return !new LatestDirectory(config.secret(), config.self().id()).isRecorded();
     }
 
     static boolean isAskedFor(Path directory) {

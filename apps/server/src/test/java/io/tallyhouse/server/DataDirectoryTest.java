@@ -62,7 +62,7 @@ class DataDirectoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {1, 2, 3, 4})
     void anEarlierFormatIsRaised(int format) throws IOException {
         Path identity =
                 Files.writeString(path.resolve("identity"), "tallyhouse data directory, format " + format + "\na\n");

@@ -162,6 +162,20 @@ class PlannerTest extends PlannerTestBase {
     }
 
     @Test
+    void andOneThatIsBackKeepsThemUntilTheyAreCopied() {
+        found(TestMembers.numbered(4, 1));
+        List<Assignment> holders = topology.placementGroups();
+        awaited.add("n2");
+        setState("n2", ClusterNode.State.LEAVING);
+        rounds(100);
+        assertThat(topology.placementGroups()).isEqualTo(holders);
+
+        awaited.clear();
+        settle();
+        assertThat(topology.removed()).containsExactly("n2");
+    }
+
+    @Test
     void aNodeLeavesOnlyWhenItsQueriesHaveEnded() {
         found(TestMembers.numbered(4, 1));
         queries.put("n4", 1);

@@ -6,10 +6,10 @@ import io.tallyhouse.transport.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
-/** Drops the one-way messages that it is given while {@code losing} holds. */
-record LossyTransport(Transport real, BooleanSupplier losing) implements Transport {
+/** Drops the one-way messages for which {@code losing} holds. */
+record LossyTransport(Transport real, Predicate<ByteString> losing) implements Transport {
     @Override
     public String self() {
         return real.self();
@@ -27,7 +27,7 @@ record LossyTransport(Transport real, BooleanSupplier losing) implements Transpo
 
     @Override
     public void send(String node, Service service, ByteString message) {
-        if (!losing.getAsBoolean()) {
+        if (!losing.test(message)) {
             real.send(node, service, message);
         }
     }

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.replication.platform.Messages;
+import io.tallyhouse.replication.wire.Envelope;
+import io.tallyhouse.replication.wire.MemberChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +65,31 @@ class MembershipTest {
                 load.awaitMore(20);
                 load.verifyOn("c");
             }
+        }
+    }
+
+    @Test
+    void aVoterThatMissedItsRemovalDoesNotGoOnWithoutItsSuccessorsDisk() throws IOException {
+        try (ReplicaCluster cluster = new ReplicaCluster(directory, 1, Map.of(), "a", "b")) {
+            cluster.awaitHealthy();
+            ReplicaNode b = cluster.node("b");
+            b.loses = message -> Messages.parse(Envelope.parser(), message).getAppend().getEntriesList().stream()
+                    .anyMatch(entry -> entry.getChange().getKind() == MemberChange.Kind.REMOVE);
+            Futures.await(b.replicas().changeMembers(ReplicaCluster.GROUP, List.of("b")));
+            cluster.fill("b", 1);
+            b.stop();
+            Path whole = b.copyOfDisk();
+            b.wipe();
+            cluster.start("b");
+
+            ReplicaCluster.eventually()
+                    .untilAsserted(() -> assertThat(cluster.node("a").replicas().stoppages())
+                            .extracting(Stoppage::cause)
+                            .containsExactly(Stoppage.Cause.MAJORITY_LOST));
+            b.losePower();
+            b.restoreDisk(whole);
+            cluster.start("b");
+            assertThat(cluster.awaitCount("b")).isEqualTo(1);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tallyhouse.replication;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.replication.platform.Disk;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One node of a {@link ReplicaCluster}: a real directory, and the service while it runs. */
@@ -31,6 +33,8 @@ final class ReplicaNode {
     MeterRegistry metrics;
     /** Probes and other calls still get through. */
     volatile boolean losesRaftMessages;
+
+    volatile Predicate<ByteString> loses = _ -> false;
 
     /** Its state machines take this long for each command. */
     volatile Duration commandDelay = Duration.ZERO;
@@ -52,7 +56,7 @@ final class ReplicaNode {
         metrics = new SimpleMeterRegistry();
         service = ReplicationService.start(
                 directory,
-                new LossyTransport(network.join(id), () -> losesRaftMessages),
+                new LossyTransport(network.join(id), message -> losesRaftMessages || loses.test(message)),
                 settings,
                 metrics,
                 platform,

@@ -72,9 +72,12 @@ public record Conditions(Liveness liveness, Duration replaceAfter) {
         return nodes.stream().allMatch(node -> !node.isActive() || canTakeMore(node) || isDead(node.id()));
     }
 
-    /** A node deletes the copies of a group that has left it, so only an operator moves one that may have the last. */
+    /**
+     * A node deletes the copies of a group that has left it. If those may be the last, the group leaves only a node that
+     * stays away, and that an operator has given up.
+     */
     boolean mustKeep(ClusterNode node, Assignment placementGroup) {
-        return node.isActive()
+        return (node.isActive() || !stallsMoves(node))
                 && placementGroup.members().contains(node.id())
                 && placementGroup.members().stream()
                         .anyMatch(member ->

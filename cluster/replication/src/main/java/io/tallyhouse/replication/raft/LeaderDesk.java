@@ -216,6 +216,7 @@ final class LeaderDesk {
             case ADD_LEARNER -> result.addLearners(change.getMember());
             case PUT_OUT -> result.addLearners(change.getMember()).addOut(change.getMember());
             case PROMOTE -> result.addVoters(change.getMember());
+            case GIVE_NOTICE -> result.addVoters(change.getMember()).addLeaving(change.getMember());
             case REMOVE, UNRECOGNIZED -> {}
         }
         return change.toBuilder().setMembers(result).build();

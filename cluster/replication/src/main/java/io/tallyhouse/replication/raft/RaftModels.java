@@ -37,7 +37,7 @@ final class RaftModels {
     static final RaftEndpoint NOBODY = endpoint(Member.getDefaultInstance());
 
     /** Whether the member is out rides along through MicroRaft's memberships, and is no part of its identity. */
-    private record Endpoint(Member member, boolean out) implements RaftEndpoint {
+    private record Endpoint(Member member, boolean out, boolean leaving) implements RaftEndpoint {
         @Override
         public Object getId() {
             return this;
@@ -63,7 +63,7 @@ final class RaftModels {
     private RaftModels() {}
 
     static RaftEndpoint endpoint(Member member) {
-        return new Endpoint(member, false);
+        return new Endpoint(member, false, false);
     }
 
     static Member member(RaftEndpoint endpoint) {
@@ -80,7 +80,9 @@ final class RaftModels {
     }
 
     static RaftGroupMembersView view(Members members) {
-        List<RaftEndpoint> voters = new ArrayList<>(Lists.transform(members.getVotersList(), RaftModels::endpoint));
+        List<RaftEndpoint> voters = new ArrayList<>(Lists.transform(
+                members.getVotersList(),
+                voter -> new Endpoint(voter, false, members.getLeavingList().contains(voter))));
         if (voters.size() > 2 && voters.size() % 2 == 0) {
             voters.add(NOBODY);
         }
@@ -90,7 +92,7 @@ final class RaftModels {
                                 voters.stream(),
                                 members.getLearnersList().stream()
                                         .<RaftEndpoint>map(learner -> new Endpoint(
-                                                learner, members.getOutList().contains(learner))))
+                                                learner, members.getOutList().contains(learner), false)))
                         .toList())
                 .setVotingMembers(voters)
                 .build();
@@ -148,7 +150,7 @@ final class RaftModels {
     private static MembershipChangeMode mode(MemberChange.Kind kind) {
         return switch (kind) {
             case ADD_LEARNER, PUT_OUT -> MembershipChangeMode.ADD_LEARNER;
-            case PROMOTE -> MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
+            case PROMOTE, GIVE_NOTICE -> MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
             case REMOVE -> MembershipChangeMode.REMOVE_MEMBER;
             case UNRECOGNIZED -> throw Failure.UNSUPPORTED.because("unknown kind of membership change");
         };
@@ -174,6 +176,9 @@ final class RaftModels {
                 }
             } else if (!endpoint.equals(NOBODY)) {
                 members.addVoters(member(endpoint));
+                if (((Endpoint) endpoint).leaving()) {
+                    members.addLeaving(member(endpoint));
+                }
             }
         }
         return members.build();

@@ -116,13 +116,15 @@ public final class Hearing {
     /**
      * Every set of voters whose majority may have done something that is missing from the newest log heard. A later
      * leader may have undone its last change. And the next change counts from when it is written, so a majority of its
-     * result can commit it with no majority of the voters that are known.
+     * result can commit it with no majority of the voters that are known. One of two voters is removed only after
+     * notice.
      */
     Stream<List<Member>> electorates() {
         Standing newest = best().orElseThrow();
         List<Member> voters = newest.getEffective().getVotersList();
         Stream<List<Member>> removals = voters.stream()
-                .filter(_ -> voters.size() > 2)
+                .filter(voter -> voters.size() > 2
+                        || newest.getEffective().getLeavingList().contains(voter))
                 .map(leaving ->
                         voters.stream().filter(voter -> !voter.equals(leaving)).toList());
         return Stream.concat(

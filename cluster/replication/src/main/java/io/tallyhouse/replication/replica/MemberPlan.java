@@ -123,8 +123,14 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
                 .filter(caughtUp::contains)
                 .filter(voter -> !voter.equals(leaving.get()))
                 .count();
+        // The last voter commits the removal by itself, so its partner must first know that it may.
+        boolean needsNotice =
+                voters.size() == 2 && !leader.getCommitted().getLeavingList().contains(leaving.get());
         return 2 * remaining > voters.size() - 1
-                ? change(MemberChange.Kind.REMOVE, leaving.get(), leader.getCommitted())
+                ? change(
+                        needsNotice ? MemberChange.Kind.GIVE_NOTICE : MemberChange.Kind.REMOVE,
+                        leaving.get(),
+                        leader.getCommitted())
                 : Optional.empty();
     }
 

@@ -129,6 +129,28 @@ class WrongDiskIT {
                 .isEqualTo(200);
     }
 
+    /** As when the volumes are not mounted after a power cut. */
+    @Test
+    void nodesWhoseDirectoriesAreAllMissingFoundNothing() throws Exception {
+        grow();
+        for (TestNode node : cluster.nodes()) {
+            node.powerOff();
+        }
+        for (TestNode node : cluster.nodes()) {
+            Files.move(node.disk(), node.disk().resolveSibling(node.id() + ".unmounted"));
+            node.start();
+        }
+        for (TestNode node : cluster.nodes()) {
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> node.log().reversed().stream()
+                                    .filter(line -> line.contains("Waiting "))
+                                    .limit(1)
+                                    .anyMatch(line -> line.contains("create the file `new-cluster`"))
+                            && Files.exists(node.disk().resolve("lock")));
+            assertThat(node.disk().resolve("new-cluster")).doesNotExist();
+        }
+    }
+
     private void grow() throws Exception {
         cluster.addNode(Optional.empty());
         cluster.addNode(Optional.empty());
