@@ -55,4 +55,5 @@ The fix belongs in `SparkV2Filters`, which adds a test for null to `NOT IN` but 
 `#withTheManualsSettingEachOfThemKeepsTheNulls` covers the setting.
 
 **Why the server does not check drops under `selects` or `none`.** Without `excludedRules`, `DELETE WHERE a <> 7` then commits a `delete` that drops a file with a NULL. With that line, as in the manual's set-up, `TRUNCATE` or
-`DELETE WHERE a IS NULL` drops the same file by the same kind of commit, and no request tells of Spark's settings. The check would refuse those, and any delete of an old day that has a NULL in some column. This was reasoned, and not built.
+`DELETE WHERE a IS NULL` drops the same file by the same kind of commit, and no request tells of Spark's settings. The check would refuse those, and any delete of an old day that has a NULL in some column. We ran Spark 4.1 with `selects` on a table that had the partitions NULL and 7.
+The wrong `a <> 7` without the line, and the right `a IS NULL` and `id < 5` with it, all dropped the NULL partition's file, and their snapshots had the same summary.

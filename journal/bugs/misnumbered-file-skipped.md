@@ -16,4 +16,6 @@ and name. The parent is there because two structs may swap the ids of fields of 
 Every other file costs its commit one more read of the store, 32 at a time: those without a receipt, which includes all engines' files, those uploaded in parts, and those that lack some of the table's columns.
 Each upload costs the decoding of one schema. Neither was measured. Files that were committed earlier keep their statistics, and `check` names them.
 
-`ColumnIdentityIT#norIfItHasOnlyTheTablesOwnIdsInAnotherOrder` shows it. `NumberingTest` and `UploadReceiptsTest` cover the receipt.
+**Such a commit now gets 400.** Dropping the statistics protected only our own readers, since engines trust a file's ids. That remains for files whose names cannot be matched, which a mapping can still mend.
+
+`ColumnIdentityIT#soIsItsCommitIfTheTableCanTellAlready` failed before the refusal. `NumberingTest` and `UploadReceiptsTest` cover the receipt.

@@ -62,10 +62,11 @@ as `test_a_delete_by_inequality_keeps_a_file_of_nulls` shows. That follows Icebe
 
 ## Why the remaining losses are not refused
 
-Each makes the same commit as an ordinary correct request, because a commit lists files and has no condition. This was reasoned from the entries that each one writes, and not run again.
+Each makes the same commit as an ordinary correct request, because a commit lists files and has no condition. We ran each pair with PyIceberg 0.11.1 against a node, on equal tables, and recorded all its requests to the catalog.
+Apart from random ids and times they were equal byte for byte, and they left the same rows.
 
 | the commit that loses rows | what the server gets | the correct request that sends the same |
 |---|---|---|
-| `delete("s != 'keep'")` on a file with nulls and no `'keep'` | a `delete` that drops a file with a null | `delete("day < '2027-01-01'")`, on any table with an optional column |
+| `delete("s != 'keep'")` on a file with nulls and no `'keep'` | a `delete` that drops a file with a null | `delete("id < 5")` |
 | `overwrite(rows, "s != 'keep'")` before 0.12 | a `delete` of every file, then an `append` | `overwrite(rows)` |
-| `delete("s = 'a' or (s is null and id = 7)")` | a rewrite without the `'a'` and null rows | `delete("s = 'a' or s is null")` |
+| `delete("s = 'a' or (s is null and id = 7)")` | a rewrite without the `'a'` and null rows | `delete("id > 1")` |

@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.buffer;
 import static io.tallyhouse.catalog.table.ShardClient.query;
 import static io.tallyhouse.catalog.table.ShardClient.target;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.table.ShardClient;
@@ -31,6 +32,8 @@ import java.util.zip.CRC32C;
 public record AttachedReader(ShardClient shards, TableId table) {
     /** Their content makes a reply of 8 MiB at most. */
     private static final int FILES_A_QUERY = 128;
+
+    private static final int SPAN_BYTES_AT_ONCE = 16 << 20;
 
     /** A run of a pack's bytes. */
     public record Span(StoredObject pack, int offset, int length) {}
@@ -86,13 +89,20 @@ public record AttachedReader(ShardClient shards, TableId table) {
     Map<AttachedName, ByteString> fetch(List<PackRow> places, PackSource source) {
         List<Span> spans =
                 places.stream().filter(AttachedReader::isPack).map(this::span).toList();
-        Iterator<ByteString> fetched = (spans.isEmpty() ? List.<ByteString>of() : source.read(spans)).iterator();
+        // A span may be mostly other files, so a few are read at a time, and none is kept.
+        long longest = spans.stream().mapToLong(Span::length).reduce(1, Math::max);
+        Iterator<ByteString> fetched = Iterators.concat(Iterators.transform(
+                Iterators.partition(spans.iterator(), Math.clamp(SPAN_BYTES_AT_ONCE / longest, 1, FILES_A_QUERY)),
+                some -> source.read(some).iterator()));
         Map<AttachedName, ByteString> contents = new HashMap<>();
         for (PackRow place : places) {
             ByteString span = isPack(place) ? fetched.next() : ByteString.EMPTY;
             for (AttachedFile file : place.getFilesList()) {
                 int start = file.getOffset() - place.getFiles(0).getOffset();
-                ByteString content = isPack(place) ? span.substring(start, start + file.getSize()) : file.getContent();
+                ByteString content = isPack(place)
+                        ? ByteString.copyFrom(
+                                span.substring(start, start + file.getSize()).asReadOnlyByteBuffer())
+                        : file.getContent();
                 if (checksum(content) != file.getCrc32C()) {
                     throw Failure.UNAVAILABLE.because(key(WriteBuffer.name(file)) + " does not match its checksum");
                 }

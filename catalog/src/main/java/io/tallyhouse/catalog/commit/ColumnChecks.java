@@ -280,6 +280,7 @@ final class ColumnChecks {
             try {
                 columns.identify(footer.root(), location);
             } catch (RequestException _) {
+                columns.requireOwnIds(footer.root(), location);
                 // Readers refuse it, but only if no filter has skipped it by the bounds of other columns.
                 return false;
             }

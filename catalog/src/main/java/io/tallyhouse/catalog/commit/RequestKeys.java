@@ -178,6 +178,26 @@ public final class RequestKeys {
 
     private static void store(TableEdit table, RequestKey key, long snapshotId) {
         table.put(key(table, key.getKey()), answer(key, snapshotId));
+        if (!key.getLastingReply().isEmpty()) {
+            TableTimers.set(
+                    table,
+                    table.now.logTimeMs() + keptMs(table),
+                    TableTimers.Action.FADE_REPLY,
+                    key.getKey().getBytes(UTF_8));
+        }
+    }
+
+    /** A key may last for ever, but the values that its reply quotes must not. */
+    public static void fadeReply(TableEdit table, String key) {
+        RequestKeyRow row = table.find(key(table, key), RequestKeyRow.parser());
+        if (row != null && !row.getLastingReply().isEmpty()) {
+            table.put(
+                    key(table, key),
+                    row.toBuilder()
+                            .setReply(row.getLastingReply())
+                            .clearLastingReply()
+                            .build());
+        }
     }
 
     private static RequestKeyRow answer(RequestKey key, long snapshotId) {
@@ -185,6 +205,7 @@ public final class RequestKeys {
                 .setFingerprint(key.getFingerprint())
                 .setSnapshotId(snapshotId)
                 .setReply(key.getReply())
+                .setLastingReply(key.getLastingReply())
                 .build();
     }
 

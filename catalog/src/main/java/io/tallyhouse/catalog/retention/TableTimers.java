@@ -22,6 +22,8 @@ public final class TableTimers {
         DELETE_ROW('r'),
         /** The subject is the request key's text. */
         FORGET_KEY('k'),
+        /** The subject is the request key's text. */
+        FADE_REPLY('f'),
         /** The subject is the stage's id. */
         END_STAGE('s'),
         /** The subject is the schema's id. */
@@ -88,6 +90,7 @@ public final class TableTimers {
                     table.delete(
                             Key.ofTable(table.id.tenant(), table.id.serial()).add(subject));
                 case FORGET_KEY -> RequestKeys.forget(table, Key.textAt(subject, 0));
+                case FADE_REPLY -> RequestKeys.fadeReply(table, Key.textAt(subject, 0));
                 case END_STAGE -> StagedCommitRows.discard(table, Longs.fromByteArray(subject), budget);
                 case JUDGE_SCHEMA -> Schemas.judge(table, Ints.fromByteArray(subject), 0);
                 case CHECK_VERSION -> Garbage.checkVersion(table, subject);

@@ -149,6 +149,25 @@ class SparkGuardsTest {
     }
 
     @Test
+    void anEqualityDeleteLandsBesideANullPartition() {
+        DataFile other = file(1);
+        DataFile ofNull = file(null);
+        lake.commit(table, Operation.APPEND, List.of(ofNull, other), List.of());
+
+        for (DataFile beside : List.of(other, ofNull)) {
+            guarded()
+                    .newRowDelta()
+                    .addDeletes(
+                            lake.deleteFile(table, beside).ofEqualityDeletes(1).build())
+                    .commit();
+        }
+
+        assertThat(MemoryLake.tasks(guarded().newScan()))
+                .hasSize(2)
+                .allMatch(task -> task.deletes().size() == 1);
+    }
+
+    @Test
     void sparkCanEmptyAPartitionOfNegativeZeroButNotMisjudgeIt() {
         Schema schema = new Schema(Types.NestedField.optional(1, "p", Types.DoubleType.get()));
         table = lake.memory.createTable(

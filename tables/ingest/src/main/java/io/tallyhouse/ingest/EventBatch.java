@@ -76,7 +76,7 @@ record EventBatch(
                 EventRows rows = EventRows.read(post.post, columns, layout.defaultSpec(), memory::useInTurns);
                 RequestKey key = KeptReceipts.keyToCommit(post, rows.receipt());
                 commit.addKeys(key);
-                replyBytes += key.getReply().size();
+                replyBytes += key.getReply().size() + key.getLastingReply().size();
                 columns = rows.columns();
                 receipts.put(post, rows.receipt());
                 if (rows.isOneLot()) {

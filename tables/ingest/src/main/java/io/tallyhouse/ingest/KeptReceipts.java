@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -26,11 +27,18 @@ final class KeptReceipts {
         if (!post.post.options().skipsBadEvents() || post.post.key().isEmpty()) {
             return post.key;
         }
-        ByteString reply = encode(receipt.apply(0));
+        Receipt kept = receipt.apply(0);
+        ByteString reply = encode(kept, RejectedEvent::message);
         if (reply.size() > MAX_BYTES) {
             throw Failure.TOO_LARGE.because("the list of bad events is too long to keep; send fewer events at once");
         }
-        return post.key.toBuilder().setReply(reply).build();
+        return post.key.toBuilder()
+                .setReply(reply)
+                .setLastingReply(
+                        kept.rejected().isEmpty()
+                                ? ByteString.EMPTY
+                                : encode(kept, _ -> "the reason is no longer kept"))
+                .build();
     }
 
     /** Empty unless the key was known, and has a receipt. */
@@ -39,7 +47,7 @@ final class KeptReceipts {
                 .map(reply -> decode(reply, result.getKnownKeysOrThrow(key.getKey())));
     }
 
-    private static ByteString encode(Receipt receipt) {
+    private static ByteString encode(Receipt receipt, Function<RejectedEvent, String> message) {
         KeptReceipt.Builder kept = KeptReceipt.newBuilder()
                 .setRows(receipt.rows())
                 .setTruncatedTimes(receipt.truncatedTimes())
@@ -48,7 +56,7 @@ final class KeptReceipts {
             kept.addRejectedBuilder()
                     .setLine(event.line())
                     .setIndex(event.index())
-                    .setMessage(event.message());
+                    .setMessage(message.apply(event));
         }
         ByteString.Output bytes = ByteString.newOutput();
         try (OutputStream out = new GZIPOutputStream(bytes)) {

@@ -191,6 +191,23 @@ class SkippedEventsTest {
         sender.refuses(table, Sender.bytes(events), SKIP + "&events-path=batch", "events-path 'batch'");
     }
 
+    @Test
+    void aSkippedValueIsForgottenThoughTheReceiptStays() {
+        var post = Sender.post(Sender.bytes("{'id':1}\n{'id':'zed'}"), "key", SKIP);
+        Receipt first = sender.ingest.append(table.ref, post);
+        assertThat(first.toString()).contains("zed");
+        assertThat(sender.ingest.append(table.ref, post)).isEqualTo(first);
+
+        sender.warehouse.collectForDays();
+
+        Receipt later = sender.ingest.append(table.ref, post);
+        assertThat(later.toString()).doesNotContain("zed");
+        assertThat(later)
+                .usingRecursiveComparison()
+                .ignoringFields("rejected.message")
+                .isEqualTo(first);
+    }
+
     private Receipt send(String events, String options) {
         return sender.send(table, Sender.bytes(events), options);
     }

@@ -8,13 +8,16 @@ import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableProperties;
 
 /**
@@ -27,11 +30,16 @@ import org.apache.iceberg.TableProperties;
  * arrive in any order. None lapses while its client lives, since a replacement may stall for any time.
  */
 public final class ReplacementCookie {
-    /** Keeps a client's requests to about 6 KB. */
+    /** With the marks, keeps a client's requests to about 10 KB. */
     private static final int MAX_FACTS = 96;
 
     /** Tables share this many marks of forgotten loads. */
-    private static final int MARKS = 32;
+    private static final int MARKS = 64;
+
+    /** A mark is a Bloom filter of its tables, in a number of 18 digits. */
+    private static final int MARK_BITS = 59;
+
+    private static final int BITS_A_TABLE = 5;
 
     private static final Pattern FACT =
             Pattern.compile("tallyhouse-load-(asked|loaded|shared|retries|forgot)-([0-9a-f]{1,16})-\\w+=(\\d{1,18})");
@@ -45,7 +53,7 @@ public final class ReplacementCookie {
         SHARED,
         /** How many more times the client will send a refused commit. */
         RETRIES,
-        /** The facts of a table with this mark made room for others. */
+        /** The facts of the tables in this mark made room for others. */
         FORGOT
     }
 
@@ -158,14 +166,23 @@ public final class ReplacementCookie {
         if (excess < 0) {
             return;
         }
+        Map<Integer, Long> forgotten = new HashMap<>();
         for (long other : others.stream()
                 .distinct()
                 .sorted(Comparator.comparing(this::wasLoaded))
                 .limit(excess + 1L)
                 .toList()) {
             remove(response, about(other));
-            set(response, "tallyhouse-load-forgot-%x-0".formatted(mark(other)), 0);
+            forgotten.merge(mark(other), bits(other), (some, more) -> some | more);
         }
+        forgotten.forEach((mark, bits) -> addToMark(response, mark, bits));
+    }
+
+    /** Its name follows from its bits, so replies that agree leave one cookie, and none overwrites another's bits. */
+    private void addToMark(Response response, int mark, long added) {
+        long bits = marks(mark).mapToLong(Fact::number).reduce(added, (some, more) -> some | more);
+        set(response, "tallyhouse-load-forgot-%x-%s".formatted(mark, Long.toString(bits, Character.MAX_RADIX)), bits);
+        remove(response, marks(mark).filter(fact -> fact.number() != bits).toList());
     }
 
     private boolean wasLoaded(long subject) {
@@ -173,7 +190,18 @@ public final class ReplacementCookie {
     }
 
     private boolean isMarked(long subject) {
-        return facts.stream().anyMatch(fact -> fact.kind() == Kind.FORGOT && fact.table() == mark(subject));
+        return marks(mark(subject)).anyMatch(fact -> (bits(subject) & ~fact.number()) == 0);
+    }
+
+    private Stream<Fact> marks(int mark) {
+        return facts.stream().filter(fact -> fact.kind() == Kind.FORGOT && fact.table() == mark);
+    }
+
+    private static long bits(long subject) {
+        return new Random(subject)
+                .ints(BITS_A_TABLE, 0, MARK_BITS)
+                .mapToLong(bit -> 1L << bit)
+                .reduce(0, (some, more) -> some | more);
     }
 
     private static int mark(long subject) {

@@ -38,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.MetadataUpdate;
@@ -48,6 +49,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     /** A client that gets 304 keeps its old credentials, so a tag lasts only this fraction of their life, and is for one secret. */
     private static final int TAGS_PER_HOLD = 25;
 
+    private static final Set<Failure> NEVER_RESENT = Set.of(Failure.INVALID, Failure.UNSUPPORTED, Failure.TOO_LARGE);
     private static final String METADATA_LOCATION = "metadata-location";
 
     Response create(Request request) {
@@ -115,6 +117,9 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
             Response answer = retry.set(apply(request, retry.state().applyTo(commit)), PlainRetry.OFF);
             return commit.replacesAnyHead() || commit.createsTable() ? cookie.noteEnd(answer) : answer;
         } catch (RequestException refusal) {
+            if (commit.replacesAnyHead() && NEVER_RESENT.contains(refusal.failure())) {
+                return cookie.noteEnd(Response.error(refusal));
+            }
             if (refusal.failure() != Failure.CONFLICT) {
                 throw refusal;
             }

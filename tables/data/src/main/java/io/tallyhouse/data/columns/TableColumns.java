@@ -55,11 +55,22 @@ public final class TableColumns {
      * @param file names it in a refusal
      */
     public StoredColumn identify(StoredColumn root, String file) {
-        StoredColumn identified = new Reading(file).identify(root, NameIndex.ROOT);
+        StoredColumn identified = new Reading(file, Failure.UNSUPPORTED).identify(root, NameIndex.ROOT);
         if (identified.children().stream().allMatch(column -> column.id() == null)) {
             throw refusal(file, "it has no field ids, and none of its columns has a name of the table's");
         }
         return identified;
+    }
+
+    /** For a file that is being committed. Throws {@code INVALID} if its ids are another table's, since engines would trust them. */
+    public void requireOwnIds(StoredColumn root, String file) {
+        try {
+            var _ = new Reading(file, Failure.INVALID).identify(root, NameIndex.ROOT);
+        } catch (RequestException refusal) {
+            if (refusal.failure() == Failure.INVALID) {
+                throw refusal;
+            }
+        }
     }
 
     public MessageType identify(MessageType columns, String file) {
@@ -116,9 +127,11 @@ public final class TableColumns {
 
     private final class Reading {
         private final String file;
+        private final Failure ifMisnumbered;
 
-        Reading(String file) {
+        Reading(String file, Failure ifMisnumbered) {
             this.file = file;
+            this.ifMisnumbered = ifMisnumbered;
         }
 
         StoredColumn identify(StoredColumn group, int groupId) {
@@ -192,10 +205,9 @@ public final class TableColumns {
         }
 
         private RequestException misnumbered(Place place, int id, String evidence) {
-            return refusal(
-                    file,
-                    "its column '%s' has the field id %d, %s; the file was written for another table"
-                            .formatted(place.name(), id, evidence));
+            return ifMisnumbered.because(
+                    "cannot read %s: its column '%s' has the field id %d, %s; the file was written for another table"
+                            .formatted(file, place.name(), id, evidence));
         }
 
         /** Other engines would read null there, so this is settled in the mapping, which they share. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -46,12 +47,55 @@ class RowSorterTest {
                 .build();
 
         List<Long> ids = new ArrayList<>();
-        try (RowSorter sorter = new RowSorter(RowOrder.of(order).orElseThrow(), memoryBytes)) {
+        try (RowSorter sorter = sorter(order, memoryBytes)) {
             rows.forEach(sorter::add);
             sorter.forEachInOrder(row -> ids.add(row.get(0, Long.class)));
         }
 
         assertThat(ids).isEqualTo(LongStream.range(0, 800).boxed().toList());
+    }
+
+    @Test
+    void sortsLongRowsThatTakeManyTimesTheHeap() throws Exception {
+        Process sort = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-Xmx64m",
+                        "-XX:+UseSerialGC",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        LongRows.class.getName())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(new String(sort.getInputStream().readAllBytes(), UTF_8))
+                .contains(LongStream.range(0, LongRows.COUNT).boxed().toList().toString());
+    }
+
+    static final class LongRows {
+        static final int COUNT = 400;
+
+        private LongRows() {}
+
+        public static void main(String[] arguments) {
+            List<Long> ids = new ArrayList<>();
+            try (RowSorter sorter =
+                    sorter(SortOrder.builderFor(SCHEMA).asc("id").build(), 2 << 20)) {
+                for (long id = COUNT - 1; id >= 0; id--) {
+                    sorter.add(GenericRecord.create(SCHEMA)
+                            .copy(
+                                    "id",
+                                    id,
+                                    "user",
+                                    GenericRecord.create(USER).copy("name", ByteBuffer.allocate(1 << 20))));
+                }
+                sorter.forEachInOrder(row -> ids.add(row.get(0, Long.class)));
+            }
+            System.out.println(ids);
+        }
+    }
+
+    private static RowSorter sorter(SortOrder order, long memoryBytes) {
+        return new RowSorter(RowOrder.of(order).orElseThrow(), memoryBytes, () -> {});
     }
 
     @Test

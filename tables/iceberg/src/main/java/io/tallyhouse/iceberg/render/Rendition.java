@@ -3,6 +3,7 @@ package io.tallyhouse.iceberg.render;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.data.pruning.TrustedMetrics;
 import io.tallyhouse.iceberg.compat.GuardedEntries;
+import io.tallyhouse.iceberg.compat.NanDeletes;
 import io.tallyhouse.iceberg.compat.NanRanges;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Bounds;
@@ -28,12 +29,12 @@ import org.apache.iceberg.GenericPartitionFieldSummary;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
 import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types.LongType;
-import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,8 +125,10 @@ final class Rendition {
         FileEntry plain = columns.equals(entry.getColumnsList())
                 ? entry
                 : entry.toBuilder().clearColumns().addAllColumns(columns).build();
-        ContentFile<?> file =
-                files.of(series.isGuarded() ? GuardedEntries.of(plain, series.edition(), layout.schema()) : plain);
+        ContentFile<?> file = files.of(
+                series.isGuarded()
+                        ? GuardedEntries.of(plain, series.edition(), layout.schema())
+                        : NanDeletes.findable(series.table(), plain));
         // Release 0.1.0 stored decimals that outgrow their field, and any other value in their place would hide rows.
         Partitions.requireStorable(spec(entry.getSpecId()), file.partition());
         return file;
@@ -154,10 +157,10 @@ final class Rendition {
         if (isWide && isNarrowerThen(spec)) {
             return null;
         }
-        List<NestedField> fields = spec.partitionType().fields();
+
         List<PartitionFieldSummary> shown = new ArrayList<>();
         for (PartitionFieldSummary summary : NanRanges.of(written, spec(written.partitionSpecId()))) {
-            Type type = fields.get(shown.size()).type();
+            Type type = presentType(spec, shown.size());
             if (summary.lowerBound() == null) {
                 shown.add(summary);
                 continue;
@@ -173,6 +176,15 @@ final class Rendition {
                     summary.containsNull(), summary.containsNaN(), widened(type, lower), widened(type, upper)));
         }
         return shown;
+    }
+
+    /** A spec that has lost one source column keeps an earlier schema, but readers see its other sources widen. */
+    private Type presentType(PartitionSpec spec, int position) {
+        PartitionField field = spec.fields().get(position);
+        Type source = layout.schema().findType(field.sourceId());
+        return source == null
+                ? spec.partitionType().fields().get(position).type()
+                : field.transform().getResultType(source);
     }
 
     /** The least int stands in for a truncation that is below it, and a reader that takes it for a long would skip it. */

@@ -101,7 +101,7 @@ record FileMerge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows de
     /** The keys of equality deletes have been let go by now, so the sort can have a part of their memory. */
     private static boolean copySorted(
             Job job, List<FileEntry> inputs, DeletedRows deleted, RowOrder order, NewFile output) {
-        try (RowSorter sorter = new RowSorter(order, job.context().keyBytes() / 4)) {
+        try (RowSorter sorter = new RowSorter(order, job.context().keyBytes() / 4, job::keepAlive)) {
             if (!copy(job, inputs, deleted, sorter::add)) {
                 return false;
             }

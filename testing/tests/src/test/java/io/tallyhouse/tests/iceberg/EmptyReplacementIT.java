@@ -310,6 +310,29 @@ class EmptyReplacementIT {
     }
 
     @Test
+    void landsThoughAnEarlierOneWasInvalid() {
+        Transaction invalid = catalog.buildTable(table.name(), Clicks.SCHEMA)
+                .withProperty(TableProperties.MAX_SNAPSHOT_AGE_MS, "a week")
+                .replaceTransaction();
+        assertThatThrownBy(invalid::commitTransaction).hasMessageContaining(TableProperties.MAX_SNAPSHOT_AGE_MS);
+        table.append(Clicks.rows(1));
+
+        replacement().commitTransaction();
+
+        assertThat(Clicks.readIds(table)).isEmpty();
+    }
+
+    @Test
+    void landsThoughItsClientAskedForManyOtherViews() {
+        table.append(Clicks.rows(1));
+        IntStream.range(0, 4 * OTHER_NAMES).forEach(other -> catalog.viewExists(StockClient.name("other" + other)));
+
+        replacement().commitTransaction();
+
+        assertThat(Clicks.readIds(table)).isEmpty();
+    }
+
+    @Test
     void landsThoughItsClientReplacedOtherTablesMeanwhile() {
         table.append(Clicks.rows(1));
         Transaction slow = replacement();

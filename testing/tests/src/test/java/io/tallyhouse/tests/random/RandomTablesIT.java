@@ -25,7 +25,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Random tables give every reader the rows that a plain model gives. {@code -Drandom.seed=N} runs other seeds. */
 class RandomTablesIT {
     /** Together they draw every type, transform and step, and catch the journal's planted faults. */
-    private static final long[] SEEDS = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 26, 29, 31, 59, 70, 10397, 10911};
+    private static final long[] SEEDS = {
+        1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 26, 29, 31, 59, 70, 10397, 10911, 420159, 420274
+    };
 
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(3)

@@ -2,23 +2,19 @@ package io.tallyhouse.tests.sql;
 
 import static io.tallyhouse.model.Failure.INVALID;
 import static io.tallyhouse.model.Failure.UNSUPPORTED;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.backup.wire.StepRequest;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.model.catalog.RequestKey;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.Metrics;
 import org.apache.iceberg.util.UUIDUtil;
 import org.junit.jupiter.api.Test;
 
@@ -182,8 +178,9 @@ class ColumnIdentityIT extends ColumnsTest {
 
     @Test
     void aFileThatWasNumberedForAnotherTableIsRefused() {
-        run("CREATE TABLE t (id BIGINT, email VARCHAR, country VARCHAR)" + UNCOMPACTED);
+        run("CREATE TABLE t (id BIGINT)" + UNCOMPACTED);
         DataFile file = add("1::BIGINT AS id, 'a@b.c' AS email, 'NO' AS country", "id: 1, email: 3, country: 4");
+        alter("ADD email VARCHAR", "ADD country VARCHAR");
         assertRefusedEverywhere(file, "'email' has the field id 3, but in the table that name is field 2");
 
         alter("RENAME email TO mail", "RENAME country TO land", "ADD age VARCHAR");
@@ -193,29 +190,21 @@ class ColumnIdentityIT extends ColumnsTest {
     }
 
     @Test
-    void aFilterDoesNotSkipSuchAFileByTheBoundsOfAnotherColumn() {
-        run("CREATE TABLE t (id BIGINT, email VARCHAR, country VARCHAR)" + UNCOMPACTED);
-        Map<Integer, ByteBuffer> bounds = Map.of(3, UTF_8.encode("a@b.c"), 4, UTF_8.encode("NO"));
-        DataFile file = DataFiles.builder(table("t").spec())
-                .copy(upload("1::BIGINT AS id, 'a@b.c' AS email, 'NO' AS country", "id: 1, email: 3, country: 4"))
-                .withMetrics(new Metrics(1L, null, null, null, null, bounds, bounds))
-                .build();
-        table("t").commit(Commit.append(List.of(file)));
+    void soIsItsCommitIfTheTableCanTellAlready() {
+        run("CREATE TABLE t (email VARCHAR, country VARCHAR, s STRUCT(a INTEGER, b INTEGER))" + UNCOMPACTED);
 
-        assertRefused(UNSUPPORTED, "written for another table", "FROM t WHERE country = 'NO'");
-    }
-
-    @Test
-    void norIfItHasOnlyTheTablesOwnIdsInAnotherOrder() {
-        run("CREATE TABLE t (email VARCHAR, country VARCHAR)" + UNCOMPACTED);
-        Map<Integer, ByteBuffer> bounds = Map.of(2, UTF_8.encode("a@b.c"), 1, UTF_8.encode("NO"));
-        DataFile file = DataFiles.builder(table("t").spec())
-                .copy(upload("'a@b.c' AS email, 'NO' AS country", "email: 2, country: 1"))
-                .withMetrics(new Metrics(1L, null, null, null, null, bounds, bounds))
-                .build();
-        table("t").commit(Commit.append(List.of(file)));
-
-        assertRefused(UNSUPPORTED, "written for another table", "FROM t WHERE country = 'NO'");
+        Map.of(
+                        "email: 2, country: 1",
+                        "'a@b.c' AS email, 'NO' AS country",
+                        "email: 1, country: 9",
+                        "'a@b.c' AS email, 'NO' AS country",
+                        "s: {__duckdb_field_id: 3, a: 5}",
+                        "{'a': 1} AS s",
+                        "other: 4",
+                        "7 AS other",
+                        "EMAIL: 2",
+                        "'x' AS EMAIL")
+                .forEach((ids, row) -> assertFails(INVALID, "written for another table", () -> add(row, ids)));
     }
 
     @Test
@@ -223,9 +212,6 @@ class ColumnIdentityIT extends ColumnsTest {
         run("CREATE TABLE t (id BIGINT, s STRUCT(a INTEGER, b INTEGER), note VARCHAR)" + UNCOMPACTED);
         alter("RENAME note TO remark");
         List<List<String>> files = List.of(
-                List.of("{'a': 1} AS s", "s: {__duckdb_field_id: 2, a: 5}", "that name is field 4"),
-                List.of("1::BIGINT AS id, 7 AS other", "id: 1, other: 4", "in another place"),
-                List.of("'x' AS ID", "ID: 3", "that name is field 1"),
                 List.of("'x' AS note, 'y' AS remark", "", "are both field 3"),
                 List.of("1 AS column0", "", "none of its columns"));
         for (List<String> each : files) {

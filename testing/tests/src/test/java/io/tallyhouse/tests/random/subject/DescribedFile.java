@@ -1,6 +1,8 @@
 package io.tallyhouse.tests.random.subject;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.model.catalog.Partitions;
 import java.util.List;
 
 /** A data or delete file, as a reply describes it. */
@@ -15,6 +17,13 @@ public record DescribedFile(JsonNode json) {
 
     public JsonNode partition() {
         return json.required("partition");
+    }
+
+    /** The value of a dropped column shows only in the partition's key. */
+    public boolean isInNanPartition() {
+        return partition().toString().contains("NaN")
+                || Partitions.hasNan(
+                        ByteString.fromHex(json.path("partition-key").asText()));
     }
 
     /** Equal for the files of one partition of one spec. */

@@ -91,8 +91,8 @@ public final class PyIcebergLimits {
             return Optional.of("it cannot apply equality deletes");
         }
         if (listing.deletes().stream()
-                .anyMatch(file -> file.partition().toString().contains("NaN"))) {
-            return Optional.of("it finds no deletes in a partition of NaN");
+                .anyMatch(file -> file.isInNanPartition() && !file.json().has("referenced-data-file"))) {
+            return Optional.of("it finds no deletes for a whole partition of NaN");
         }
         List<SpecField> partitionings = listing.data().stream()
                 .flatMap(file -> listing.fieldsOf(file.specId()).valueStream())
