@@ -1455,6 +1455,7 @@ paths:
       summary: Audit the next part of the catalog against the store. The answer is 409 while a part is stopped
       security: [{operator: []}]
       parameters:
+        - {name: rows, in: query, description: Whether to read every current data file too, schema: {type: boolean}}
         - $ref: '#/components/parameters/pageToken'
       responses:
         '200':

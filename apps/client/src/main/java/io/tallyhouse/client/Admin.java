@@ -27,6 +27,8 @@ public final class Admin {
     private static final RoutePath NODES = ADMIN.to("nodes");
     private static final Duration REBUILD_TIME = Duration.ofMinutes(2);
     private static final Duration AUDIT_PAGE_TIME = Duration.ofMinutes(1);
+    /** A page reads at least one whole file. */
+    private static final Duration ROWS_PAGE_TIME = Duration.ofMinutes(10);
 
     public record TenantStatus(String name, String state) {}
 
@@ -243,17 +245,21 @@ public final class Admin {
 
     /** Audits the catalog against the store while it serves, reporting each problem when it is found. */
     public CheckTotals check(Consumer<CheckTotals.Problem> problems) {
-        return check(problems, (_, _) -> {});
+        return check(false, problems, (_, _) -> {});
     }
 
     /**
      * The same, for a caller that wants to know why the audit is held up, which can last for ten minutes.
      *
+     * @param withRows whether to read every current data file too
      * @param refusals is given each refusal, and how long the audit has been refused. It may throw to end the audit
      */
-    public CheckTotals check(Consumer<CheckTotals.Problem> problems, BiConsumer<RequestException, Duration> refusals) {
+    public CheckTotals check(
+            boolean withRows, Consumer<CheckTotals.Problem> problems, BiConsumer<RequestException, Duration> refusals) {
         CheckTotals totals = new CheckTotals(0, 0, 0, 0, 0);
-        for (JsonNode page : rest.allowing(AUDIT_PAGE_TIME).watchedBy(refusals).pages(ADMIN.to("check"))) {
+        for (JsonNode page : rest.allowing(withRows ? ROWS_PAGE_TIME : AUDIT_PAGE_TIME)
+                .watchedBy(refusals)
+                .pages(ADMIN.to("check").with("rows", String.valueOf(withRows)))) {
             page.required("problems")
                     .forEach(problem -> problems.accept(RestJson.as(CheckTotals.Problem.class, problem)));
             totals = totals.plus(RestJson.as(CheckTotals.class, page));

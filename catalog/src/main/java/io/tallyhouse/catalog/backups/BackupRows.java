@@ -25,12 +25,21 @@ import java.util.function.LongPredicate;
 public final class BackupRows {
     private static final int HOLD = 0x32;
     private static final int LAST_BACKUP = 0x33;
+    private static final int PAUSE = 0x34;
 
     private BackupRows() {}
 
     public static TableReply.Builder hold(BackupHold hold, LogPosition now, WritableRows rows) {
-        holds(rows, endMs -> endMs <= now.logTimeMs()).forEach(rows::delete);
-        byte[] key = key(HOLD).addLong(hold.getId()).bytes();
+        for (int kind : new int[] {HOLD, PAUSE}) {
+            leases(key(kind), rows, endMs -> endMs <= now.logTimeMs()).forEach(rows::delete);
+        }
+        byte[] key = (hold.getPause() == 0
+                        ? key(HOLD).addLong(hold.getId())
+                        : key(PAUSE).addLong(hold.getId()).addLong(hold.getPause()))
+                .bytes();
+        if (hold.getLeaseMs() == 0 && hold.getPause() == 0) {
+            leases(key(PAUSE).addLong(hold.getId()), rows, _ -> true).forEach(rows::delete);
+        }
         if (hold.getLeaseMs() > 0) {
             rows.put(key, Longs.toByteArray(now.logTimeMs() + hold.getLeaseMs()));
         } else {
@@ -43,7 +52,13 @@ public final class BackupRows {
     }
 
     public static boolean isHeld(LogPosition now, Rows rows) {
-        return !holds(rows, endMs -> endMs > now.logTimeMs()).isEmpty();
+        return !leases(key(HOLD), rows, endMs -> endMs > now.logTimeMs()).isEmpty();
+    }
+
+    public static TableReply.Builder dropsPaused(LogPosition now, Rows rows) {
+        return TableReply.newBuilder()
+                .setDropsPaused(!leases(key(PAUSE), rows, endMs -> endMs > now.logTimeMs())
+                        .isEmpty());
     }
 
     public static Survey withAge(Survey survey, LogPosition now, Rows rows) {
@@ -71,9 +86,9 @@ public final class BackupRows {
         return stored == null ? 0 : Longs.fromByteArray(stored);
     }
 
-    private static List<byte[]> holds(Rows rows, LongPredicate endsAt) {
+    private static List<byte[]> leases(Key prefix, Rows rows, LongPredicate endsAt) {
         List<byte[]> keys = new ArrayList<>();
-        try (Rows.Cursor cursor = rows.scan(key(HOLD).bytes(), key(HOLD).end())) {
+        try (Rows.Cursor cursor = rows.scan(prefix.bytes(), prefix.end())) {
             for (; cursor.valid(); cursor.next()) {
                 if (endsAt.test(Longs.fromByteArray(cursor.value()))) {
                     keys.add(cursor.key());

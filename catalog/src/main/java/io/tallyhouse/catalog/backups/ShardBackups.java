@@ -1,7 +1,9 @@
 package io.tallyhouse.catalog.backups;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.catalog.table.ShardClient;
 import io.tallyhouse.catalog.table.proto.BackupHold;
+import io.tallyhouse.catalog.table.proto.Nothing;
 import io.tallyhouse.catalog.table.proto.Targets;
 import io.tallyhouse.model.TableId;
 import java.time.Duration;
@@ -9,6 +11,9 @@ import java.util.List;
 
 /** What a backup asks of the tables' shards. */
 public record ShardBackups(ShardClient shards) {
+    public static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
+    private static final Duration PAUSE_POLL = Duration.ofMillis(20);
+
     /** Until the lease ends, nothing is deleted that the shard has not doomed by now. */
     public void hold(int shard, long id, Duration lease) {
         send(shard, BackupHold.newBuilder().setId(id).setLeaseMs(lease.toMillis()));
@@ -17,6 +22,22 @@ public record ShardBackups(ShardClient shards) {
     /** @param backedUpWallMs the moment of the backup, or zero if it has failed */
     public void release(int shard, long id, long backedUpWallMs) {
         send(shard, BackupHold.newBuilder().setId(id).setBackedUpWallMs(backedUpWallMs));
+    }
+
+    /** @param pause not zero; a time of zero ends it, and so does the release of the hold */
+    public void pauseDrops(int shard, long id, long pause, Duration time) {
+        send(shard, BackupHold.newBuilder().setId(id).setPause(pause).setLeaseMs(time.toMillis()));
+    }
+
+    /** Returns once every pause that began before this call is over. */
+    public void awaitEndOfPauses(int shard) {
+        long endNanos = System.nanoTime() + LONGEST_PAUSE.toNanos();
+        while (System.nanoTime() - endNanos < 0
+                && shards.read(ShardClient.query(ShardClient.wholeShard(shard))
+                                .setDropsPaused(Nothing.getDefaultInstance()))
+                        .getDropsPaused()) {
+            Uninterruptibles.sleepUninterruptibly(PAUSE_POLL);
+        }
     }
 
     /** A large commit that has begun to land will land, but its table does not list its files yet. */

@@ -213,6 +213,7 @@ public final class HomeNames implements Names {
         HomeCommand.Builder reservation = reservation(tenant, kind, name, meant, null, key);
         // After the key's fingerprint is made, so that a resend across an upgrade finds its answer.
         reservation.getReserveBuilder().setDrops(true);
+        lifecycle.awaitCheckpoints(tenant.homeShard());
         changes.run(tenant, reservation, source -> {
             TableId table = Settler.table(tenant.id(), source);
             // A step that the shard refuses is tried afresh, and ends here. Ids only grow, so no copy can land later.

@@ -4,6 +4,7 @@ import static io.tallyhouse.catalog.table.ShardClient.command;
 import static io.tallyhouse.catalog.table.ShardClient.query;
 import static io.tallyhouse.catalog.table.ShardClient.target;
 
+import io.tallyhouse.catalog.backups.ShardBackups;
 import io.tallyhouse.catalog.retention.Retentions;
 import io.tallyhouse.catalog.table.ShardClient;
 import io.tallyhouse.catalog.table.ShardInventory;
@@ -79,6 +80,11 @@ public record ShardLifecycle(ShardClient shards) implements TableLifecycle {
         TableCommand.Rename.Builder drop = nameChange(nameVersion, deadlineMs);
         unchangedSince.ifPresent(drop::setUnchangedSince);
         shards.execute(command(target(table)).setRename(drop));
+    }
+
+    @Override
+    public void awaitCheckpoints(int homeShard) {
+        new ShardBackups(shards).awaitEndOfPauses(homeShard);
     }
 
     @Override

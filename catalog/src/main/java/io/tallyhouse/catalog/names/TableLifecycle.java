@@ -48,6 +48,12 @@ public interface TableLifecycle {
     /** {@code FORBIDDEN} if the table is protected, and {@code CONFLICT} if it has a later snapshot than the one given. */
     void drop(TableId table, long nameVersion, long deadlineMs, OptionalLong unchangedSince);
 
+    /**
+     * Waits while a backup takes its checkpoints. A backup that has a drop which follows this call therefore has all that
+     * came before the call, such as the table that was built to replace the dropped one.
+     */
+    void awaitCheckpoints(int homeShard);
+
     /** Repeats a drop that a rebuild has lost, perhaps together with the end of the table's protection. */
     void dropAgain(TableId table, long nameVersion, long deadlineMs);
 

@@ -49,6 +49,7 @@ final class TableQueries {
             case DUE -> dueIndex.due(rows, target.getShard(), query.getDue(), now);
             case SURVEY -> TableReply.newBuilder().setSurvey(BackupRows.withAge(dueIndex.survey(rows, now), now, rows));
             case DOOMED -> BackupRows.isHeld(now, rows) ? TableReply.newBuilder() : Chores.doomed(query, now, rows);
+            case DROPS_PAUSED -> BackupRows.dropsPaused(now, rows);
             case LANDING_AMONG -> BackupRows.landingAmong(query.getLandingAmong(), rows);
             case PINS_OF_TENANT ->
                 TableReply.newBuilder().addAllListedPins(PinIndex.page(target, query.getPinsOfTenant(), rows));

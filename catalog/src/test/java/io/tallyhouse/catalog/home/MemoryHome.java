@@ -36,7 +36,7 @@ import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.types.Types;
 
 /** Real home and table shards over rows in memory, on a clock that moves only when the test or a waiting request does. */
-final class MemoryHome {
+public final class MemoryHome {
     static final List<String> NAMESPACE = List.of("ns");
     static final Optional<RequestKey> NO_KEY = Optional.empty();
 
@@ -44,16 +44,16 @@ final class MemoryHome {
     final FaultyGroups network = new FaultyGroups(groups);
     final List<Integer> shardIds;
     /** Reaches the table shards without faults. */
-    final TableShards tables;
+    public final TableShards tables;
 
     final Home home;
-    final Names names;
-    final TenantAccount tenant;
+    public final Names names;
+    public final TenantAccount tenant;
 
     /** As the home's own node reaches them, through the network. */
     final TableShards nodesTables;
 
-    MemoryHome(int shardCount) {
+    public MemoryHome(int shardCount) {
         shardIds = IntStream.rangeClosed(1, shardCount).boxed().toList();
         shardIds.forEach(shard -> groups.host(shard, new ShardMachine(new TableMachine(), new HomeMachine())));
         MemoryObjectStore store = new MemoryObjectStore(groups.clock());
@@ -76,7 +76,7 @@ final class MemoryHome {
                 () -> Duration.ofMillis(groups.clock().millis()).toNanos());
     }
 
-    static TableName name(String name) {
+    public static TableName name(String name) {
         return TableName.newBuilder().addAllNamespace(NAMESPACE).setName(name).build();
     }
 
@@ -84,7 +84,7 @@ final class MemoryHome {
         return Optional.of(RequestKey.newBuilder().setKey(key).build());
     }
 
-    static DefinitionChange definition(int columns) {
+    public static DefinitionChange definition(int columns) {
         Schema schema = new Schema(IntStream.rangeClosed(1, columns)
                 .mapToObj(id -> Types.NestedField.optional(id, "c" + id, Types.LongType.get()))
                 .toList());

@@ -15,7 +15,6 @@ import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.runtime.PortRange;
 import io.tallyhouse.tests.client.CommandRun;
 import java.io.IOException;
@@ -242,13 +241,7 @@ class UpAndDownIT {
             Files.copy(aside.resolve("node1.properties"), directory.resolve("node1.properties"));
             Files.copy(aside.resolve("cluster.json"), directory.resolve("cluster.json"));
 
-            Outcome down = run("down", "--dir", directory);
-
-            KnownBug.stillFails(
-                    "the exit code of down",
-                    () -> assertThat(down.exitCode())
-                            .as("the exit code of down")
-                            .isEqualTo(1));
+            fail("node1 (pid " + node.pid() + ")", "down", "--dir", directory);
         } finally {
             node.destroyForcibly().onExit().join();
         }

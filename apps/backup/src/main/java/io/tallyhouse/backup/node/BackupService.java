@@ -7,6 +7,7 @@ import io.tallyhouse.backup.wire.StepRequest;
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.home.Home;
 import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.catalog.tenants.AuditLog;
 import io.tallyhouse.membership.ClusterService;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectStore;
@@ -18,6 +19,7 @@ import java.util.function.Function;
 public final class BackupService {
     private final ClusterService cluster;
     private final CheckpointSteps checkpoints;
+    private final AuditLog log;
     private final ObjectSteps objects;
     private final RestoreSteps restore;
     private final NewTableSteps newTables;
@@ -31,7 +33,8 @@ public final class BackupService {
             Home home) {
         TableShards live = clients.apply(groups);
         this.cluster = cluster;
-        this.checkpoints = new CheckpointSteps(groups, live, clients, store, home.auditLog());
+        this.checkpoints = new CheckpointSteps(groups, live, clients, store);
+        this.log = home.auditLog();
         this.newTables = new NewTableSteps(live.catalog().commits(), home);
         this.objects = new ObjectSteps(store);
         this.restore = new RestoreSteps(groups, live.catalog().shards(), cluster.admin(), home.auditLog());
@@ -52,7 +55,9 @@ public final class BackupService {
             case DESCRIBE_CLUSTER ->
                 restore.describe(reply.setClusterId(cluster.identity().id()).setRules(CommandRules.CURRENT));
             case BEGIN_BACKUP_MS ->
-                reply.addAllShards(checkpoints.begin(id, Duration.ofMillis(step.getBeginBackupMs())));
+                reply.addAllShards(log.aroundOperator(
+                        new AuditLog.Act("begin-backup", "", ""),
+                        () -> checkpoints.begin(id, Duration.ofMillis(step.getBeginBackupMs()))));
             case KEEP_HOLD_MS -> checkpoints.hold(id, Duration.ofMillis(step.getKeepHoldMs()));
             case KEEP_CHECKPOINTS_MS -> checkpoints.keep(id, Duration.ofMillis(step.getKeepCheckpointsMs()));
             case ROWS_FROM -> reply.setRows(checkpoints.rows(step));

@@ -5,10 +5,10 @@ import io.tallyhouse.backup.wire.SavedShard;
 import io.tallyhouse.backup.wire.StepReply;
 import io.tallyhouse.backup.wire.StepRequest;
 import io.tallyhouse.catalog.backups.HomeBackups;
+import io.tallyhouse.catalog.backups.ShardBackups;
 import io.tallyhouse.catalog.home.HomeShards;
 import io.tallyhouse.catalog.home.proto.TenantAccess;
 import io.tallyhouse.catalog.table.TableShards;
-import io.tallyhouse.catalog.tenants.AuditLog;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.store.ObjectStore;
@@ -18,14 +18,14 @@ import io.tallyhouse.replication.wire.ExportedRows;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Holds the collector back, takes the shards' checkpoints, and reads them through the catalog's own queries. */
-record CheckpointSteps(
-        Groups groups, TableShards live, Function<Groups, TableShards> clients, ObjectStore store, AuditLog log) {
+record CheckpointSteps(Groups groups, TableShards live, Function<Groups, TableShards> clients, ObjectStore store) {
     private static final int SHARDS_AT_ONCE = 256;
     private static final int TENANTS_PER_PAGE = 50;
 
@@ -34,25 +34,38 @@ record CheckpointSteps(
      * comes first, so every tenant that it lists is in its home shard's.
      */
     List<SavedShard> begin(long id, Duration lease) {
-        return log.aroundOperator(new AuditLog.Act("begin-backup", "", ""), () -> {
-            List<Integer> shards = live.catalog().shards().get();
-            hold(id, lease);
-            Function<Integer, SavedShard> take = shard -> SavedShard.newBuilder()
-                    .setNumber(shard)
-                    .setCheckpoint(new GroupExport(groups, shard, id).take(lease))
-                    .build();
-            SavedShard registry = take.apply(HomeShards.REGISTRY);
-            List<SavedShard> all = Stream.concat(
-                            Stream.of(registry),
-                            shards.stream()
-                                    .filter(shard -> shard != HomeShards.REGISTRY)
-                                    .gather(Gatherers.mapConcurrent(SHARDS_AT_ONCE, take)))
-                    .toList();
+        List<Integer> shards = live.catalog().shards().get();
+        hold(id, lease);
+        // This step may be sent twice, and one copy must not end the other's pause.
+        long pause = ThreadLocalRandom.current().nextLong() | 1;
+        long endNanos = System.nanoTime() + ShardBackups.LONGEST_PAUSE.toNanos();
+        try {
+            onEveryShard(shard -> live.backups().pauseDrops(shard, id, pause, ShardBackups.LONGEST_PAUSE));
+            List<SavedShard> all = takeAll(shards, id, lease);
+            if (System.nanoTime() - endNanos >= 0) {
+                throw Failure.UNAVAILABLE.because("the checkpoints took longer than drops wait for them");
+            }
             if (!live.catalog().shards().get().equals(shards)) {
                 throw Failure.UNAVAILABLE.because("shards were added while the checkpoints were taken");
             }
             return all;
-        });
+        } finally {
+            onEveryShard(shard -> live.backups().pauseDrops(shard, id, pause, Duration.ZERO));
+        }
+    }
+
+    private List<SavedShard> takeAll(List<Integer> shards, long id, Duration lease) {
+        Function<Integer, SavedShard> take = shard -> SavedShard.newBuilder()
+                .setNumber(shard)
+                .setCheckpoint(new GroupExport(groups, shard, id).take(lease))
+                .build();
+        SavedShard registry = take.apply(HomeShards.REGISTRY);
+        return Stream.concat(
+                        Stream.of(registry),
+                        shards.stream()
+                                .filter(shard -> shard != HomeShards.REGISTRY)
+                                .gather(Gatherers.mapConcurrent(SHARDS_AT_ONCE, take)))
+                .toList();
     }
 
     void hold(long id, Duration lease) {

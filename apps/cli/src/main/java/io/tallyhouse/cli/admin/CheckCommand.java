@@ -33,6 +33,9 @@ public final class CheckCommand extends ClientCommand {
             description = "How long to wait for a node or a bucket that cannot answer (default: ${DEFAULT-VALUE}).")
     int waitSeconds = 60;
 
+    @Option(names = "--rows", description = "Also read every current data file, for rows that a filter could miss.")
+    boolean rows;
+
     private final Set<String> shownReasons = new HashSet<>();
 
     @Override
@@ -61,7 +64,7 @@ public final class CheckCommand extends ClientCommand {
 
     private CheckTotals check(Admin admin) {
         try {
-            return admin.check(this::print, this::heldUp);
+            return admin.check(rows, this::print, this::heldUp);
         } catch (RequestException failed) {
             throw Failure.UNAVAILABLE.because("the check could not finish: " + failed.getMessage(), failed);
         }

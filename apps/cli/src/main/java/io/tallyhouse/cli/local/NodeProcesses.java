@@ -6,8 +6,10 @@ import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.OperatingSystemMXBean;
+import io.tallyhouse.server.config.NodeSettings;
 import java.io.File;
 import java.io.IOException;
+import java.io.Reader;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +20,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Starts, finds and stops the processes of one local cluster. */
 final class NodeProcesses {
@@ -126,12 +130,31 @@ final class NodeProcesses {
         }
     }
 
-    /** Those that were given this node's file by its path, even if another directory has taken that path since. */
+    /** Those that were given this node's file, even if another directory has taken its path since. */
     List<Long> pidsStartedAs(String node) {
         return ProcessHandle.allProcesses()
-                .filter(process -> Collections.indexOfSubList(arguments(process), nodeArguments(node)) >= 0)
+                .filter(process -> Collections.indexOfSubList(arguments(process), nodeArguments(node)) >= 0
+                        || isGivenACopyOfTheFile(process, node))
                 .map(ProcessHandle::pid)
                 .toList();
+    }
+
+    /** A relative path has followed its directory, so only the cluster's secret shows whose file it is. */
+    private boolean isGivenACopyOfTheFile(ProcessHandle process, String node) {
+        return configFiles(process, node)
+                .filter(file -> !file.isAbsolute())
+                .flatMap(file -> secretIn(asSeenBy(process, file)).stream())
+                .anyMatch(secret -> secretIn(layout.configFile(node)).equals(Optional.of(secret)));
+    }
+
+    private static Optional<String> secretIn(Path configFile) {
+        try (Reader text = Files.newBufferedReader(configFile)) {
+            Properties settings = new Properties();
+            settings.load(text);
+            return Optional.ofNullable(settings.getProperty(NodeSettings.CLUSTER_SECRET.key()));
+        } catch (IOException goneOrAnothers) {
+            return Optional.empty();
+        }
     }
 
     private List<String> nodeArguments(String node) {
@@ -147,26 +170,29 @@ final class NodeProcesses {
     }
 
     private boolean isNode(ProcessHandle process, String node) {
+        return configFiles(process, node)
+                .map(file -> HAS_PROC && arguments(process).contains(RUNS_IN_ITS_DIRECTORY) ? file.getFileName() : file)
+                .anyMatch(file -> isInDirectory(process, file));
+    }
+
+    private static Stream<Path> configFiles(ProcessHandle process, String node) {
         List<String> arguments = arguments(process);
         // Any of our main classes will do, so that an upgraded clone can stop the release before it.
         int command = arguments.indexOf("node");
-        return command > 0
-                && arguments.get(command - 1).startsWith("io.tallyhouse.")
-                && arguments.stream()
-                        .filter(argument -> argument.endsWith(node + ".properties"))
-                        .map(argument -> Path.of(argument.replaceFirst("^--config=", "")))
-                        .map(file -> HAS_PROC && arguments.contains(RUNS_IN_ITS_DIRECTORY) ? file.getFileName() : file)
-                        .anyMatch(file -> isInDirectory(process, file));
+        boolean isOurs = command > 0 && arguments.get(command - 1).startsWith("io.tallyhouse.");
+        return arguments.stream()
+                .filter(argument -> isOurs && argument.endsWith(node + ".properties"))
+                .map(argument -> Path.of(argument.replaceFirst("^--config=", "")));
+    }
+
+    private static Path asSeenBy(ProcessHandle process, Path path) {
+        return Path.of("/proc", Long.toString(process.pid()), "cwd").resolve(path);
     }
 
     /** A node that was started by hand may have been given a link, or a relative path. */
     private boolean isInDirectory(ProcessHandle process, Path path) {
         try {
-            return Path.of("/proc", Long.toString(process.pid()), "cwd")
-                    .resolve(path)
-                    .resolveSibling(".")
-                    .toRealPath()
-                    .equals(layout.directory());
+            return asSeenBy(process, path).resolveSibling(".").toRealPath().equals(layout.directory());
         } catch (IOException goneOrAnothers) {
             return false;
         }

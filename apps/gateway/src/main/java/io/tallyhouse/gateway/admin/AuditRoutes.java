@@ -8,29 +8,31 @@ import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**
  * The online audit of the catalog against the store.
  *
- * @param audit checks the next part, given a page token that is empty at first, and returns a record of its findings
+ * @param audit checks the next part, given a page token that is empty at first and whether to read rows, and returns a record of its findings
  * @param stopped why parts of the cluster do not serve, if any
  */
-public record AuditRoutes(Function<String, ?> audit, Supplier<List<String>> stopped) implements RouteSet {
+public record AuditRoutes(BiFunction<String, Boolean, ?> audit, Supplier<List<String>> stopped) implements RouteSet {
     @Override
     public void addTo(Routes routes) {
         routes.operator(
                 GET,
                 "/admin/v1/check",
-                request -> page(request.query("pageToken").orElse("")));
+                request -> page(
+                        request.query("pageToken").orElse(""),
+                        request.query("rows").orElse("").equals("true")));
     }
 
-    private Response page(String token) {
+    private Response page(String token, boolean withRows) {
         List<String> reasons = token.isEmpty() ? stopped.get() : List.of();
         if (!reasons.isEmpty()) {
             throw Failure.UNAVAILABLE.because(String.join("\n", reasons));
         }
-        return Response.json(Json.tree(audit.apply(token)));
+        return Response.json(Json.tree(audit.apply(token, withRows)));
     }
 }

@@ -78,6 +78,10 @@ public final class FileShape {
                                 && !isFloating(spec.schema().findType(field.sourceId()))));
     }
 
+    public boolean isStandard() {
+        return isStandard;
+    }
+
     /** Whether a column is stored in a narrower type than the table's, to which PyIceberg then narrows a filter too. */
     public boolean hasNarrowColumn() {
         return hasNarrowColumn;

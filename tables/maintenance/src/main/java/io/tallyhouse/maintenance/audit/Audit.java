@@ -1,5 +1,6 @@
 package io.tallyhouse.maintenance.audit;
 
+import io.tallyhouse.data.decoder.ReaderProcesses;
 import io.tallyhouse.maintenance.Pages;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -8,10 +9,15 @@ import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the catalog with the store while both are in use. Whatever looks wrong is looked at again, in an order that
@@ -26,14 +32,37 @@ public final class Audit {
 
     private static final String IN_STORE = "store:";
 
+    /** This one is followed by a table, and by the place of its next file unless it is done. */
+    private static final String IN_ROWS = "rows:";
+
+    private static final Pattern ROWS_TOKEN =
+            Pattern.compile(IN_ROWS + "(?:([-0-9a-f]{36})(?::([1-9]\\d{0,17}):(\\d{1,9}))?)?");
+    private static final Duration ROWS_PAGE_TIME = Duration.ofSeconds(5);
+
     private final Catalog catalog;
     private final ObjectStore store;
     private final InstantSource clock;
+    private final ReaderProcesses readers = ReaderProcesses.forSingleFiles(TABLES_AT_ONCE);
 
     public Audit(Catalog catalog, ObjectStore store, InstantSource clock) {
         this.catalog = catalog;
         this.store = store;
         this.clock = clock;
+    }
+
+    /** The same as {@link #page(String)}, but it may go on to read every current data file. */
+    public AuditPage page(String token, boolean withRows) {
+        Matcher inRows = ROWS_TOKEN.matcher(token);
+        if (inRows.matches()) {
+            return rowsAfter(
+                    Optional.ofNullable(inRows.group(1)).flatMap(TableId::parse),
+                    Optional.ofNullable(inRows.group(2))
+                            .map(snapshot ->
+                                    new RowAudit.Place(Long.parseLong(snapshot), Integer.parseInt(inRows.group(3)))));
+        }
+        return withRows && token.startsWith(IN_STORE)
+                ? locationsAfter(token.substring(IN_STORE.length()), IN_ROWS)
+                : page(token);
     }
 
     /** @param token empty for the first page */
@@ -42,7 +71,7 @@ public final class Audit {
             return tablesAfter(Optional.empty());
         }
         if (token.startsWith(IN_STORE)) {
-            return locationsAfter(token.substring(IN_STORE.length()));
+            return locationsAfter(token.substring(IN_STORE.length()), null);
         }
         Optional<TableId> after =
                 token.startsWith(IN_CATALOG) ? TableId.parse(token.substring(IN_CATALOG.length())) : Optional.empty();
@@ -54,21 +83,48 @@ public final class Audit {
 
     private AuditPage tablesAfter(Optional<TableId> after) {
         Findings findings = new Findings();
+        List<TableId> tables = nextTables(after, TABLES_PER_PAGE);
+        findings.tables.add(tables.stream()
+                .gather(Gatherers.mapConcurrent(TABLES_AT_ONCE, table -> check(table, findings)))
+                .filter(existed -> existed)
+                .count());
+        return findings.toPage(tables.isEmpty() ? IN_STORE : IN_CATALOG + tables.getLast());
+    }
+
+    private List<TableId> nextTables(Optional<TableId> after, int limit) {
         int firstShard = after.map(TableId::shard).orElse(0);
-        for (int shard : catalog.shards().get().stream().sorted().toList()) {
-            List<TableId> tables = shard < firstShard
-                    ? List.of()
-                    : catalog.inventory()
-                            .tables(shard, shard == firstShard ? after : Optional.empty(), TABLES_PER_PAGE);
-            if (!tables.isEmpty()) {
-                findings.tables.add(tables.stream()
-                        .gather(Gatherers.mapConcurrent(TABLES_AT_ONCE, table -> check(table, findings)))
-                        .filter(existed -> existed)
-                        .count());
-                return findings.toPage(IN_CATALOG + tables.getLast());
+        return catalog.shards().get().stream()
+                .filter(shard -> shard >= firstShard)
+                .sorted()
+                .map(shard -> catalog.inventory().tables(shard, shard == firstShard ? after : Optional.empty(), limit))
+                .filter(tables -> !tables.isEmpty())
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    private AuditPage rowsAfter(Optional<TableId> last, Optional<RowAudit.Place> rest) {
+        Findings findings = new Findings();
+        Optional<TableId> table =
+                rest.isPresent() ? last : nextTables(last, 1).stream().findFirst();
+        if (table.isEmpty()) {
+            return findings.toPage(null);
+        }
+        Instant end = clock.instant().plus(ROWS_PAGE_TIME);
+        Optional<RowAudit.Place> next = Optional.empty();
+        try {
+            next = new RowAudit(catalog.tables(), store, readers, table.get(), findings)
+                    .run(
+                            rest.orElse(RowAudit.Place.START),
+                            () -> clock.instant().isAfter(end));
+        } catch (RequestException problem) {
+            if (problem.failure() != Failure.NO_SUCH_TABLE) {
+                throw problem;
             }
         }
-        return findings.toPage(IN_STORE);
+        return findings.toPage(IN_ROWS
+                + table.get()
+                + next.map(place -> ":" + place.snapshot() + ":" + place.ordinal())
+                        .orElse(""));
     }
 
     private boolean check(TableId table, Findings findings) {
@@ -85,13 +141,13 @@ public final class Audit {
     }
 
     /** Looks at the first object of each location only, unless no table has that location. */
-    private AuditPage locationsAfter(String start) {
+    private AuditPage locationsAfter(String start, @Nullable String lastToken) {
         Findings findings = new Findings();
         String after = start;
         for (int step = 0; step < Pages.SIZE; step++) {
             List<StoredObject> next = store.list("", after, 1);
             if (next.isEmpty()) {
-                return findings.toPage(null);
+                return findings.toPage(lastToken);
             }
             StoredObject object = next.getFirst();
             if (object.key().startsWith(ObjectStore.QUERY_RESULTS)) {

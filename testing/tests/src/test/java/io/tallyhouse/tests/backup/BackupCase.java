@@ -87,7 +87,7 @@ final class BackupCase {
     }
 
     static void assertSound(TestCluster cluster) {
-        assertThat(CommandRun.of("check --dir", cluster.directory())
+        assertThat(CommandRun.of("check --rows --dir", cluster.directory())
                         .json()
                         .required("problem-count")
                         .asLong())
