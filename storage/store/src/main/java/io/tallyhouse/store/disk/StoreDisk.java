@@ -137,7 +137,7 @@ public record StoreDisk(
             check.deriveTheRest(writer);
         }
         packs.missing().forEach(pack -> distrustAll(pack, index, writer));
-        String identity = DirectoryIdentity.establish(directory, found, writer);
+        String identity = DirectoryOrigin.establish(directory, found, writer);
         return new StoreDisk(identity, index, log, packs, files, space, health, writer, resources);
     }
 

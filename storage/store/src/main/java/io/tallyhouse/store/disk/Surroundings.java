@@ -26,7 +26,7 @@ public final class Surroundings {
                 ? new String(Files.readAllBytes(file), UTF_8).lines().toList()
                 : List.of();
         if (!before.isEmpty() && Collections.disjoint(before, now)) {
-            DirectoryIdentity.forget(directory);
+            DirectoryOrigin.forget(directory);
         }
         if (!before.equals(now)) {
             DurableFiles.replace(file, String.join("\n", now).getBytes(UTF_8));

@@ -9,10 +9,10 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 
 /** Tells a store's directory from a copy that was made of it file by file. */
-final class DirectoryIdentity {
+final class DirectoryOrigin {
     private static final String ORIGIN = "origin";
 
-    private DirectoryIdentity() {}
+    private DirectoryOrigin() {}
 
     static void forget(Path directory) throws IOException {
         if (Files.deleteIfExists(directory.resolve(ORIGIN))) {
