@@ -6,7 +6,7 @@
 
 **Cause.** Our fix went by the note of Spark's version, and its test wrote that note by itself. The tester ran the real release, which writes none.
 
-**Fix.** A file with Spark's schema and no version has the old calendar.
+**Fix.** A file with Spark's schema and no version has the old calendar. So has one with Hive's note `writer.date.proleptic=false`, which we tried only as pyarrow writes it.
 
 **Cost.** Such a file is refused if it has an early date.
 

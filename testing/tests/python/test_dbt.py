@@ -267,6 +267,13 @@ def test_a_column_that_cannot_be_dropped_does_not_fail_a_model_whose_rows_have_l
     assert project.sql("SELECT id FROM marts.sales ORDER BY id") == [[1], [2]]
 
 
+def test_a_seed_keeps_more_digits_than_a_double_has(project: Project) -> None:
+    project.write("seeds/sums.csv", "total\n9007199254740993\n0.5\n")
+    project.dbt("seed", "--select", "sums")
+
+    assert project.sql("SELECT total::VARCHAR FROM marts.sums ORDER BY total") == [["0.5"], ["9007199254740993.0"]]
+
+
 def test_an_interrupt_leaves_each_model_its_table_or_its_view(project: Project) -> None:
     names = [f"m{number}" for number in range(6)]
     project.sql("CREATE SCHEMA marts")

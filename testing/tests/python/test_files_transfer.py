@@ -187,6 +187,7 @@ def test_no_value_loses_the_note_that_it_depends_on(
             {"org.apache.spark.sql.parquet.row.metadata": '{"fields": [{"name": "v", "type": "interval second"}]}'}
         ),
         by_old_spark(datetime(1899, 12, 31, tzinfo=UTC), "legacyINT96"),
+        pa.table({"v": [date(1500, 6, 1)]}).replace_schema_metadata({"writer.date.proleptic": "false"}),
         pa.table({"v": [date(1500, 6, 1)]}).replace_schema_metadata(
             {"org.apache.spark.sql.parquet.row.metadata": "{}"}
         ),

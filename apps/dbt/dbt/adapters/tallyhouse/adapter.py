@@ -1,6 +1,7 @@
 """What dbt needs to know about Tallyhouse beyond the macros."""
 
 from dataclasses import dataclass, field
+from decimal import Decimal
 from typing import Any
 
 import agate
@@ -40,7 +41,12 @@ class TallyhouseAdapter(SQLAdapter):
 
     @classmethod
     def convert_number_type(cls, agate_table: agate.Table, col_idx: int) -> str:
-        return "double" if agate_table.aggregate(agate.MaxPrecision(col_idx)) else "bigint"
+        numbers = agate_table.columns[col_idx].values_without_nulls()
+        if all(number == number.to_integral_value() for number in numbers):
+            return "bigint"
+        if all(Decimal(repr(float(number))) == number for number in numbers if number.is_finite()):
+            return "double"
+        return f"decimal(38, {max(-number.as_tuple().exponent for number in numbers if number.is_finite())})"
 
     @classmethod
     def convert_integer_type(cls, agate_table: agate.Table, col_idx: int) -> str:

@@ -41,12 +41,16 @@ public record WriterNotes(Function<String, List<String>> byKey) {
                         + " convert it first, for example to seconds, a date or a decimal");
     }
 
-    /** Spark counts early dates and times by the Julian calendar before its release 3, and since then on request. */
+    /** Spark counts early dates and times by the Julian calendar before its release 3, or on request. Hive can too. */
     public boolean hasOldCalendar() {
         // Up to 2.4.5, it notes its schema but not its version.
         boolean isByEarlySpark = byKey.apply(SPARK + "version").isEmpty()
                 && !byKey.apply(SPARK_SCHEMA).isEmpty();
-        return isByEarlySpark || !byKey.apply(SPARK + "legacyDateTime").isEmpty() || isBySpark("[0-2]\\..*");
+        boolean isByHive = byKey.apply("writer.date.proleptic").contains("false");
+        return isByHive
+                || isByEarlySpark
+                || !byKey.apply(SPARK + "legacyDateTime").isEmpty()
+                || isBySpark("[0-2]\\..*");
     }
 
     /** Spark's default form of timestamps has its own setting, and kept the old calendar for one more release. */
