@@ -4,12 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.catalog.queries.QueryLedgers;
 import io.tallyhouse.catalog.queries.QueryService;
 import io.tallyhouse.catalog.queries.QueryService.Place;
+import io.tallyhouse.catalog.queries.proto.Job;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.model.catalog.RequestKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Queries are queued for real, and nobody runs them. */
 record NoWorkers(QueryLedgers ledgers) implements QueryService {
@@ -20,6 +23,11 @@ record NoWorkers(QueryLedgers ledgers) implements QueryService {
                 .setResultMs(60_000)
                 .setKeyMs(3_600_000)
                 .build();
+    }
+
+    @Override
+    public Optional<RequestKey> endingKey(Job job, String credential) {
+        return Optional.empty();
     }
 
     @Override

@@ -2,10 +2,12 @@ package io.tallyhouse.catalog.queries;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.queries.proto.Job;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.model.catalog.RequestKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +34,9 @@ public interface QueryService {
 
     /** False for a write, and for a statement that is too long to tell cheaply. */
     boolean surelyOnlyReads(String sql);
+
+    /** If the job is a COMMIT or a ROLLBACK, the key that all this sender's attempts to end its transaction share. */
+    Optional<RequestKey> endingKey(Job job, String credential);
 
     /** As {@link QueryLedger#submit}, and finds the query a worker. */
     QueryRecord submit(QueryCommand.Submit.Builder submit);

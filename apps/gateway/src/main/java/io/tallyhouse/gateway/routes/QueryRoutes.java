@@ -33,6 +33,7 @@ import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.access.TenantRole;
@@ -86,21 +87,38 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         var _ = awaitedPages(request);
         TenantAccount tenant = request.tenant();
         String uuid = newId().toString();
-        QueryRecord submitted = queries.submit(QueryCommand.Submit.newBuilder()
+        Optional<RequestKey> ending = queries.endingKey(job, request.client().credential());
+        QueryCommand.Submit.Builder submit = QueryCommand.Submit.newBuilder()
                 .setId(QueryId.newBuilder().setTenant(tenant.id()).setUuid(uuid))
                 .setSubmitter(QuerySubmitters.of(request.client()))
                 .setJob(job)
                 .setOnlyReads(queries.surelyOnlyReads(job.getSql()))
                 .setLifetimes(lifetimes(body))
-                .setKey(request.requestKey()
+                .setKey(ending.or(request::requestKey)
                         .orElseGet(() -> RequestKey.newBuilder().setKey(uuid).build()))
-                .setMaxOpen(backend.admission().allowed(tenant.id(), Limit.OPEN_QUERIES)));
+                .setMaxOpen(backend.admission().allowed(tenant.id(), Limit.OPEN_QUERIES));
+        QueryRecord submitted = ending.isPresent() ? submitEnding(submit) : queries.submit(submit);
         // A tenant's credentials share their keys, and a statement's outcome depends on its sender's grants.
         if (!isVisible(request.client(), submitted)
                 || !QuerySubmitters.clientOf(submitted.getQuery()).grants().equals(grants)) {
             throw Failure.FORBIDDEN.because("another credential has used this request key");
         }
         return awaited(request, submitted);
+    }
+
+    /** The ledger calls a request invalid if another has used its key. */
+    private QueryRecord submitEnding(QueryCommand.Submit.Builder submit) {
+        try {
+            return queries.submit(submit);
+        } catch (RequestException refused) {
+            if (refused.failure() != Failure.INVALID) {
+                throw refused;
+            }
+            throw Failure.EXPIRED.because(
+                    "another COMMIT or ROLLBACK has ended this transaction, so %s came too late"
+                            .formatted(submit.getJob().getSql()),
+                    refused);
+        }
     }
 
     /** A UUIDv7 by the cluster's clock, which a step of this machine's does not move. */

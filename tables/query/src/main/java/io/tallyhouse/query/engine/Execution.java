@@ -121,7 +121,7 @@ final class Execution {
                 return outcome.continuing(
                         statement.describeOnly()
                                 ? statement.transaction()
-                                : transaction.next(sources.lasting(), scans));
+                                : transaction.next(sources.lasting(), scans, statement.id()));
             } catch (RequestException failure) {
                 mayStartOver &= !transaction.hasUsedTarget(target.uuid());
                 if (failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN) {

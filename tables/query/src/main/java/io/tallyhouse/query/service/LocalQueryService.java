@@ -1,22 +1,26 @@
 package io.tallyhouse.query.service;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.catalog.queries.QueryLedgers;
 import io.tallyhouse.catalog.queries.QueryService;
 import io.tallyhouse.catalog.queries.QueryService.Place;
 import io.tallyhouse.catalog.queries.QueryStates;
 import io.tallyhouse.catalog.queries.proto.Backlog;
+import io.tallyhouse.catalog.queries.proto.Job;
 import io.tallyhouse.catalog.queries.proto.Lifetimes;
 import io.tallyhouse.catalog.queries.proto.Query;
 import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryRecord;
 import io.tallyhouse.catalog.queries.proto.QueryReply;
 import io.tallyhouse.catalog.table.TableSettings;
+import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.query.engine.SqlEngine;
 import io.tallyhouse.query.engine.statement.Statements;
 import io.tallyhouse.query.engine.syntax.Placeholders;
+import io.tallyhouse.query.engine.transaction.TransactionToken;
 import io.tallyhouse.query.results.JsonRows;
 import io.tallyhouse.query.results.Results;
 import io.tallyhouse.replication.Rows;
@@ -108,6 +112,23 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     @Override
     public boolean surelyOnlyReads(String sql) {
         return read(sql, Statements::onlyReads);
+    }
+
+    @Override
+    public Optional<RequestKey> endingKey(Job job, String credential) {
+        String id = TransactionToken.parse(job.getTransaction()).getId();
+        if (id.isEmpty() || job.getDescribeOnly()) {
+            return Optional.empty();
+        }
+        // No header can hold a line break, so no client's key is the same.
+        String key = "end\n" + Hashing.sha256().hashUnencodedChars(credential + "\n" + id);
+        return read(job.getSql(), Statements::endingVerb)
+                .map(verb -> verb.equals("COMMIT") ? job.getTransaction() : verb)
+                .map(request -> RequestKey.newBuilder()
+                        .setKey(key)
+                        .setFingerprint(
+                                Hashing.sha256().hashUnencodedChars(request).asLong())
+                        .build());
     }
 
     private <T> T read(String sql, Function<String, T> reader) {

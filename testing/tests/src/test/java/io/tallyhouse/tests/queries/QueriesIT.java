@@ -16,7 +16,6 @@ import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.DiskProbe;
 import java.io.IOException;
@@ -86,9 +85,18 @@ class QueriesIT {
                 .inTransaction(early.run("INSERT INTO t VALUES (1)").await().transaction());
         early.run("ROLLBACK");
 
-        KnownBug.stillFails(
-                "to raise a throwable",
-                () -> assertThatThrownBy(() -> late.run("COMMIT")).hasMessageContaining("COMMIT came too late"));
+        assertThatThrownBy(() -> late.run("COMMIT")).hasMessageContaining("COMMIT came too late");
+    }
+
+    @Test
+    void aSecondCommitGetsTheAnswerOfTheFirst() {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
+        var update = sql.queries().inTransaction("new").run("UPDATE t SET id = id + 1");
+        var transaction = sql.queries().inTransaction(update.await().transaction());
+
+        assertThat(transaction.run("COMMIT").id())
+                .isEqualTo(transaction.run("commit;").id());
+        assertThat(sql.rows("FROM t")).containsExactly("[2]");
     }
 
     @Test

@@ -4,6 +4,8 @@ import static io.tallyhouse.harness.TestCluster.PATIENCE;
 import static io.tallyhouse.model.Failure.CONFLICT;
 import static io.tallyhouse.model.Failure.INVALID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Commit;
@@ -281,6 +283,19 @@ class SqlConflictsIT extends SqlTest {
         });
 
         assertThat(changed).containsExactly(definition.get());
+    }
+
+    @Test
+    void aCascadeThatFailsDropsNothing() {
+        List.of("CREATE SCHEMA s", "CREATE TABLE s.a (n INTEGER)", "CREATE TABLE s.b (n INTEGER)")
+                .forEach(this::run);
+        TestEngine.Query drop = engine.query(tenant, "DROP SCHEMA s CASCADE");
+        drop.beforeCommit = () -> run("ALTER TABLE s.b SET ('drop.enabled' = 'false')");
+
+        assertThatThrownBy(drop::finish).hasMessageContaining("drop.enabled");
+
+        KnownBug.stillFails(
+                "there is no table", () -> assertThatCode(() -> run("FROM s.a")).doesNotThrowAnyException());
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.tallyhouse.query.engine.syntax.TimeZones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Tells what kind a statement is, and has it planned. */
 public final class Statements {
@@ -52,6 +53,12 @@ public final class Statements {
         } catch (RequestException malformed) {
             return true;
         }
+    }
+
+    /** COMMIT or ROLLBACK, if that is the whole statement. */
+    public static Optional<String> endingVerb(String sql) {
+        String text = onlyReads(sql) ? "" : SqlTokens.of(sql).text();
+        return Stream.of("COMMIT", "ROLLBACK").filter(text::equalsIgnoreCase).findFirst();
     }
 
     /** If so, the tokens are left at its verb. */

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -58,6 +59,11 @@ public final class SqlTransaction {
 
     public boolean isOpen() {
         return isOpen;
+    }
+
+    /** Whether later statements depend on what this one reads. */
+    public boolean keepsReads() {
+        return isOpen || before.getCommitsByItself();
     }
 
     /** Whether earlier statements used what this DDL changes. Starting over would then meet the same conflict. */
@@ -185,9 +191,12 @@ public final class SqlTransaction {
      *
      * @param tables those that later statements are to use too, by the keys of their sources
      */
-    public String next(Map<String, PinnedTable> tables, Scans scans) {
-        if (!isOpen && !before.getCommitsByItself()) {
+    public String next(Map<String, PinnedTable> tables, Scans scans, UUID queryId) {
+        if (!keepsReads()) {
             return "";
+        }
+        if (after.getId().isEmpty()) {
+            after.setId(queryId.toString());
         }
         tables.forEach((key, table) -> {
             after.putPins(key, table.pinId());
