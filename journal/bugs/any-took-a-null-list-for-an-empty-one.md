@@ -13,3 +13,4 @@ NULL. Before any other value it stays DuckDB's `contains`, since the syntax tree
 **Cost.** Such a column has another name unless it has an alias. `= ANY [1]` without parentheses is refused. Nothing was timed.
 
 **Test.** `SqlStandardIT#aNullListIsUnknownAndNotEmpty`.
+The fix was written before any test had been seen to fail. We later took it out, and saw the failure.

@@ -12,3 +12,4 @@
 **Cost.** The syntax tree does not show which values a collation reaches, so some right statements are refused too.
 
 **Test.** `SqlStandardIT#anOrderUnderACollationIsRefusedForAnyAndAll`.
+The fix was written before any test had been seen to fail. We later took it out, and saw the failure.

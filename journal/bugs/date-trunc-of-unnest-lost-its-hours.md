@@ -12,3 +12,4 @@ value to a date.
 **Cost.** `date_trunc('day', NULL)` with an untyped NULL now needs a cast, as in stock DuckDB.
 
 **Test.** `SqlStandardIT#theHoursOfAnUnnestedListAreKept`.
+The fix was written before any test had been seen to fail. We later took it out, and saw the failure.

@@ -15,3 +15,4 @@ timestamps too.
 **Cost.** Outside UTC, a filter on `date_trunc` of a `TIMESTAMPTZ` skips no files, and units under a day take more calendar work. This was not timed.
 
 **Test.** `SqlStandardIT#anHourThatRepeatsIsTwoHours`.
+The fix was written before any test had been seen to fail. We later took it out, and saw the failure.

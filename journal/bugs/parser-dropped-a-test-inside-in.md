@@ -12,3 +12,4 @@ neither fault.
 **Cost.** Such a column has another name unless it has an alias.
 
 **Test.** `SqlStandardIT#aTestInsideInIsKept` and `#unicodeEscapesGiveTheirCharacters`.
+The fix was written before any test had been seen to fail. We later took it out, and saw the failure.

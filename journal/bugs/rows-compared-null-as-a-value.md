@@ -10,6 +10,7 @@
 quoted constant would no longer take its column's type. A long list keeps DuckDB's look-up for the rows that have no NULL.
 
 **Cost.** A long list of rows reaches the limit on a syntax tree sooner. Rows that draw random numbers are refused where a field would be repeated.
-Such a column has another name unless it has an alias. Nothing was timed.
+Nothing was timed.
 
 **Test.** `SqlStandardIT#rowsAreComparedFieldByField`.
+The fix was written before any test had been seen to fail. We later took it out, and saw the failure.

@@ -8,8 +8,8 @@ keys by its machine.
 **Cause.** The key came from Iceberg's generator, which reads the system's clock. Requests to the store were already signed
 by the cluster's.
 
-**Fix.** The key takes its time from the clock of the worker's client, which is the cluster's. `now()` in SQL is still the
-machine's, because DuckDB reads it itself.
+**Fix.** The key takes its time from the clock of the worker's client, which is the cluster's. `now()` in SQL stayed the
+machine's [until later](now-followed-one-machines-clock.md).
 
 **Cost.** None.
 

@@ -63,6 +63,6 @@ any other operator to use all. Unused columns become typed NULLs.
 
 - Files that agree on the used columns are one reading. DuckDB finds a later file's columns by name, so their names, ids and types must all agree.
 - With no column in use, the table is a run of NULL rows as long as the catalog's row counts say. That trusts the count that a file was committed with, as Iceberg's engines do.
-  A table with delete files is read as before. A count with a filter still reads files.
+  A table with delete files is read as before. A count with a filter still reads files. We [later removed this](../bugs/count-believed-a-commit.md).
 
 Tests check the plan's shape and that no file is read. We have timed neither change.

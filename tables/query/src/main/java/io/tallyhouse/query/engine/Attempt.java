@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine;
 import com.google.protobuf.ByteString;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.function.Supplier;
 
 /** What one attempt at a statement needs from whoever keeps the query's state. An exception from it ends the attempt. */
@@ -25,6 +26,9 @@ public interface Attempt {
 
     /** The statement has its process, so the time from now on is its own. The supplier gives the CPU time that it has had. */
     default void started(Supplier<Duration> cpu) {}
+
+    /** The cluster's clock. */
+    InstantSource clock();
 
     /** From 0 to 1, about once a second. It must not block. */
     void progress(double fraction);

@@ -105,9 +105,10 @@ public final class DuckEngine implements SqlEngine {
 
     private StatementOutcome inSandbox(Statement statement, Attempt attempt, Execution.Work work) {
         Sandbox sandbox = sandboxes.borrow(statement.audience());
-        try (Scans scans = new Scans(sandbox, cache, prunes);
+        try (Scans scans = new Scans(sandbox, cache, statement.audience(), prunes);
                 Watch _ = new Watch(sandbox, scans, maxTime, attempt::progress)) {
             attempt.started(sandbox::statementCpu);
+            sandbox.useClock(attempt.clock());
             return work.run(sandbox, scans);
         } finally {
             sandboxes.giveBack(statement.audience(), sandbox);

@@ -27,6 +27,7 @@ import io.tallyhouse.query.engine.statement.Statements;
 import io.tallyhouse.query.results.PageWriter;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -356,6 +357,11 @@ final class QueryRun {
             if (startedNanos.isEmpty()) {
                 startedNanos = OptionalLong.of(System.nanoTime());
             }
+        }
+
+        @Override
+        public InstantSource clock() {
+            return workshop.clock();
         }
 
         @Override

@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Draws analytics queries from a grammar. Each has one right answer: orders are total, and no float is summed. */
 final class RandomQueries {
@@ -25,8 +23,6 @@ final class RandomQueries {
             SELECT n::INTEGER AS account, ['free', 'pro', 'team', NULL][1 + n % 4] AS plan,
                 CASE WHEN n % 7 > 0 THEN TIMESTAMPTZ '2026-12-15' + to_days(2 * n::INTEGER) END AS joined
             FROM range(40) AS numbers(n)""";
-
-    private static final Pattern SYMBOL = Pattern.compile("<(\\w+)>");
 
     /** A line is one choice. All of "rows" have the columns of the events, and each id at most once. */
     private static final Map<String, String> RULES = Map.of(
@@ -137,23 +133,21 @@ final class RandomQueries {
                     "moment",
                     "DATE '2027-01-01'|DATE '2027-02-28'|TIMESTAMP '2027-02-01'|TIMESTAMPTZ '2027-01-15 10:30:00'"));
 
-    private final Random random;
+    private final Grammar grammar;
 
     RandomQueries(long seed) {
-        this.random = new Random(seed);
+        this.grammar = new Grammar(new Random(seed), RandomQueries::choices);
     }
 
     String next() {
-        return expand("query", 1 + random.nextInt(3));
+        return grammar.expand("query", 1 + grammar.random().nextInt(3));
     }
 
-    private String expand(String symbol, int depth) {
+    private static List<String> choices(String symbol, int depth) {
         if (symbol.equals("rows") && depth <= 0) {
-            return "events";
+            return List.of("events");
         }
-        List<String> choices = Splitter.onPattern("[|\n]")
+        return Splitter.onPattern("[|\n]")
                 .splitToList(Objects.requireNonNull(RULES.getOrDefault(symbol, WORDS.get(symbol)), symbol));
-        return SYMBOL.matcher(choices.get(random.nextInt(choices.size())))
-                .replaceAll(inner -> Matcher.quoteReplacement(expand(inner.group(1), depth - 1)));
     }
 }

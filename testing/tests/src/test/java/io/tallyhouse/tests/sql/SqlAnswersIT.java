@@ -287,14 +287,12 @@ class SqlAnswersIT extends SqlTest {
     }
 
     @Test
-    void aQueryOfNoColumnReadsNoFile() {
+    void aQueryOfNoColumnHasEveryRow() {
         both("CREATE TABLE t AS SELECT range AS n FROM range(5000)");
         both("INSERT INTO t VALUES (NULL)");
 
-        for (String sql : List.of("SELECT count(*) FROM t", "SELECT count(*) FROM t, t AS u")) {
-            assertSameAsPlain(sql);
-            assertThat(filesFor(sql)).as(sql).isZero();
-        }
+        assertSameAsPlain("SELECT count(*) FROM t");
+        assertSameAsPlain("SELECT count(*) FROM t, t AS u");
         assertSameAsPlain("SELECT 7 FROM t LIMIT 3");
         assertSameAsPlain("SELECT count(n), (SELECT count(*) FROM t) FROM t");
         assertSameAsPlain("SELECT count(*) FILTER (n > 9) FROM t");

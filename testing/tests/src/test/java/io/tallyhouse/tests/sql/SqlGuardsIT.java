@@ -29,6 +29,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
@@ -57,6 +58,20 @@ class SqlGuardsIT extends SqlTest {
         long first = draw.applyAsLong(tenant);
         assertThat(draw.applyAsLong(tenant)).isGreaterThan(first);
         assertThat(draw.applyAsLong(analyst)).isEqualTo(first);
+    }
+
+    @Test
+    void norDoTheyShareACachedFile() {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        run("FROM t");
+        long fetched = engine.fetchedBytes();
+        run("FROM t");
+        assertThat(engine.fetchedBytes()).isEqualTo(fetched);
+
+        TestEngine.Query narrowed = engine.query(tenant, "FROM t");
+        narrowed.grants = Set.of("read:app");
+        narrowed.finish();
+        assertThat(engine.fetchedBytes()).isGreaterThan(fetched);
     }
 
     @Test

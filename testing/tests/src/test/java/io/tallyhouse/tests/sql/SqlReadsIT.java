@@ -5,12 +5,15 @@ import static io.tallyhouse.model.Failure.EXPIRED;
 import static io.tallyhouse.model.Failure.INVALID;
 import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.UNSUPPORTED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +29,10 @@ import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.bytes.BytesUtils;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 
 /** Reading what other writers leave: deletes, old schemas, foreign files, and history. */
@@ -280,6 +287,51 @@ class SqlReadsIT extends SqlTest {
                     .until(() ->
                             brief.files("cache").isEmpty() && brief.children().size() == 1);
         }
+    }
+
+    @Test
+    void countsTheRowsThatAFileHasWhateverItsCommitStated() throws IOException {
+        run("CREATE TABLE t (id BIGINT)" + UNCOMPACTED);
+        Table table = table("t");
+        table.commit(Commit.append(
+                List.of(dataFile(table, DataFiles.builder(table.spec(0)), "FROM range(3) r(id)", "id: 1"))));
+
+        assertRows("SELECT count(*) FROM t", "3");
+    }
+
+    @Test
+    void anOldWritersSignedBoundsHideNoRow() throws IOException {
+        run("CREATE TABLE t (city VARCHAR)" + UNCOMPACTED);
+        Table table = table("t");
+        String rows = "SELECT unnest(['Malmo', 'München', 'Oslo']) AS city";
+        DataFile modern = dataFile(table, DataFiles.builder(table.spec(0)), rows, "city: 1");
+        Path old = write(rows, "city: 1");
+        byte[] bytes = Files.readAllBytes(old);
+        int start = bytes.length - 8 - BytesUtils.readIntLittleEndian(bytes, bytes.length - 8);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, start, bytes.length));
+        footer.row_groups
+                .getFirst()
+                .columns
+                .getFirst()
+                .meta_data
+                .setStatistics(
+                        new Statistics().setMin("München".getBytes(UTF_8)).setMax("Oslo".getBytes(UTF_8)));
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        file.write(bytes, 0, start);
+        Util.writeFileMetaData(footer, file);
+        BytesUtils.writeIntLittleEndian(file, file.size() - start);
+        file.write(bytes, 0, 4);
+        table.commit(Commit.append(List.of(
+                modern,
+                DataFiles.builder(table.spec(0))
+                        .withPath(upload(table, Files.write(old, file.toByteArray())))
+                        .withFileSizeInBytes(file.size())
+                        .withRecordCount(3)
+                        .build())));
+
+        assertRows("FROM t WHERE city = 'Malmo'", "Malmo", "Malmo");
+        run("DELETE FROM t WHERE city LIKE 'Ma%'");
+        assertRows("SELECT count(city) FROM t", "4");
     }
 
     private DeleteFile randomDelete(Table table, DataFile victim, Random random) throws IOException {

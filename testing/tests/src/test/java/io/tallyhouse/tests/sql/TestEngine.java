@@ -20,6 +20,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,8 @@ final class TestEngine implements AutoCloseable {
         boolean readOnly;
         boolean describeOnly;
         String timeZone = "";
+        InstantSource clock = InstantSource.system();
+        Set<String> grants = Set.of();
         volatile double progress;
         volatile ByteString checkpoint = ByteString.EMPTY;
 
@@ -60,7 +63,7 @@ final class TestEngine implements AutoCloseable {
                         tenant,
                         new Statement(
                                 id,
-                                new Audience(tenant.name(), Set.of()),
+                                new Audience(tenant.name(), grants),
                                 sql,
                                 "app",
                                 timeZone,
@@ -121,6 +124,11 @@ final class TestEngine implements AutoCloseable {
         @Override
         public void landed(StatementOutcome outcome) {
             landed = outcome;
+        }
+
+        @Override
+        public InstantSource clock() {
+            return clock;
         }
 
         @Override

@@ -50,6 +50,7 @@ public final class ChildMain {
         scans.register(connection);
         JsonLabel.register(connection);
         DrawNumbers.register(connection);
+        StrayFields.register(connection);
         gate.register(connection);
     }
 

@@ -2,9 +2,13 @@ package io.tallyhouse.query.engine.sandbox;
 
 import com.google.common.collect.Streams;
 import io.tallyhouse.query.engine.child.DrawNumbers;
+import io.tallyhouse.query.engine.child.StrayFields;
+import io.tallyhouse.query.engine.syntax.FaultyCalls;
 import io.tallyhouse.query.engine.syntax.FaultyForms;
 import io.tallyhouse.query.engine.syntax.ListTests;
 import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.ZoneOffsets;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -63,7 +67,8 @@ final class Dialect {
                     SETTINGS.stream(),
                     truncations(TRUNCATION),
                     FaultyForms.DRAWS.stream().map(Dialect::draw),
-                    Stream.of(MATCHING, ELEMENTS))
+                    ZoneOffsets.MACROS.stream(),
+                    Stream.of(MATCHING, ELEMENTS, FaultyCalls.MACRO, StrayFields.MACRO))
             .toList();
 
     private Dialect() {}
@@ -72,6 +77,20 @@ final class Dialect {
     static List<String> inTimeZone(String zone) {
         return Stream.concat(Stream.of("SET SESSION TimeZone = " + Sql.string(zone)), truncations(LOCAL_TRUNCATION))
                 .toList();
+    }
+
+    /** For one statement, in place of the functions with which DuckDB reads this machine's clock. */
+    static List<String> at(Instant now) {
+        return """
+                now() AS TIMESTAMPTZ '%s'
+                get_current_timestamp() AS now()
+                transaction_timestamp() AS now()
+                current_localtimestamp() AS now()::TIMESTAMP
+                current_localtime() AS now()::TIMESTAMP::TIME
+                get_current_time() AS now()::TIMETZ
+                "current_date"() AS now()::DATE
+                today() AS now()::DATE
+                age(since) AS system.main.age(now()::DATE, since), (until, since) AS system.main.age(until, since)""".formatted(now).lines().map("CREATE MACRO "::concat).toList();
     }
 
     private static Stream<String> truncations(String body) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.sandbox;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -17,11 +18,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,6 +43,7 @@ public final class Sandbox {
 
     private static final Duration READY_WITHIN = Duration.ofMinutes(2);
     private static final Duration STEP_INTERVAL = Duration.ofMillis(25);
+    private static final Duration HARMLESS_CLOCK_ERROR = Duration.ofSeconds(1);
     private static final long HARMLESS_DISK_BYTES = 16 << 20;
 
     /** A statement that has used so much gives way to the node. A short one must not, or it starves on a busy machine. */
@@ -50,6 +55,7 @@ public final class Sandbox {
     private final Channel channel;
     private final CompletableFuture<Reply> lockedDown;
     private final Queue<CompletableFuture<Reply>> posted = new ConcurrentLinkedQueue<>();
+    private final Set<String> passesLeftOut = new ConcurrentSkipListSet<>();
     private CompletableFuture<Reply> ready;
     private volatile Consumer<Report> scans = _ -> {};
     private volatile Consumer<Report> ranges = this::refuseRange;
@@ -138,12 +144,32 @@ public final class Sandbox {
         }
     }
 
+    /** This statement's present, if this machine's clock is off. */
+    public void useClock(InstantSource agreed) {
+        Instant now = agreed.instant();
+        if (Duration.between(now, InstantSource.system().instant()).abs().compareTo(HARMLESS_CLOCK_ERROR) > 0) {
+            Dialect.at(now).forEach(this::post);
+        }
+    }
+
+    /** This statement does without these passes of the optimizer. */
+    public void leaveOut(String... passes) {
+        if (passesLeftOut.addAll(List.of(passes))) {
+            post(optimizersWithout());
+        }
+    }
+
+    /** The setting that leaves out these passes, and those that this statement does without. */
+    public String optimizersWithout(String... more) {
+        return Optimizers.without(Sets.union(passesLeftOut, Set.of(more)).toArray(String[]::new));
+    }
+
     public boolean isInUtc() {
         return isInUtc;
     }
 
     /** Outside the statement's transaction, and at any time. */
-    public String runAside(String sql) {
+    public String runAside(String... sql) {
         return call(Order.newBuilder().setRunAside(script(List.of(sql))))
                 .getValue()
                 .toStringUtf8();
@@ -270,6 +296,7 @@ public final class Sandbox {
         scans = _ -> {};
         ranges = this::refuseRange;
         posted.clear();
+        passesLeftOut.clear();
         clearOutputs();
         // This setting outlasts a connection, and a statement may have failed while it had changed it.
         Order.Builder restore = Order.newBuilder().setRun(script(List.of(Optimizers.without())));

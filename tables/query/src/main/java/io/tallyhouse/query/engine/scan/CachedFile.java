@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.scan;
 
 import io.tallyhouse.data.columns.StoredColumn;
+import io.tallyhouse.query.engine.sandbox.Audience;
 import java.lang.ref.SoftReference;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -11,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A place in the cache. Whoever first holds it fills it with the file, or with the footer of a sparse one. */
 final class CachedFile {
-    final UUID id;
+    record Key(Audience audience, UUID file) {}
+
+    final Key key;
     final Path path;
     final long firstChargeBytes;
     final Lock filling = new ReentrantLock();
@@ -28,8 +31,8 @@ final class CachedFile {
 
     Instant keptUntil = Instant.MIN;
 
-    CachedFile(UUID id, Path path, long firstChargeBytes) {
-        this.id = id;
+    CachedFile(Key key, Path path, long firstChargeBytes) {
+        this.key = key;
         this.path = path;
         this.firstChargeBytes = firstChargeBytes;
     }

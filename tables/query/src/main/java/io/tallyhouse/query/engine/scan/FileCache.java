@@ -2,6 +2,7 @@ package io.tallyhouse.query.engine.scan;
 
 import com.google.common.collect.Comparators;
 import io.micrometer.core.instrument.Counter;
+import io.tallyhouse.query.engine.sandbox.Audience;
 import io.tallyhouse.query.engine.sandbox.ScratchDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,11 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.UUID;
 
 /**
  * Tables' files on the worker's disk. A file goes when its room is needed, and in any case a short time after it was
- * last read under a pin, so that deleted rows do not linger here.
+ * last read under a pin, so that deleted rows do not linger here. Each {@link Audience} has copies of its own.
  */
 public final class FileCache {
     /** Each takes memory too, so small ones are charged as if there could be no more than this many. */
@@ -33,8 +33,9 @@ public final class FileCache {
     private final InstantSource clock;
     private final Counter fetchedBytes;
 
-    private final Map<UUID, CachedFile> files = new HashMap<>();
+    private final Map<CachedFile.Key, CachedFile> files = new HashMap<>();
     private final SequencedSet<CachedFile> idleInOrderOfEviction = new LinkedHashSet<>();
+    private long filesMade;
     private long heldBytes;
     private long totalBytes;
 
@@ -85,9 +86,10 @@ public final class FileCache {
      *
      * @param shareBytes how much they may take. Beyond it, the ranges that earlier statements fetched are dropped
      */
-    synchronized Optional<List<CachedFile>> tryHold(List<TableFile> wanted, long shareBytes) {
+    synchronized Optional<List<CachedFile>> tryHold(Audience audience, List<TableFile> wanted, long shareBytes) {
         List<TableFile> unheld = wanted.stream()
-                .filter(file -> !files.containsKey(file.id()) || idleInOrderOfEviction.contains(files.get(file.id())))
+                .filter(file -> !files.containsKey(new CachedFile.Key(audience, file.id()))
+                        || idleInOrderOfEviction.contains(files.get(new CachedFile.Key(audience, file.id()))))
                 .toList();
         long leftBytes = Math.min(shareBytes, roomBytes() / 8 * 7 - heldBytes)
                 - unheld.stream().mapToLong(this::charge).sum();
@@ -95,14 +97,14 @@ public final class FileCache {
             return Optional.empty();
         }
         for (TableFile each : unheld) {
-            CachedFile file = files.get(each.id());
+            CachedFile file = files.get(new CachedFile.Key(audience, each.id()));
             if (file != null && file.rangeBytes > leftBytes) {
                 evict(file);
             } else if (file != null) {
                 leftBytes -= file.rangeBytes;
             }
         }
-        return Optional.of(hold(wanted));
+        return Optional.of(hold(audience, wanted));
     }
 
     /** Charges a held file for a range, if that is within the share and held files then take at most three quarters. */
@@ -123,8 +125,9 @@ public final class FileCache {
     }
 
     /** It never waits for room, since the room may be held by a part of the same query that waits for this one. */
-    synchronized List<CachedFile> hold(List<TableFile> wanted) {
-        List<CachedFile> held = wanted.stream().map(this::hold).toList();
+    synchronized List<CachedFile> hold(Audience audience, List<TableFile> wanted) {
+        List<CachedFile> held =
+                wanted.stream().map(file -> hold(audience, file)).toList();
         makeRoom();
         return held;
     }
@@ -151,10 +154,10 @@ public final class FileCache {
         makeRoom();
     }
 
-    private CachedFile hold(TableFile wanted) {
-        CachedFile file = files.computeIfAbsent(wanted.id(), id -> {
+    private CachedFile hold(Audience audience, TableFile wanted) {
+        CachedFile file = files.computeIfAbsent(new CachedFile.Key(audience, wanted.id()), key -> {
             totalBytes += charge(wanted);
-            return new CachedFile(id, directory.resolve(wanted.name()), charge(wanted));
+            return new CachedFile(key, directory.resolve(++filesMade + "-" + wanted.name()), charge(wanted));
         });
         if (file.holders++ == 0) {
             heldBytes += file.chargedBytes();
@@ -189,7 +192,7 @@ public final class FileCache {
 
     private void evict(CachedFile file) {
         idleInOrderOfEviction.remove(file);
-        files.remove(file.id);
+        files.remove(file.key);
         totalBytes -= file.chargedBytes();
         try {
             Downloads.delete(file);

@@ -29,13 +29,16 @@ final class FooterQuery {
     static void run(List<TableFile> files, Sandbox sandbox, BiConsumer<TableFile, StoredColumn> found) {
         String reply =
                 sandbox.runAside("""
-                SELECT CASE WHEN len(#1) <= %d THEN #1 END FROM (SELECT to_json(list({nodes: nodes, files: files})) FROM (
-                    SELECT nodes, list(file_name) AS files FROM (
+                SELECT CASE WHEN len(#1) <= %1$d THEN #1 END FROM (SELECT to_json(list({nodes: nodes, signed: signed, files: files})) FROM (
+                    SELECT nodes, list(file_name) AS files, file_name IN (
+                        SELECT file_name FROM parquet_metadata([%2$s]) WHERE suffix(type, 'BYTE_ARRAY')
+                            AND (stats_min NOTNULL AND stats_min_value ISNULL OR stats_max NOTNULL AND stats_max_value ISNULL)
+                    ) AS signed FROM (
                         SELECT file_name, list({
                             name: name, id: field_id, type: duckdb_type, kind: converted_type,
                             repeated: repetition_type = 'REPEATED', children: num_children} ORDER BY column_id) AS nodes
-                        FROM parquet_schema([%s]) GROUP BY file_name)
-                    GROUP BY nodes))""".formatted(MAX_REPLY_CHARS, Sql.list(files, file -> Sql.string(file.input()))));
+                        FROM parquet_schema([%2$s]) GROUP BY file_name)
+                    GROUP BY nodes, signed))""".formatted(MAX_REPLY_CHARS, Sql.list(files, file -> Sql.string(file.input()))));
         if (reply.isEmpty() && files.size() == 1) {
             throw Failure.TOO_LARGE.because("the list of columns takes over 4 MiB in "
                     + files.getFirst().location());
@@ -46,8 +49,10 @@ final class FooterQuery {
         }
         Map<String, StoredColumn> byInput = new HashMap<>();
         for (JsonNode layout : Sql.json(reply)) {
-            StoredColumn root = LAYOUTS.intern(StoredColumn.of(
-                    layout.path("nodes").valueStream().map(FooterQuery::node).toList()));
+            StoredColumn columns = StoredColumn.of(
+                    layout.path("nodes").valueStream().map(FooterQuery::node).toList());
+            StoredColumn root =
+                    LAYOUTS.intern(layout.path("signed").asBoolean() ? FooterBounds.signed(columns) : columns);
             layout.path("files").forEach(input -> byInput.put(input.asText(), root));
         }
         files.forEach(file -> found.accept(file, Objects.requireNonNull(byInput.get(file.input()))));

@@ -11,6 +11,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.child.InputRange;
 import io.tallyhouse.query.engine.child.SparseInput;
+import io.tallyhouse.query.engine.sandbox.Audience;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -152,6 +154,7 @@ final class Inputs implements AutoCloseable {
     }
 
     private final FileCache cache;
+    private final Audience audience;
     private final Sandbox sandbox;
     private final Downloads downloads;
     private final Object writing = new Object();
@@ -164,7 +167,8 @@ final class Inputs implements AutoCloseable {
     private long filesRead;
     private long bytesRead;
 
-    Inputs(FileCache cache, Sandbox sandbox) {
+    Inputs(FileCache cache, Audience audience, Sandbox sandbox) {
+        this.audience = audience;
         this.cache = cache;
         this.sandbox = sandbox;
         this.downloads = new Downloads(cache.fetchedBytes());
@@ -173,7 +177,7 @@ final class Inputs implements AutoCloseable {
 
     /** For the rest of the statement, if the cache has room. */
     synchronized Optional<Hold> tryHold(PinnedTable table, List<TableFile> files) {
-        return cache.tryHold(files, shareBytes).map(cached -> {
+        return cache.tryHold(audience, files, shareBytes).map(cached -> {
             shareBytes -= cache.chargedBytes(cached);
             return add(new Hold(table, files, cached, false));
         });
@@ -181,7 +185,7 @@ final class Inputs implements AutoCloseable {
 
     /** For one batch of a stream. What the cache has no room for counts as the statement's own disk. */
     synchronized Hold holdInPassing(PinnedTable table, List<TableFile> files) {
-        Hold hold = add(new Hold(table, files, cache.hold(files), true));
+        Hold hold = add(new Hold(table, files, cache.hold(audience, files), true));
         passingBytes += hold.eagerBytes();
         if (passingBytes > sandbox.limits().diskBytes()) {
             throw Failure.TOO_LARGE.because("the files that are read at once take more than sql.disk-bytes");
@@ -300,9 +304,10 @@ final class Inputs implements AutoCloseable {
     private synchronized void link(Hold hold, TableFile file, CachedFile cached) {
         try {
             if (!links.containsKey(file.input())) {
+                Iterator<Path> inputs =
+                        withMap(file, sandbox.resolve(file.input())).iterator();
                 for (Path path : withMap(file, cached.path)) {
-                    Path input = sandbox.resolve(Sandbox.INPUTS).resolve(path.getFileName());
-                    Files.createLink(input, path);
+                    Files.createLink(inputs.next(), path);
                 }
             }
         } catch (IOException problem) {

@@ -187,7 +187,8 @@ record Projection(StoredColumn root, Map<Integer, String> constants) {
 
     private String column(int position) {
         return BloomFilters.unprobed(
-                columnName(position), root.children().get(position).type());
+                FooterBounds.hiddenIfSigned(columnName(position), root, position),
+                root.children().get(position).type());
     }
 
     private static String columnName(int position) {

@@ -74,7 +74,7 @@ public final class ReadQuery {
     }
 
     /** The columns, and no rows. */
-    static String shape(Schema schema, boolean withPlaces) {
+    public static String shape(Schema schema, boolean withPlaces) {
         return nulls(schema, withPlaces) + " WHERE false";
     }
 

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.scan;
 
+import java.util.OptionalLong;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 
@@ -27,6 +28,18 @@ public final class Scan {
     /** Each iteration may list them anew. */
     public Iterable<ScanTask> tasks() {
         return tasks;
+    }
+
+    /** What its writers stated, unless delete files remove some. */
+    public OptionalLong statedRows() {
+        long rows = 0;
+        for (ScanTask task : tasks) {
+            if (!task.deletes().isEmpty()) {
+                return OptionalLong.empty();
+            }
+            rows += task.data().listed().file().recordCount();
+        }
+        return OptionalLong.of(rows);
     }
 
     int id() {

@@ -3,7 +3,7 @@ package io.tallyhouse.query.engine.scan;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.query.engine.child.ScanFunction;
 import io.tallyhouse.query.engine.child.Stream;
-import io.tallyhouse.query.engine.sandbox.Optimizers;
+import io.tallyhouse.query.engine.sandbox.Audience;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.ArrayList;
@@ -34,8 +34,9 @@ public final class Scans implements AutoCloseable {
     private static final long WORTH_STREAMING_BYTES = 16 << 20;
 
     /** These would turn a long IN list into a join, hide which columns a join reads, or only take time. */
-    private static final String FOR_PRUNING = Optimizers.without(
-            "in_clause", "projection_pullup", "join_order", "build_side_probe_side", "common_subplan");
+    private static final String[] NOT_FOR_PRUNING = {
+        "in_clause", "projection_pullup", "join_order", "build_side_probe_side", "common_subplan"
+    };
 
     /** @param isWhole whether there are no more tasks than these */
     private record Listed(Scan scan, List<ScanTask> tasks, boolean isWhole, Demands.Demand demand) {
@@ -48,15 +49,17 @@ public final class Scans implements AutoCloseable {
     private final Inputs inputs;
     private final StreamedScans streams;
     private final MissingRanges ranges;
+    private final FaultyTypes faults;
     private final ListedFiles listedFiles = new ListedFiles();
     private final boolean prunes;
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
     private final AtomicInteger listableFiles = new AtomicInteger(3 * MAX_HELD_FILES);
 
-    public Scans(Sandbox sandbox, FileCache cache, boolean prunes) {
+    public Scans(Sandbox sandbox, FileCache cache, Audience audience, boolean prunes) {
         this.sandbox = sandbox;
-        this.inputs = new Inputs(cache, sandbox);
+        this.inputs = new Inputs(cache, audience, sandbox);
         this.streams = new StreamedScans(sandbox, inputs, listedFiles, scans::get, cache.capacityBytes() / 8);
+        this.faults = new FaultyTypes(sandbox);
         this.prunes = prunes;
         this.ranges = new MissingRanges(sandbox, inputs);
     }
@@ -80,16 +83,14 @@ public final class Scans implements AutoCloseable {
         if (scans.isEmpty()) {
             return;
         }
-        List<Optional<Listed>> listings =
-                ParallelSteps.map(List.copyOf(demands(query).entrySet()), LISTINGS_AT_ONCE, demand -> {
-                    Scan scan = scans.get(demand.getKey());
-                    if (prunes) {
-                        scan.narrowTo(demand.getValue().filter());
-                    }
-                    boolean isCounted = prunes && demand.getValue().columns().isEmpty() && tryDefineByCount(scan);
-                    return isCounted ? Optional.empty() : Optional.of(list(scan, demand.getValue()));
-                });
-        load(listings.stream().flatMap(Optional::stream).toList());
+        List<Listed> listings = ParallelSteps.map(List.copyOf(demands(query).entrySet()), LISTINGS_AT_ONCE, demand -> {
+            Scan scan = scans.get(demand.getKey());
+            if (prunes) {
+                scan.narrowTo(demand.getValue().filter());
+            }
+            return list(scan, demand.getValue());
+        });
+        load(listings);
     }
 
     /** Declares a view of just these files. */
@@ -147,34 +148,21 @@ public final class Scans implements AutoCloseable {
 
     private Map<Integer, Demands.Demand> demands(String query) {
         scans.forEach(scan -> define(scan, StandIn.query(scan)));
+        String passes = sandbox.optimizersWithout();
         String plan = sandbox.run(
-                FOR_PRUNING,
+                sandbox.optimizersWithout(NOT_FOR_PRUNING),
                 "SELECT left(json_serialize_plan(%s, optimize := true, skip_null := true, skip_empty := true), %d)"
                         .formatted(Sql.string(query), Sql.MAX_JSON_CHARS + 1));
-        sandbox.post(Optimizers.without());
+        sandbox.post(passes);
         scans.forEach(this::defineAsStream);
         Optional<JsonNode> tree = Sql.tryJson(plan).filter(json -> json.has("plans"));
         if (tree.isPresent()) {
+            faults.avoid(tree.get());
             return Demands.of(tree.get(), id -> scans.get(id).table().schema(), sandbox.isInUtc());
         }
         // A mistake in the query shows here, before any file is fetched. Otherwise the plan has no form in JSON.
         sandbox.run("SELECT count(*) FROM (DESCRIBE %s)".formatted(query));
         return scans.stream().collect(Collectors.toMap(Scan::id, _ -> Demands.Demand.EVERYTHING));
-    }
-
-    /** A query that reads no column needs only the number of rows. The catalog has it, unless delete files remove some. */
-    private boolean tryDefineByCount(Scan scan) {
-        long rows = 0;
-        for (ScanTask task : scan.tasks()) {
-            if (!task.deletes().isEmpty()) {
-                return false;
-            }
-            rows += task.data().listed().file().recordCount();
-        }
-        define(
-                scan,
-                ReadQuery.nulls(scan.table().schema(), scan.withPlaces()) + " FROM repeat(true, %d)".formatted(rows));
-        return true;
     }
 
     private Listed list(Scan scan, Demands.Demand demand) {

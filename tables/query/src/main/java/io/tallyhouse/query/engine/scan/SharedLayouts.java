@@ -35,7 +35,7 @@ final class SharedLayouts implements UnaryOperator<StoredColumn> {
     public StoredColumn apply(StoredColumn layout) {
         return replaced.computeIfAbsent(
                 layout,
-                _ -> keepsItsNames(layout)
+                _ -> keepsItsNames(layout) && !FooterBounds.areSigned(layout)
                         ? firstByUsedColumns.computeIfAbsent(
                                 withoutPlaces(layout.children().stream()
                                         .filter(this::isUsed)

@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -75,7 +76,7 @@ final class Binder {
                 SystemNames.resolved(SqlTokens.of(SqlTokens.of(query).text()))));
         tokens = ListTests.mended(tokens);
         JsonNode tree = tree(tokens);
-        String text = FaultyForms.respelled(tokens, tree);
+        String text = FaultyForms.respelled(tokens, tree, sandbox::run);
         if (!text.equals(tokens.source())) {
             tokens = SqlTokens.of(text);
             tree = tree(tokens);
@@ -86,34 +87,39 @@ final class Binder {
         system.prepare(
                 tokens,
                 tree,
-                references.stream().map(Reference::name).filter(system::has).toList());
+                references.stream().map(Reference::name).filter(system::has).toList(),
+                this::presentColumns);
         Function<Reference, List<?>> meaning = each -> List.of(each.name(), each.unit(), each.moment());
         List<Reference> distinct = List.copyOf(references.stream()
                 .filter(reference -> !system.has(reference.name()))
                 .collect(Collectors.toMap(meaning, each -> each, (first, _) -> first))
                 .values());
-        if (views.size() + distinct.size() > MAX_RELATIONS) {
-            throw Failure.TOO_LARGE.because(
-                    "a statement can read at most %d tables and views".formatted(MAX_RELATIONS));
-        }
+        requireFewRelations(views.size() + distinct.size());
         List<Found> found = ParallelSteps.map(distinct, LOOK_UPS_AT_ONCE, reference -> find(reference, home, resolver));
         Map<List<?>, String> viewsByMeaning = new HashMap<>();
         for (int index = 0; index < distinct.size(); index++) {
             viewsByMeaning.put(meaning.apply(distinct.get(index)), declare(found.get(index), distinct.get(index)));
         }
-        StringBuilder bound = new StringBuilder();
-        int copied = 0;
-        for (Reference reference : references) {
-            bound.append(text, copied, reference.start())
-                    .append(' ')
-                    .append(
-                            system.has(reference.name())
-                                    ? systemView(reference)
-                                    : viewsByMeaning.get(meaning.apply(reference)));
-            bound.append(' ').append(reference.alias());
-            copied = reference.end();
+        return References.replaced(
+                text,
+                references,
+                each -> system.has(each.name())
+                        ? systemView(each)
+                        : Objects.requireNonNull(viewsByMeaning.get(meaning.apply(each))));
+    }
+
+    static void requireFewRelations(int count) {
+        if (count > MAX_RELATIONS) {
+            throw Failure.TOO_LARGE.because(
+                    "a statement can read at most %d tables and views".formatted(MAX_RELATIONS));
         }
-        return bound.append(text, copied, text.length()).toString();
+    }
+
+    private Optional<JsonNode> presentColumns(TableIdentifier view) {
+        Function<Namespace, String> untaken = namespace -> namespaces.contains(schema(namespace))
+                ? "memory." + Sql.hidden(namespace.toString())
+                : schema(namespace);
+        return new ViewShape(system.contents(), sandbox, names, untaken).columns(view);
     }
 
     private SqlTokens withoutShortForms(SqlTokens query) {
@@ -176,7 +182,7 @@ final class Binder {
         if (views.containsKey(found)) {
             return Objects.requireNonNull(views.get(found));
         }
-        String namespace = "memory." + Sql.name(schemaName(found.name().namespace()));
+        String namespace = schema(found.name().namespace());
         String view = namespace + "."
                 + Sql.name(found.name().name() + (reference.unit().isEmpty() ? "" : "@" + views.size()));
         if (!takenInLowerCase.add(Ascii.toLowerCase(view))) {
@@ -200,8 +206,8 @@ final class Binder {
     }
 
     /** A schema with the name of one of DuckDB's catalogs would make that catalog's own names ambiguous. */
-    private static String schemaName(Namespace namespace) {
-        return namespace + (namespace.toString().matches("(?i)memory|system|temp") ? "." : "");
+    private static String schema(Namespace namespace) {
+        return "memory." + Sql.name(namespace + (namespace.toString().matches("(?i)memory|system|temp") ? "." : ""));
     }
 
     private void declareView(String view, TableIdentifier name, ViewText text) {

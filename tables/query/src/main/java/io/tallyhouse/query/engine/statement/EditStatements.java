@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine.statement;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.write.TableWriter;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** UPDATE and DELETE. */
 final class EditStatements {
@@ -24,7 +25,10 @@ final class EditStatements {
             return target.apply(
                     with, target.selectEdit(TargetTable.edit("NULL")) + matches(target, "USING", tokens), false);
         }
-        String count = "SELECT count(*) FROM " + target.relation();
+        // A table must be possible to empty even if its files cannot be read.
+        OptionalLong stated = target.scan().statedRows();
+        String count =
+                stated.isPresent() ? "SELECT " + stated.getAsLong() : "SELECT count(*) FROM " + target.relation();
         session.load(count);
         long rows = Long.parseLong(session.sandbox().run(count));
         return new StatementPlan.Write(

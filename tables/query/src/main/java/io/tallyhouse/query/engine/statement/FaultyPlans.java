@@ -1,16 +1,26 @@
 package io.tallyhouse.query.engine.statement;
 
+import static io.tallyhouse.query.engine.syntax.RefusedForms.refuseIf;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
-import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.syntax.Nodes;
+import java.util.Set;
 
 /** Keeps one statement, with its views, away from the operators that give wrong rows in the pinned DuckDB. */
 final class FaultyPlans {
+    private static final Set<String> BLIND_TO_COLLATIONS =
+            Set.of("approx_count_distinct", "approx_top_k", "entropy", "histogram", "mode");
+
     private final Sandbox sandbox;
     private boolean collates;
     private boolean quantifiesAnOrder;
+    private boolean countsValues;
+    private boolean subtractsRows;
+    private boolean filtersByDraws;
+    private boolean unnests;
 
     FaultyPlans(Sandbox sandbox) {
         this.sandbox = sandbox;
@@ -19,18 +29,28 @@ final class FaultyPlans {
     void avoid(JsonNode tree) {
         collates |= collatesAValue(tree);
         for (JsonNode node : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(tree)) {
-            switch (node.path("join_type").asText()) {
-                case "RIGHT", "FULL" -> refuseAsOf(node);
-                case "SEMI", "ANTI" -> avoidRangeJoin(node);
-                default -> {}
+            if (!node.isObject()) {
+                continue;
+            }
+            if (node.path("join_type").asText().matches("SEMI|ANTI")) {
+                avoidRangeJoin(node);
             }
             quantifiesAnOrder |= node.path("comparison_type").asText().contains("THAN");
+            countsValues |= BLIND_TO_COLLATIONS.contains(Nodes.function(node));
+            subtractsRows |= node.path("setop_type").asText().matches("EXCEPT|INTERSECT");
+            filtersByDraws |= node.has("where_clause") && Nodes.draws(node.path("where_clause"));
+            unnests |= Nodes.function(node).equals("unnest");
         }
         // The tree does not show which values a collation reaches.
-        if (collates && quantifiesAnOrder) {
-            throw Failure.UNSUPPORTED.because(
-                    "DuckDB gives wrong rows for < or > with ANY or ALL in a statement that has"
-                            + " COLLATE; compare with the subquery's min or max, or use EXISTS");
+        refuseIf(
+                collates && quantifiesAnOrder,
+                "< or > with ANY or ALL in a statement that has COLLATE; compare with the subquery's min or max, or use EXISTS");
+        refuseIf(
+                collates && countsValues,
+                "approx_count_distinct, approx_top_k, entropy, histogram or mode in a statement that has COLLATE; use GROUP BY, or lower()");
+        if ((collates && subtractsRows) || (filtersByDraws && unnests)) {
+            // It would filter the rows before they are matched, or before they are multiplied.
+            sandbox.leaveOut("filter_pushdown");
         }
     }
 
@@ -38,13 +58,6 @@ final class FaultyPlans {
         String type = node.path("type").asText();
         return type.equals("COLLATE")
                 || (!type.equals("ORDER_MODIFIER") && Iterables.any(node, FaultyPlans::collatesAValue));
-    }
-
-    private static void refuseAsOf(JsonNode join) {
-        if (join.path("ref_type").asText().equals("ASOF")) {
-            throw Failure.UNSUPPORTED.because("DuckDB loses unmatched rows in an ASOF RIGHT or FULL JOIN;"
-                    + " use ASOF JOIN or ASOF LEFT JOIN, and add the right side's other rows with UNION ALL");
-        }
     }
 
     /** The fault needs two bounds and a third term. The setting lasts for the statement, and spares joins by equality. */

@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
-import io.tallyhouse.query.engine.syntax.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -68,7 +67,7 @@ final class Insert {
                 typed.add(
                         Ascii.equalsIgnoreCase(value, "DEFAULT")
                                 ? "NULL"
-                                : column == null ? value : SqlTypes.asDeclared(value, column));
+                                : column == null ? value : NewRow.typed(value, column));
             }
             rows.add("(" + String.join(", ", typed) + ")");
             chars += rows.getLast().length();

@@ -2,14 +2,18 @@ package io.tallyhouse.query.engine.statement;
 
 import com.google.common.base.Ascii;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.child.StrayFields;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
+import io.tallyhouse.query.engine.syntax.ZoneOffsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
 /** The expressions that a statement gives for some of a table's columns. */
@@ -67,9 +71,21 @@ final class NewRow {
                         column -> Sql.name(column.name()) + " := " + value(column, otherwise)));
     }
 
+    /** The value in the column's type, with nothing of it lost in silence. */
+    static String typed(String value, Types.NestedField column) {
+        return SqlTypes.asDeclared(
+                TypeUtil.find(column.type(), Type::isStructType) == null
+                        ? value
+                        : "%s((%s), %s)".formatted(StrayFields.GUARD, value, Sql.string(SqlTypes.name(column.type()))),
+                column);
+    }
+
     private String value(Types.NestedField column, Function<Types.NestedField, String> otherwise) {
         String given = values.get(column.fieldId());
-        return Sql.cast(given == null ? otherwise.apply(column) : SqlTypes.asDeclared(given, column), column.type());
+        if (given != null && column.type().equals(Types.TimestampType.withZone())) {
+            given = ZoneOffsets.mended(given);
+        }
+        return Sql.cast(given == null ? otherwise.apply(column) : typed(given, column), column.type());
     }
 
     private void set(String name, String expression) {

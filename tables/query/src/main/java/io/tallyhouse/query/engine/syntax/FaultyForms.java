@@ -1,17 +1,14 @@
 package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
-import io.tallyhouse.model.Failure;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Respells the forms that the pinned DuckDB answers wrongly. See journal/bugs/sql-inherits-duckdbs-wrong-answers.md. */
@@ -19,36 +16,82 @@ public final class FaultyForms {
     /** The functions that draw random numbers. */
     public static final List<String> DRAWS = List.of("random", "uuid", "uuidv4", "uuidv7", "gen_random_uuid");
 
+    private static final String SELECT = "SELECT ";
     private static final Pattern INFINITY = Pattern.compile("(?i)\\s*[+-]?inf(inity)?\\s*");
 
     private final Respelling text;
     private final RowComparisons rows;
 
-    private FaultyForms(SqlTokens query) {
+    private final FaultyCalls calls;
+    private final Set<String> aliases;
+    private final UnaryOperator<String> duckDb;
+
+    private FaultyForms(SqlTokens query, JsonNode tree, UnaryOperator<String> duckDb) {
         this.text = new Respelling(query);
         this.rows = new RowComparisons(text);
+        this.calls = new FaultyCalls(text, tree);
+        this.aliases =
+                tree.findValuesAsText("alias").stream().map(Ascii::toLowerCase).collect(Collectors.toSet());
+        this.duckDb = duckDb;
     }
 
-    /** The query's own text, if it has no such form. */
-    public static String respelled(SqlTokens query, JsonNode tree) {
-        FaultyForms forms = new FaultyForms(query);
+    /**
+     * The query's own text, if it has no such form.
+     *
+     * @param duckDb gives the value of a query
+     */
+    public static String respelled(SqlTokens query, JsonNode tree, UnaryOperator<String> duckDb) {
+        FaultyForms forms = new FaultyForms(query, tree, duckDb);
         Traverser.<JsonNode>forTree(parent -> parent).depthFirstPostOrder(tree).forEach(forms::respell);
         return forms.text.text();
     }
 
     private void respell(JsonNode node) {
-        if (node.path("group_sets").size() > 1) {
-            refuseTwoSpellings(node);
-        } else if (node.has("group_expressions")) {
-            putAliasesFirst(node);
+        if (!node.isObject()) {
+            return;
+        }
+        RefusedForms.check(node);
+        if (node.has("group_sets")) {
+            Groups.respell(node, text);
         }
         if (node.has("select_list")) {
             Stream.of("where_clause", "having", "qualify").map(node::path).forEach(this::hideTestsOfDraws);
+            calls.guardUnnests(node);
+            node.path("select_list").forEach(this::keepName);
         }
         if (text.isAsWritten(node)) {
             rows.respell(node);
             heedNullsInList(node);
             hideTestOfInfiniteDate(node);
+            drawOperandOnce(node);
+            calls.respell(node);
+            ZoneOffsets.respell(node, text);
+        }
+    }
+
+    /** A column with no alias is named after its expression, and a view or a program may read it by that name. */
+    private void keepName(JsonNode item) {
+        if (!item.has("alias")
+                && text.hasChanged(item)
+                && Nodes.parts(item).noneMatch(part -> Nodes.type(part).equals("STAR"))) {
+            String printed = duckDb.apply(
+                    "SELECT json_deserialize_sql(tree) FROM unnest([json_serialize_sql(%s)]) t(tree) WHERE tree.error = 'false'"
+                            .formatted(Sql.string(SELECT + text.original(item))));
+            if (printed.startsWith(SELECT)) {
+                text.alias(item, Sql.name(printed.substring(SELECT.length())));
+            }
+        }
+    }
+
+    /** DuckDB computes the operand of a CASE anew for each WHEN. */
+    private void drawOperandOnce(JsonNode choice) {
+        JsonNode operand = choice.at("/case_checks/0/when_expr/left");
+        if (operand.equals(choice.at("/case_checks/1/when_expr/left")) && Nodes.draws(operand)) {
+            String drawn = text.operand(operand);
+            text.replace(operand, "tallyhouse_drawn");
+            text.replace(
+                    choice,
+                    "list_transform([%s], lambda tallyhouse_drawn: %s)[1]".formatted(drawn, text.operand(choice)));
         }
     }
 
@@ -76,7 +119,10 @@ public final class FaultyForms {
                         .anyMatch(part -> INFINITY.matcher(
                                         part.at("/literal/text").asText())
                                 .matches())
-                && Nodes.parts(test).anyMatch(part -> part.path("child").has("column_names"))) {
+                && Nodes.parts(test)
+                        .anyMatch(part -> part.path("child").has("column_names")
+                                || aliases.contains(Ascii.toLowerCase(
+                                        part.at("/column_names/0").asText())))) {
             hide(test);
         }
     }
@@ -84,42 +130,6 @@ public final class FaultyForms {
     /** DuckDB's rules for tests leave an operand alone. */
     private void hide(JsonNode test) {
         text.replace(test, "(%s > false)".formatted(text.operand(test)));
-    }
-
-    /** An alias that follows its own position comes to mean the number 42, which it does not if it is named first. */
-    private void putAliasesFirst(JsonNode select) {
-        Map<String, JsonNode> aliased = aliased(select);
-        List<JsonNode> fromFirstPosition = Streams.stream(select.path("group_expressions"))
-                .dropWhile(group -> position(group) == 0)
-                .toList();
-        List<String> aliases = fromFirstPosition.stream()
-                .map(FaultyForms::bareName)
-                .filter(aliased::containsKey)
-                .toList();
-        if (!aliases.isEmpty()) {
-            JsonNode first = fromFirstPosition.getFirst();
-            text.replace(first, "(%s, %d)".formatted(Sql.list(aliases, Sql::name), position(first)));
-        }
-    }
-
-    /** DuckDB takes two spellings of one group for two groups, and shows NULL in the sets that have the other one. */
-    private static void refuseTwoSpellings(JsonNode select) {
-        Map<String, JsonNode> aliased = aliased(select);
-        // Such a name is also a column's, and in GROUP BY it means the column.
-        aliased.entrySet()
-                .removeIf(item -> Nodes.parts(item.getValue())
-                        .anyMatch(part -> bareName(part).equals(item.getKey())));
-        Set<JsonNode> meanings = new HashSet<>();
-        for (JsonNode group : select.path("group_expressions")) {
-            JsonNode meant = position(group) > 0
-                    ? select.path("select_list").path(position(group) - 1)
-                    : aliased.getOrDefault(bareName(group), group);
-            if (!meant.isMissingNode() && !meanings.add(withoutPlaces(meant))) {
-                throw Failure.UNSUPPORTED.because(
-                        "DuckDB gives wrong rows if GROUPING SETS, ROLLUP or CUBE name one group"
-                                + " in two ways; use only its alias, only its position or only its expression");
-            }
-        }
     }
 
     /** From {@code x = draw}, DuckDB derives more tests, and each draws again. */
@@ -136,39 +146,5 @@ public final class FaultyForms {
         if (Nodes.draws(test)) {
             hide(test);
         }
-    }
-
-    private static Map<String, JsonNode> aliased(JsonNode select) {
-        Map<String, JsonNode> items = new HashMap<>();
-        select.path("select_list")
-                .forEach(item -> items.put(Ascii.toLowerCase(item.path("alias").asText()), item));
-        items.remove("");
-        return items;
-    }
-
-    private static JsonNode withoutPlaces(JsonNode expression) {
-        JsonNode copy = expression.deepCopy();
-        strip(copy);
-        return copy;
-    }
-
-    private static void strip(JsonNode node) {
-        if (node instanceof ObjectNode object) {
-            object.remove(List.of(Respelling.START, Respelling.LENGTH, "alias"));
-        }
-        node.forEach(FaultyForms::strip);
-    }
-
-    /** In lower case. Empty for any other expression. */
-    private static String bareName(JsonNode expression) {
-        JsonNode names = expression.path("column_names");
-        return names.size() == 1 ? Ascii.toLowerCase(names.path(0).asText()) : "";
-    }
-
-    /** Zero for any other expression. */
-    private static int position(JsonNode group) {
-        return group.at("/literal/kind").asText().equals("INTEGER")
-                ? group.at("/literal/text").asInt()
-                : 0;
     }
 }

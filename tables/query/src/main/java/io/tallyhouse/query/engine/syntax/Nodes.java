@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Reads expressions in DuckDB's syntax tree. */
-final class Nodes {
+public final class Nodes {
     private Nodes() {}
 
     static String type(JsonNode node) {
@@ -16,7 +16,7 @@ final class Nodes {
     }
 
     /** In lower case. Empty for anything but a call. */
-    static String function(JsonNode node) {
+    public static String function(JsonNode node) {
         return Ascii.toLowerCase(node.path("function_name").asText());
     }
 
@@ -32,7 +32,14 @@ final class Nodes {
                 .depthFirstPreOrder(expression));
     }
 
-    static boolean draws(JsonNode expression) {
+    /** The texts of its constants. */
+    static Stream<String> strings(JsonNode expression) {
+        return parts(expression)
+                .filter(part -> part.has("literal"))
+                .map(part -> part.at("/literal/text").asText());
+    }
+
+    public static boolean draws(JsonNode expression) {
         return parts(expression).anyMatch(part -> FaultyForms.DRAWS.contains(function(part)));
     }
 

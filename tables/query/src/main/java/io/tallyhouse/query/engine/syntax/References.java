@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /** Finds the tables that a query names, in DuckDB's syntax tree, and refuses anything but one plain query. */
 public final class References {
@@ -90,6 +91,18 @@ public final class References {
         return references;
     }
 
+    /** The query with another name in place of each reference. */
+    public static String replaced(String query, List<Reference> references, Function<Reference, String> names) {
+        StringBuilder bound = new StringBuilder();
+        int copied = 0;
+        for (Reference reference : references) {
+            bound.append(query, copied, reference.start()).append(' ').append(names.apply(reference));
+            bound.append(' ').append(reference.alias());
+            copied = reference.end();
+        }
+        return bound.append(query, copied, query.length()).toString();
+    }
+
     private static Reference read(SqlTokens tokens, int location, JsonNode table) {
         // DuckDB's location of "x: t" is the alias's.
         SqlTokens prefix = tokens.copy();
@@ -144,6 +157,9 @@ public final class References {
                 checkFunction(node.at("/function/function_name").asText());
             case "SHOW_REF" -> checkDescribes(node);
             default -> checkReads(node.path("type").asText());
+        }
+        if (Nodes.function(node).equals("json_serialize_plan")) {
+            throw Failure.FORBIDDEN.because("json_serialize_plan is not available; use EXPLAIN");
         }
         if (node.isArray()) {
             node.forEach(this::walk);

@@ -1,8 +1,10 @@
 package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import io.tallyhouse.model.Failure;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A query's text while parts of it are replaced. An inner part must be replaced before the part that holds it. */
 final class Respelling {
@@ -105,6 +108,55 @@ final class Respelling {
                 new Span(tokenAt(start), tokenAt(start + expression.path(LENGTH).asInt()));
         Span before = replacements.floorKey(own);
         return before == null || before.to() < own.to();
+    }
+
+    boolean hasChanged(JsonNode expression) {
+        return !replacements.isEmpty()
+                && expression.findValue(LENGTH) != null
+                && !within(span(expression)).isEmpty();
+    }
+
+    String original(JsonNode expression) {
+        Span span = span(expression);
+        return source.substring(
+                tokens.get(span.from()).start(), tokens.get(span.to() - 1).end());
+    }
+
+    /** Gives an alias to an item of a select list. The tree also has select lists that the parser made up. */
+    void alias(JsonNode item, String alias) {
+        Span span = span(item);
+        while (is(span.from() - 1, "(") && is(span.to(), ")")) {
+            span = new Span(span.from() - 1, span.to() + 1);
+        }
+        int before = span.from() - 1;
+        if (Stream.of("SELECT", "DISTINCT", "ALL", ",", ")").anyMatch(word -> is(before, word))
+                && !text(span).strip().startsWith(alias + ":")) {
+            replace(span, alias + ": " + text(span));
+        }
+    }
+
+    /** The same call, with its FILTER and OVER, of another function and without so many of its last arguments. */
+    String callOf(JsonNode call, String function, int dropped) {
+        Span span = span(call);
+        int name = tokenAt(call.path(START).asInt());
+        while (!(Ascii.equalsIgnoreCase(tokens.get(name).text(), Nodes.function(call)) && is(name + 1, "("))) {
+            name++;
+        }
+        List<Integer> ends = new ArrayList<>(List.of(name + 2));
+        for (int index = name + 2, depth = 1; depth > 0; index++) {
+            depth += tokens.get(index).nesting();
+            if (depth == 0 || (depth == 1 && is(index, ","))) {
+                ends.add(index);
+            }
+        }
+        return (name > span.from() ? text(new Span(span.from(), name)) : "")
+                + function
+                + text(new Span(name + 1, ends.get(ends.size() - 1 - dropped)))
+                + text(new Span(ends.getLast(), span.to()));
+    }
+
+    private boolean is(int index, String word) {
+        return index >= 0 && index < tokens.size() && tokens.get(index).is(word);
     }
 
     boolean follows(JsonNode expression, String word) {

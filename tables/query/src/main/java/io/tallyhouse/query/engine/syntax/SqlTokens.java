@@ -178,6 +178,11 @@ public final class SqlTokens {
         return tokens.get(next - 1).end();
     }
 
+    /** Where the next token starts. */
+    public int nextOffset() {
+        return tokens.get(next).start();
+    }
+
     public RequestException unexpected(String expected) {
         return Failure.INVALID.because("expected %s, but found %s"
                 .formatted(expected, isEmpty() ? "nothing" : "\"" + Ascii.truncate(text(), 40, "...") + "\""));

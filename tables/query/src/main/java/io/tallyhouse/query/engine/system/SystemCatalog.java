@@ -38,6 +38,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,10 @@ public final class SystemCatalog {
         this.relations = Suppliers.memoize(() -> contents.relationsIn(namespaces.get(), MAX_NAMES));
     }
 
+    public TenantContents contents() {
+        return contents;
+    }
+
     /** As in PostgreSQL, the tables of {@code pg_catalog} need no schema. */
     public boolean has(Name name) {
         List<String> parts = Lists.transform(name.written(), Ascii::toLowerCase);
@@ -101,8 +106,13 @@ public final class SystemCatalog {
         return "temp.main." + Sql.name(name.last());
     }
 
-    /** Creates these tables, and the functions and types that the query uses. */
-    public void prepare(SqlTokens query, JsonNode tree, List<Name> tables) {
+    /**
+     * Creates these tables, and the functions and types that the query uses.
+     *
+     * @param views gives the names and types of the columns that a view has now, if it can be read
+     */
+    public void prepare(
+            SqlTokens query, JsonNode tree, List<Name> tables, Function<TableIdentifier, Optional<JsonNode>> views) {
         SystemNames.words(query)
                 .filter(word ->
                         DEFINITIONS.containsKey(word) && !DEFINITIONS.get(word).isRelation())
@@ -115,7 +125,7 @@ public final class SystemCatalog {
                     relations.get().stream()
                             .filter(each -> wanted.allows(each.name()) && described.add(each))
                             .toList(),
-                    this::columns);
+                    each -> columns(each, each.isView() ? views.apply(each.name()) : Optional.empty()));
         }
     }
 
@@ -159,9 +169,22 @@ public final class SystemCatalog {
         }
     }
 
-    private List<String> columns(Relation relation) {
+    private List<String> columns(Relation relation, Optional<JsonNode> present) {
         List<String> rows = new ArrayList<>();
-        for (Types.NestedField column : contents.columns(relation)) {
+        Types.StructType stored = Types.StructType.of(contents.columns(relation));
+        if (present.isPresent()) {
+            for (JsonNode column : present.get()) {
+                Types.NestedField former = stored.field(column.path(0).asText());
+                rows.add(row(
+                        rows.size() + 1,
+                        column.path(0),
+                        column.path(1),
+                        false,
+                        former == null ? null : DeclaredTypes.remark(former)));
+            }
+            return rows;
+        }
+        for (Types.NestedField column : stored.fields()) {
             rows.add(row(
                     rows.size() + 1,
                     column.name(),

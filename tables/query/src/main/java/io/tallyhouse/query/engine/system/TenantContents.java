@@ -61,12 +61,14 @@ public record TenantContents(Tenant tenant) {
 
     /** None if it has been dropped since it was listed. */
     List<Types.NestedField> columns(Relation relation) {
-        return unlessDropped(() -> relation.isView()
-                        ? view(relation).schema()
-                        : SchemaParser.fromJson(
-                                tenant.rest().get(route(relation).to("head")).required("schema")))
+        return (relation.isView() ? unlessDropped(() -> view(relation).schema()) : tableSchema(relation.name()))
                 .map(Schema::columns)
                 .orElse(List.of());
+    }
+
+    public Optional<Schema> tableSchema(TableIdentifier name) {
+        return unlessDropped(() -> SchemaParser.fromJson(
+                tenant.rest().get(tenant.route(name).to("head")).required("schema")));
     }
 
     Optional<String> comment(Relation relation) {

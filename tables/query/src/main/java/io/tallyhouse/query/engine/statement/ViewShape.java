@@ -1,0 +1,108 @@
+package io.tallyhouse.query.engine.statement;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.query.engine.ViewText;
+import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.scan.ReadQuery;
+import io.tallyhouse.query.engine.syntax.NestedWith;
+import io.tallyhouse.query.engine.syntax.References;
+import io.tallyhouse.query.engine.syntax.ShortForms;
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTokens;
+import io.tallyhouse.query.engine.system.TenantContents;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+
+/**
+ * Works out the columns that one view has now, from its tables' present definitions. It pins nothing, and works outside the
+ * statement's transaction, which a broken view would end.
+ */
+final class ViewShape {
+    private static final Set<Failure> UNREADABLE =
+            Set.of(Failure.INVALID, Failure.UNSUPPORTED, Failure.FORBIDDEN, Failure.TOO_LARGE, Failure.NO_SUCH_TABLE);
+
+    private final TenantContents contents;
+    private final Sandbox sandbox;
+    private final NamespaceResolver names;
+    private final Function<Namespace, String> schemas;
+    private final Map<TableIdentifier, Optional<String>> declared = new HashMap<>();
+    private final Set<String> script = new LinkedHashSet<>(List.of("BEGIN"));
+    private long chars;
+
+    /** @param schemas gives a schema's name that the statement's own transaction has not taken */
+    ViewShape(TenantContents contents, Sandbox sandbox, NamespaceResolver names, Function<Namespace, String> schemas) {
+        this.contents = contents;
+        this.sandbox = sandbox;
+        this.names = names;
+        this.schemas = schemas;
+    }
+
+    /** Pairs of a name and a type. Empty if the view cannot be read in this way. */
+    Optional<JsonNode> columns(TableIdentifier view) {
+        try {
+            return declare(view).map(name -> {
+                add("SELECT to_json(list([column_name, column_type])) FROM (DESCRIBE FROM %s)".formatted(name));
+                // Two transactions cannot create one schema.
+                synchronized (sandbox) {
+                    return Sql.json(sandbox.runAside(script.toArray(String[]::new)));
+                }
+            });
+        } catch (RequestException failed) {
+            if (UNREADABLE.contains(failed.failure())) {
+                return Optional.empty();
+            }
+            throw failed;
+        }
+    }
+
+    private Optional<String> declare(TableIdentifier name) {
+        String schema = schemas.apply(name.namespace());
+        String view = schema + "." + Sql.name(name.name());
+        if (declared.containsKey(name)) {
+            return declared.get(name);
+        }
+        declared.put(name, Optional.of(view));
+        Binder.requireFewRelations(declared.size());
+        Optional<String> query = contents.tableSchema(name)
+                .map(columns -> ReadQuery.shape(columns, false))
+                .or(() -> TenantContents.unlessDropped(() -> ViewStatements.text(contents.tenant(), name))
+                        .map(this::bind));
+        query.ifPresent(rows -> {
+            add("CREATE SCHEMA IF NOT EXISTS " + schema);
+            add("CREATE VIEW %s AS FROM (%s)".formatted(view, rows));
+        });
+        declared.put(name, query.map(_ -> view));
+        return query.map(_ -> view);
+    }
+
+    private String bind(ViewText view) {
+        String sql = ShortForms.spelledOut(
+                NestedWith.separated(SqlTokens.of(SqlTokens.of(view.getSql()).text())));
+        JsonNode tree = References.parseTree(sql, sandbox.runAside(References.treeOf(sql)));
+        Namespace home = Namespace.of(view.getNamespaceList().toArray(String[]::new));
+        return References.replaced(
+                sql,
+                References.in(SqlTokens.of(sql), tree),
+                reference -> reference.name().spellings(home, names.whenCalled(view.getTenant())::spelled).stream()
+                        .filter(_ -> reference.unit().isEmpty())
+                        .flatMap(name -> declare(name).stream())
+                        .findFirst()
+                        .orElseThrow(
+                                () -> Failure.NO_SUCH_TABLE.because("there is no present table " + reference.name())));
+    }
+
+    private void add(String statement) {
+        chars += statement.length();
+        Sql.requireShort(chars);
+        script.add(statement);
+    }
+}

@@ -1,0 +1,151 @@
+package io.tallyhouse.query.engine.syntax;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
+import io.tallyhouse.model.Failure;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** DuckDB's faults in telling which group a position, an alias or an expression means. */
+final class Groups {
+    private static final Set<String> MEANINGLESS =
+            Set.of(Respelling.START, Respelling.LENGTH, "alias", "qualified_name");
+
+    private Groups() {}
+
+    static void respell(JsonNode select, Respelling text) {
+        if (select.path("group_sets").size() > 1) {
+            refuseTwoSpellings(select);
+        } else {
+            putAliasesFirst(select, text);
+        }
+        refuseNumbersAsNames(select);
+        if (select.path("group_sets").valueStream().filter(JsonNode::isEmpty).count() > 1
+                && !select.has("group_expressions")) {
+            throw Failure.UNSUPPORTED.because("DuckDB loses rows if all grouping sets are empty; use UNION ALL");
+        }
+    }
+
+    /** An alias that follows its own position comes to mean the number 42, which it does not if it is named first. */
+    private static void putAliasesFirst(JsonNode select, Respelling text) {
+        Map<String, JsonNode> aliased = aliased(select);
+        List<JsonNode> fromFirstPosition = Streams.stream(select.path("group_expressions"))
+                .dropWhile(group -> position(group) == 0)
+                .toList();
+        List<String> aliases = fromFirstPosition.stream()
+                .map(Groups::bareName)
+                .filter(aliased::containsKey)
+                .toList();
+        if (!aliases.isEmpty()) {
+            JsonNode first = fromFirstPosition.getFirst();
+            text.replace(first, "(%s, %d)".formatted(Sql.list(aliases, Sql::name), position(first)));
+        }
+    }
+
+    /** DuckDB files a group under its place in the select list, counted from zero, as if that were an alias. */
+    private static void refuseNumbersAsNames(JsonNode select) {
+        List<JsonNode> items = select.path("select_list").valueStream().toList();
+        Map<String, JsonNode> aliased = aliased(select);
+        List<String> places = select.path("group_expressions")
+                .valueStream()
+                .map(group -> aliased.containsKey(bareName(group))
+                        ? items.indexOf(aliased.get(bareName(group)))
+                        : position(group) - 1)
+                .filter(place -> place >= 0)
+                .map(String::valueOf)
+                .toList();
+        if (Nodes.parts(select).map(Groups::bareName).anyMatch(places::contains)) {
+            throw Failure.UNSUPPORTED.because("DuckDB confuses a name such as \"0\" with a group that is given by its"
+                    + " position or alias; use another name, or group by the expression");
+        }
+    }
+
+    /** DuckDB takes two spellings of one group for two groups, and shows NULL in the sets that have the other one. */
+    private static void refuseTwoSpellings(JsonNode select) {
+        Map<String, JsonNode> aliased = aliased(select);
+        // Such a name is also a column's, and in GROUP BY it means the column.
+        aliased.entrySet()
+                .removeIf(item -> Nodes.parts(item.getValue())
+                        .anyMatch(part -> bareName(part).equals(item.getKey())));
+        List<JsonNode> placed = select.path("select_list")
+                .valueStream()
+                .takeWhile(item ->
+                        Nodes.parts(item).noneMatch(part -> Nodes.type(part).equals("STAR")))
+                .toList();
+        List<JsonNode> groups = select.path("group_expressions").valueStream().toList();
+        boolean hasOnlyPositions = groups.stream().allMatch(group -> position(group) > 0);
+        List<JsonNode> meanings = new ArrayList<>();
+        for (JsonNode group : groups) {
+            boolean isBehindStar = position(group) > placed.size()
+                    && placed.size() < select.path("select_list").size();
+            JsonNode meant = position(group) > 0 && position(group) <= placed.size()
+                    ? placed.get(position(group) - 1)
+                    : aliased.getOrDefault(bareName(group), group);
+            if ((isBehindStar && !hasOnlyPositions) || meanings.stream().anyMatch(other -> mayBeSame(meant, other))) {
+                throw Failure.UNSUPPORTED.because(
+                        "DuckDB gives wrong rows if GROUPING SETS, ROLLUP or CUBE name one group"
+                                + " in two ways; use only its alias, only its position or only its expression, and write"
+                                + " columns of one name always with their table or always without");
+            }
+            meanings.add(meant);
+        }
+    }
+
+    private static boolean mayBeSame(JsonNode one, JsonNode other) {
+        if (one.has("column_names") && other.has("column_names")) {
+            return Streams.zip(namesFromLast(one).stream(), namesFromLast(other).stream(), Ascii::equalsIgnoreCase)
+                    .allMatch(isSame -> isSame);
+        }
+        if (one.has("column_names") || other.has("column_names")) {
+            return List.of(Nodes.type(one), Nodes.type(other)).contains("POSITIONAL_REFERENCE");
+        }
+        if (one.has("literal")) {
+            return one.path("literal").equals(other.path("literal"));
+        }
+        if (one.isArray()) {
+            return one.size() == other.size()
+                    && IntStream.range(0, one.size()).allMatch(index -> mayBeSame(one.path(index), other.path(index)));
+        }
+        return (one.isObject() || other.isContainerNode())
+                ? one.getNodeType() == other.getNodeType()
+                        && Streams.concat(Streams.stream(one.fieldNames()), Streams.stream(other.fieldNames()))
+                                .distinct()
+                                .allMatch(field ->
+                                        MEANINGLESS.contains(field) || mayBeSame(one.path(field), other.path(field)))
+                : Ascii.equalsIgnoreCase(one.asText(), other.asText());
+    }
+
+    private static List<String> namesFromLast(JsonNode column) {
+        return column.path("column_names")
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList()
+                .reversed();
+    }
+
+    private static Map<String, JsonNode> aliased(JsonNode select) {
+        Map<String, JsonNode> items = new HashMap<>();
+        select.path("select_list")
+                .forEach(item -> items.put(Ascii.toLowerCase(item.path("alias").asText()), item));
+        items.remove("");
+        return items;
+    }
+
+    /** In lower case. Empty for any other expression. */
+    private static String bareName(JsonNode expression) {
+        JsonNode names = expression.path("column_names");
+        return names.size() == 1 ? Ascii.toLowerCase(names.path(0).asText()) : "";
+    }
+
+    /** Zero for any other expression. */
+    private static int position(JsonNode group) {
+        return group.at("/literal/kind").asText().equals("INTEGER")
+                ? group.at("/literal/text").asInt()
+                : 0;
+    }
+}

@@ -1,0 +1,75 @@
+package io.tallyhouse.query.engine.syntax;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.model.Failure;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** DuckDB drops the minutes of a zone such as {@code UTC+05:30}. It keeps those of {@code GMT+05:30}, which means the same. */
+public final class ZoneOffsets {
+    private static final String MENDED = "tallyhouse_zoned";
+
+    /** For a value that is no text, DuckDB folds the first to the value itself. */
+    public static final List<String> MACROS = List.of("""
+            CREATE MACRO %s(value) AS CASE WHEN typeof(value) = 'VARCHAR'
+                THEN cast_to_type(regexp_replace(value::VARCHAR, 'UTC([+-][0-9]{1,2}:?[0-9]{2}\\s*)$', 'GMT\\1'), [value][1])
+                ELSE value END""".formatted(MENDED), """
+            CREATE MACRO timezone(value) AS system.main.timezone(value),
+                (zone, value) AS system.main.timezone(%s(zone), value)""".formatted(MENDED));
+
+    private static final Pattern TIME =
+            Pattern.compile("\\s*\\d+-\\d+-\\d+[ T][\\d:.]+ UTC[+-]\\d{1,2}:?(?!00)\\d\\d\\s*");
+    private static final Pattern ZONED_TYPE = Pattern.compile("(?i)timestamptz(_ns)?|timestamp with time zone");
+
+    private ZoneOffsets() {}
+
+    /** A value that is about to be cast to TIMESTAMPTZ. */
+    public static String mended(String value) {
+        return "%s((%s))".formatted(MENDED, value);
+    }
+
+    static void respell(JsonNode node, Respelling text) {
+        if (ZONED_TYPE.matcher(node.at("/type_expr/type_name").asText()).matches()) {
+            respellCast(node, text);
+        } else if (Nodes.function(node).matches("(try_)?strptime")
+                && Nodes.arguments(node).size() == 2) {
+            JsonNode input = Nodes.arguments(node).getFirst();
+            if (Nodes.strings(Nodes.arguments(node).getLast()).anyMatch(format -> format.contains("%Z"))) {
+                text.replace(
+                        input,
+                        "regexp_replace(%s, 'UTC([+-][0-9]{1,2}:?[0-9]{2})', 'GMT\\1')".formatted(text.operand(input)));
+            }
+        } else if (Nodes.type(node).startsWith("COMPARE_")
+                && Stream.concat(node.valueStream(), node.path("children").valueStream())
+                        .anyMatch(ZoneOffsets::isTime)) {
+            throw Failure.UNSUPPORTED.because("DuckDB would drop the minutes of a zone such as UTC+05:30;"
+                    + " cast the string to TIMESTAMPTZ or VARCHAR, or write the offset as +05:30");
+        }
+    }
+
+    private static void respellCast(JsonNode cast, Respelling text) {
+        JsonNode value = cast.path("child");
+        if (isTime(value)) {
+            text.replace(
+                    cast,
+                    "%s(%s AS %s)"
+                            .formatted(
+                                    cast.path("try_cast").asBoolean() ? "TRY_CAST" : "CAST",
+                                    mended(Sql.string(value.at("/literal/text").asText())),
+                                    cast.at("/type_expr/type_name").asText()));
+        } else if (mayBeText(value)) {
+            text.replace(value, mended(text.operand(value)));
+        }
+    }
+
+    private static boolean mayBeText(JsonNode value) {
+        return value.has("type_expr")
+                ? value.at("/type_expr/type_name").asText().matches("(?i).*(char|text|string).*")
+                : !value.has("literal") && !Nodes.function(value).matches("[-+]|" + MENDED);
+    }
+
+    private static boolean isTime(JsonNode value) {
+        return TIME.matcher(value.at("/literal/text").asText()).matches();
+    }
+}

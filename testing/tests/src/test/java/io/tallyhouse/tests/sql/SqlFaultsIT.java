@@ -1,0 +1,168 @@
+package io.tallyhouse.tests.sql;
+
+import static io.tallyhouse.model.Failure.INVALID;
+import static io.tallyhouse.model.Failure.UNSUPPORTED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Wrong answers of the pinned DuckDB, each of which we mend or refuse. */
+class SqlFaultsIT extends SqlTest {
+    @BeforeEach
+    void createTable() {
+        run("""
+                CREATE TABLE t AS SELECT id, v, {x: zero::DOUBLE} AS s, -id::DOUBLE AS dbm, to_hours(12 * id) :: VARCHAR AS took,
+                    moment::TIMESTAMP AS moment, 'UTC+05:30' AS zone, TIMESTAMPTZ '2021-11-07 23:10-05' AS late, DATE '2021-11-07' AS day
+                FROM (VALUES (1, 'Oslo', '0', '2027-01-05 12:00'), (2, 'oslo', '-0', 'infinity'), (3, NULL, '7', 'infinity'))
+                    r(id, v, zero, moment)""");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            -1    @ SELECT approx_quantile(dbm, 0.99) FROM t
+            -2    @ SELECT APPROX_QUANTILE(DISTINCT (dbm), (0.99)) FILTER (WHERE id > 1) FROM t
+            -1    @ SELECT dbm.approx_quantile([0.5, 0.99])[2] FROM t
+            -2    @ SELECT approx_quantile(dbm, 0.99) OVER w FROM t WINDOW w AS (ORDER BY id DESC) QUALIFY id = 2
+            -1    @ PIVOT (SELECT dbm, 'a' AS k FROM t) ON k IN ('a') USING approx_quantile(dbm, 0.99)
+            true  @ SELECT approx_quantile(dbm::DECIMAL(9, 2), 0.99) = -1 AND year(approx_quantile(day - 30000 - id, 0.99)) < 1950 FROM t
+            0     @ SELECT count_if(v = 'x') FROM t WHERE id = 3
+            30    @ SELECT minute(moment AT TIME ZONE 'UTC+05:30') FROM t WHERE id = 1
+            6|30  @ SELECT hour(timezone(zone, moment)), minute((moment || ' ' || zone)::TIMESTAMPTZ) FROM t WHERE id = 1
+            45|15 @ SELECT minute(TIMESTAMPTZ '2027-01-05 12:00:00 UTC-0345'), minute(CAST('2027-01-05 12:00:00 UTC+5:45' AS TIMESTAMP WITH TIME ZONE))
+            30    @ SELECT minute(strptime('2027 ' || zone, '%Y %Z')) FROM t WHERE id = 1
+            1     @ SELECT id FROM t WHERE NOT (moment::DATE = DATE 'infinity' OR (moment = 'infinity' AND id = 3))
+            1     @ SELECT count(*) FROM (SELECT moment::DATE AS d FROM t WHERE NOT (d = DATE 'infinity' OR (moment = 'infinity' AND id = 3)))
+            0     @ SELECT count(*) FROM (SELECT v COLLATE NOCASE k FROM t WHERE id = 1 EXCEPT SELECT v FROM t WHERE id = 2) WHERE ascii(k) = 79
+            2     @ SELECT count(*) FILTER (a.s::VARCHAR <> b.s::VARCHAR) FROM t a JOIN t b ON a.s = b.s
+            0     @ SELECT count(*) FROM t a, t b WHERE (a.id + b.id) / 0e0 > 0 AND (a.id + b.id) / '-0.0'::DOUBLE > 0
+            0     @ SELECT count(*) FROM t WHERE signbit(id * 0e0) AND signbit(id * (0e0 * -1))
+            3     @ SELECT id FROM t WHERE greatest(took::INTERVAL, INTERVAL 1 DAY, NULL) > INTERVAL 1 DAY
+            0     @ SELECT count(*) FROM range(999) WHERE CASE floor(random() * 2) WHEN 0 THEN 'a' WHEN 1 THEN 'b' END IS NULL
+            true  @ SELECT count(*) BETWEEN 1 AND 998 FROM (SELECT unnest(range(999)) FROM t WHERE id = 1) WHERE random() < 0.5
+            4     @ SELECT count(*) FROM (SELECT DISTINCT unnest([id, id + 1]) FROM t)
+            6     @ SELECT count(*) FROM (SELECT a.id, b.id FROM t a, t b GROUP BY GROUPING SETS ((a.id), (b.id)))
+            """)
+    void isAnsweredRightly(String right, String sql) {
+        assertRows(sql, right);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            in two ways   @ SELECT t.v, id FROM t GROUP BY GROUPING SETS ((t.v, id), (v))
+            in two ways   @ SELECT t.v, id FROM t GROUP BY GROUPING SETS ((1, 2), (V))
+            in two ways   @ SELECT upper(v) AS c, id FROM t GROUP BY GROUPING SETS ((c, id), (UPPER(app.t.V)))
+            in two ways   @ SELECT id, v FROM t GROUP BY GROUPING SETS ((#1, v), (id))
+            in two ways   @ SELECT * FROM (SELECT id, v FROM t) GROUP BY GROUPING SETS ((1, 2), (id))
+            UNION ALL     @ SELECT 42 FROM t GROUP BY GROUPING SETS ((), ())
+            another name  @ SELECT id % 2 AS x, id % 3 AS "0", x + 100 FROM t GROUP BY x, "0"
+            inside OVER   @ SELECT lag(v ORDER BY id IGNORE NULLS) OVER () FROM t
+            inside OVER   @ SELECT LEAD(v, 1, 'x' ORDER BY id IGNORE NULLS) OVER () FROM t
+            with a join   @ SELECT rank(ORDER BY id // 2) OVER (ORDER BY id // 2 ROWS 1 PRECEDING) FROM t
+            NULLS LAST    @ SELECT arg_min_nulls_last(id, v) FROM t
+            bernoulli     @ FROM t USING SAMPLE 10 PERCENT (reservoir)
+            try_strptime  @ SELECT try_strptime(v, ['%H%z', '%H']) FROM t
+            row_number    @ WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL (SELECT 2 FROM r WHERE n < 2 UNION ALL SELECT 2 FROM r WHERE n < 2 LIMIT 1)) FROM r
+            lower()       @ SELECT approx_count_distinct(v COLLATE NOCASE) FROM t
+            in a subquery @ SELECT DISTINCT unnest({a: 1, b: id}) FROM t
+            in a subquery @ SELECT unnest({a: 1, b: id}), v FROM t ORDER BY #2
+            one after     @ SELECT late + INTERVAL '1 month -1 second' FROM t
+            use EXPLAIN   @ SELECT system.main.JSON_serialize_plan('FROM duckdb_settings()')
+            """)
+    void isRefusedWithTheWayRound(String wayRound, String sql) {
+        assertThatThrownBy(() -> run(sql)).hasMessageContaining(wayRound);
+    }
+
+    @Test
+    void aRespelledColumnKeepsItsNameAndType() {
+        plain.run("CREATE TABLE t (id INTEGER, day DATE, dbm DOUBLE)");
+        assertSameAsPlain("""
+                SELECT column_name, column_type FROM (DESCRIBE SELECT (day)::TIMESTAMPTZ, (count_if(id > 1)), NOT (id, 1) = (2, 3),
+                    1 + approx_quantile(dbm, 0.5), approx_quantile(id, [0.5]), count_if(true) IS NULL, approx_quantile(dbm::FLOAT, 0.5),
+                    count_if(id > 1) / count(*), ARRAY(SELECT day::TIMESTAMPTZ) AS a, x: count_if(false)
+                FROM t GROUP BY id, day)""");
+    }
+
+    @Test
+    void theLastHourOfALongDayIsRead() {
+        assertThat(inNewYork("SELECT count(*) FROM t WHERE late::DATE = '2021-11-07'"))
+                .containsExactly("3");
+    }
+
+    @Test
+    void aTimeOfDayIsNotJudgedByItsTimestampsBounds() {
+        run("CREATE TABLE h AS SELECT TIMESTAMP '2020-01-01 00:30' + to_hours(n) AS u FROM range(26) r(n)");
+        assertRows("SELECT count(*) FROM h WHERE u::TIMETZ::TIME > '03:00'", "21");
+    }
+
+    @Test
+    void datesInASubqueryAreNotTakenForUtc() {
+        String query = "SELECT count(*) FROM t WHERE date_trunc('day', late) IN (SELECT %s FROM t)";
+        assertFails(UNSUPPORTED, "cast those", () -> inNewYork(query.formatted("day")));
+        assertThat(inNewYork(query.formatted("day::TIMESTAMPTZ"))).containsExactly("3");
+    }
+
+    @Test
+    void aWriteKeepsTheMinutesOfAZone() {
+        run("CREATE TABLE w (id INTEGER, happened TIMESTAMPTZ)");
+        run("INSERT INTO w VALUES (0, '2027-01-05 12:00:00 UTC+05:30'), (9, NULL)");
+        run("INSERT INTO w SELECT id, moment || ' ' || zone FROM t WHERE id = 1");
+        run("UPDATE w SET happened = '2027-01-05 12:00:00 UTC+05:30' WHERE id = 9");
+        assertRows("SELECT count(*) FROM w WHERE happened = '2027-01-05 06:30Z'", "3");
+    }
+
+    @Test
+    void aWriteDropsNoFieldOfAStruct() {
+        run("CREATE TABLE w (p STRUCT(city VARCHAR, \"a, b\" MAP(VARCHAR, STRUCT(zip DECIMAL(9, 2))[])))");
+        run(
+                "INSERT INTO w VALUES ({CITY: 1}), (row('2', NULL)), ('{city: 3}'), (NULL), ({'a, b': MAP {'k': [{zip: 1}]}})");
+        for (String write : List.of(
+                "INSERT INTO w VALUES (%s)",
+                "INSERT INTO w SELECT %s FROM t",
+                "UPDATE w SET p = %s",
+                "MERGE INTO w USING t ON false WHEN NOT MATCHED THEN INSERT VALUES (%s)")) {
+            assertRefused(INVALID, "field zpi is not", write.formatted("{city: 'a', zpi: 1}"));
+            assertRefused(INVALID, "field city is not", write.formatted("{'a, b': MAP {'k': [{zip: 1, city: 'a'}]}}"));
+        }
+        assertRows("SELECT count(*), count(p), sum(p.city::INTEGER) FROM w", "5|4|6");
+    }
+
+    @Test
+    void thePresentIsTheClustersAndNotTheMachines() {
+        TestEngine.Query query = engine.query(tenant, """
+                    SELECT now() = '2001-02-03 04:05:06Z', current_timestamp = now(), pg_catalog.now() = now(),
+                        current_date = now()::DATE, today() = current_date, localtimestamp = now(), localtime = localtimestamp::TIME,
+                        current_time = now()::TIMETZ, ago(INTERVAL 0 DAY) = transaction_timestamp(), age(today()) = INTERVAL 0 DAY""");
+        query.clock = InstantSource.fixed(Instant.parse("2001-02-03T04:05:06Z"));
+        query.finish();
+
+        assertThat(query.rows()).containsExactly("true" + "|true".repeat(9));
+    }
+
+    @Test
+    void aViewIsListedWithTheColumnsThatItHasNow() {
+        run("CREATE VIEW whole AS FROM t");
+        run("CREATE VIEW broken AS SELECT v FROM t");
+        run("CREATE VIEW more AS SELECT *, app.whole.late - now() AS ago, 1::TINYINT AS one FROM app.Whole");
+        run("ALTER TABLE t DROP COLUMN v");
+        run("ALTER TABLE t ADD COLUMN page VARCHAR");
+        String listed = "SELECT column_name, data_type FROM information_schema.columns WHERE table_name LIKE '%s'";
+
+        assertThat(rows(listed.formatted("more")))
+                .isEqualTo(rows("SELECT column_name, column_type FROM (DESCRIBE more)"));
+        assertRows(listed.formatted("broken"), "v|VARCHAR");
+    }
+
+    private List<String> inNewYork(String sql) {
+        TestEngine.Query query = engine.query(tenant, sql);
+        query.timeZone = "America/New_York";
+        query.finish();
+        return query.rows();
+    }
+}
