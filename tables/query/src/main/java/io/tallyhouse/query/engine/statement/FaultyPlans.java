@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
-import io.tallyhouse.query.engine.syntax.Nodes;
+import io.tallyhouse.query.engine.syntax.SyntaxTree;
 import java.util.Set;
 
 /** Keeps one statement, with its views, away from the operators that give wrong rows in the pinned DuckDB. */
@@ -36,10 +36,10 @@ final class FaultyPlans {
                 avoidRangeJoin(node);
             }
             quantifiesAnOrder |= node.path("comparison_type").asText().contains("THAN");
-            countsValues |= BLIND_TO_COLLATIONS.contains(Nodes.function(node));
+            countsValues |= BLIND_TO_COLLATIONS.contains(SyntaxTree.function(node));
             subtractsRows |= node.path("setop_type").asText().matches("EXCEPT|INTERSECT");
-            filtersByDraws |= node.has("where_clause") && Nodes.draws(node.path("where_clause"));
-            unnests |= Nodes.function(node).equals("unnest");
+            filtersByDraws |= node.has("where_clause") && SyntaxTree.draws(node.path("where_clause"));
+            unnests |= SyntaxTree.function(node).equals("unnest");
         }
         // The tree does not show which values a collation reaches.
         refuseIf(

@@ -19,12 +19,13 @@ public final class FaultyCalls {
 
     FaultyCalls(Respelling text, JsonNode tree) {
         this.text = text;
-        this.pivoted =
-                tree.findValues("aggregates").stream().flatMap(Nodes::parts).collect(Collectors.toSet());
+        this.pivoted = tree.findValues("aggregates").stream()
+                .flatMap(SyntaxTree::parts)
+                .collect(Collectors.toSet());
     }
 
     void respell(JsonNode call) {
-        switch (call.path("export_state").asBoolean() ? "" : Nodes.function(call)) {
+        switch (call.path("export_state").asBoolean() ? "" : SyntaxTree.function(call)) {
             case "approx_quantile" -> capQuantile(call);
             case "count_if", "countif" -> countNoneAsZero(call);
             default -> {}
@@ -33,12 +34,12 @@ public final class FaultyCalls {
 
     /** DuckDB numbers the columns before it spreads a struct over several. Only the type tells a struct from a list. */
     void guardUnnests(JsonNode select) {
-        if (Nodes.parts(select.path("modifiers")).noneMatch(FaultyCalls::numbersColumns)) {
+        if (SyntaxTree.parts(select.path("modifiers")).noneMatch(FaultyCalls::numbersColumns)) {
             return;
         }
         for (JsonNode item : select.path("select_list")) {
-            List<JsonNode> arguments = Nodes.arguments(item);
-            if (Nodes.function(item).matches("unnest|unlist") && !arguments.isEmpty() && text.isAsWritten(item)) {
+            List<JsonNode> arguments = SyntaxTree.arguments(item);
+            if (SyntaxTree.function(item).matches("unnest|unlist") && !arguments.isEmpty() && text.isAsWritten(item)) {
                 String spread = arguments.size() == 1 ? "(?s)(STRUCT|TUPLE).*[)]" : "(?s)(STRUCT|TUPLE).*";
                 text.replace(
                         arguments.getFirst(),
@@ -48,20 +49,20 @@ public final class FaultyCalls {
     }
 
     private static boolean numbersColumns(JsonNode modifier) {
-        return Nodes.type(modifier).matches("COLLATE|POSITIONAL_REFERENCE")
-                || (Nodes.type(modifier).equals("DISTINCT_MODIFIER") && !modifier.has("distinct_on_targets"));
+        return SyntaxTree.type(modifier).matches("COLLATE|POSITIONAL_REFERENCE")
+                || (SyntaxTree.type(modifier).equals("DISTINCT_MODIFIER") && !modifier.has("distinct_on_targets"));
     }
 
     /** DuckDB's digest starts with a maximum just above zero, and draws the top quantiles of negative values to it. */
     private void capQuantile(JsonNode call) {
-        if (!call.has("arguments") || Nodes.draws(call)) {
+        if (!call.has("arguments") || SyntaxTree.draws(call)) {
             return;
         }
         if (pivoted.contains(call)) {
             text.replace(call, text.callOf(call, "quantile_disc", 0));
             return;
         }
-        boolean isList = Nodes.parts(Nodes.arguments(call).getLast())
+        boolean isList = SyntaxTree.parts(SyntaxTree.arguments(call).getLast())
                 .anyMatch(part -> part.asText().matches("(?is)list.*|array.*|\\[.*"));
         String capped =
                 isList ? "list_transform(%s, lambda tallyhouse_each: least(tallyhouse_each, %s))" : "least(%s, %s)";

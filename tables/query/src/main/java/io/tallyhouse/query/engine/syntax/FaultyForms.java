@@ -73,7 +73,8 @@ public final class FaultyForms {
     private void keepName(JsonNode item) {
         if (!item.has("alias")
                 && text.hasChanged(item)
-                && Nodes.parts(item).noneMatch(part -> Nodes.type(part).equals("STAR"))) {
+                && SyntaxTree.parts(item)
+                        .noneMatch(part -> SyntaxTree.type(part).equals("STAR"))) {
             String printed = duckDb.apply(
                     "SELECT json_deserialize_sql(tree) FROM unnest([json_serialize_sql(%s)]) t(tree) WHERE tree.error = 'false'"
                             .formatted(Sql.string(SELECT + text.original(item))));
@@ -86,7 +87,7 @@ public final class FaultyForms {
     /** DuckDB computes the operand of a CASE anew for each WHEN. */
     private void drawOperandOnce(JsonNode choice) {
         JsonNode operand = choice.at("/case_checks/0/when_expr/left");
-        if (operand.equals(choice.at("/case_checks/1/when_expr/left")) && Nodes.draws(operand)) {
+        if (operand.equals(choice.at("/case_checks/1/when_expr/left")) && SyntaxTree.draws(operand)) {
             String drawn = text.operand(operand);
             text.replace(operand, "tallyhouse_drawn");
             text.replace(
@@ -97,15 +98,15 @@ public final class FaultyForms {
 
     /** DuckDB reads {@code x IN [1, NULL]} as a call of {@code contains}, which passes over the NULL. */
     private void heedNullsInList(JsonNode call) {
-        List<JsonNode> arguments = Nodes.arguments(call);
-        if (!Nodes.function(call).equals("contains") || arguments.size() != 2) {
+        List<JsonNode> arguments = SyntaxTree.arguments(call);
+        if (!SyntaxTree.function(call).equals("contains") || arguments.size() != 2) {
             return;
         }
-        JsonNode list = Nodes.withoutCasts(arguments.getFirst());
-        Iterable<JsonNode> items = Nodes.function(list).equals("list_value")
-                ? Nodes.arguments(list)
-                : Nodes.type(list).equals("ARRAY_CONSTRUCTOR") ? list.path("children") : List.of();
-        if (Streams.stream(items).anyMatch(Nodes::mayBeNull) && text.follows(arguments.getFirst(), "IN")) {
+        JsonNode list = SyntaxTree.withoutCasts(arguments.getFirst());
+        Iterable<JsonNode> items = SyntaxTree.function(list).equals("list_value")
+                ? SyntaxTree.arguments(list)
+                : SyntaxTree.type(list).equals("ARRAY_CONSTRUCTOR") ? list.path("children") : List.of();
+        if (Streams.stream(items).anyMatch(SyntaxTree::mayBeNull) && text.follows(arguments.getFirst(), "IN")) {
             text.replaceTest(
                     call,
                     "(%s = ANY(%s))".formatted(text.operand(arguments.get(1)), text.operand(arguments.getFirst())));
@@ -114,12 +115,12 @@ public final class FaultyForms {
 
     /** DuckDB turns {@code t::DATE = 'infinity'} into an AND of one term, which it then loses under an OR. */
     private void hideTestOfInfiniteDate(JsonNode test) {
-        if (Nodes.type(test).matches("COMPARE_(NOT)?EQUAL")
-                && Nodes.parts(test)
+        if (SyntaxTree.type(test).matches("COMPARE_(NOT)?EQUAL")
+                && SyntaxTree.parts(test)
                         .anyMatch(part -> INFINITY.matcher(
                                         part.at("/literal/text").asText())
                                 .matches())
-                && Nodes.parts(test)
+                && SyntaxTree.parts(test)
                         .anyMatch(part -> part.path("child").has("column_names")
                                 || aliases.contains(Ascii.toLowerCase(
                                         part.at("/column_names/0").asText())))) {
@@ -143,7 +144,7 @@ public final class FaultyForms {
     }
 
     private void hideIfItDraws(JsonNode test) {
-        if (Nodes.draws(test)) {
+        if (SyntaxTree.draws(test)) {
             hide(test);
         }
     }

@@ -59,7 +59,7 @@ final class Groups {
                 .filter(place -> place >= 0)
                 .map(String::valueOf)
                 .toList();
-        if (Nodes.parts(select).map(Groups::bareName).anyMatch(places::contains)) {
+        if (SyntaxTree.parts(select).map(Groups::bareName).anyMatch(places::contains)) {
             throw Failure.UNSUPPORTED.because("DuckDB confuses a name such as \"0\" with a group that is given by its"
                     + " position or alias; use another name, or group by the expression");
         }
@@ -70,12 +70,12 @@ final class Groups {
         Map<String, JsonNode> aliased = aliased(select);
         // Such a name is also a column's, and in GROUP BY it means the column.
         aliased.entrySet()
-                .removeIf(item -> Nodes.parts(item.getValue())
+                .removeIf(item -> SyntaxTree.parts(item.getValue())
                         .anyMatch(part -> bareName(part).equals(item.getKey())));
         List<JsonNode> placed = select.path("select_list")
                 .valueStream()
-                .takeWhile(item ->
-                        Nodes.parts(item).noneMatch(part -> Nodes.type(part).equals("STAR")))
+                .takeWhile(item -> SyntaxTree.parts(item)
+                        .noneMatch(part -> SyntaxTree.type(part).equals("STAR")))
                 .toList();
         List<JsonNode> groups = select.path("group_expressions").valueStream().toList();
         boolean hasOnlyPositions = groups.stream().allMatch(group -> position(group) > 0);
@@ -102,7 +102,7 @@ final class Groups {
                     .allMatch(isSame -> isSame);
         }
         if (one.has("column_names") || other.has("column_names")) {
-            return List.of(Nodes.type(one), Nodes.type(other)).contains("POSITIONAL_REFERENCE");
+            return List.of(SyntaxTree.type(one), SyntaxTree.type(other)).contains("POSITIONAL_REFERENCE");
         }
         if (one.has("literal")) {
             return one.path("literal").equals(other.path("literal"));

@@ -158,7 +158,7 @@ public final class References {
             case "SHOW_REF" -> checkDescribes(node);
             default -> checkReads(node.path("type").asText());
         }
-        if (Nodes.function(node).equals("json_serialize_plan")) {
+        if (SyntaxTree.function(node).equals("json_serialize_plan")) {
             throw Failure.FORBIDDEN.because("json_serialize_plan is not available; use EXPLAIN");
         }
         if (node.isArray()) {

@@ -18,12 +18,12 @@ public final class RefusedForms {
                         && node.path("method").asText().equals("Reservoir"),
                 "a reservoir sample of a percentage; use bernoulli, or give a number of rows");
         refuseIf(
-                Nodes.type(node).equals("RECURSIVE_CTE_NODE") && limitsAUnion(node.path("right")),
+                SyntaxTree.type(node).equals("RECURSIVE_CTE_NODE") && limitsAUnion(node.path("right")),
                 "a LIMIT or OFFSET beside a UNION in the recursive part of a WITH query; use QUALIFY with row_number");
     }
 
     private static void checkCall(JsonNode call) {
-        switch (Nodes.function(call)) {
+        switch (SyntaxTree.function(call)) {
             case "lag", "lead" ->
                 refuseIf(
                         call.has("arg_orders") && call.path("ignore_nulls").asBoolean(),
@@ -33,11 +33,11 @@ public final class RefusedForms {
                         call.has("arg_orders") && !call.path("start").asText().equals("UNBOUNDED_PRECEDING"),
                         "a rank with its own ORDER BY in a frame whose start moves; count the lesser rows with a join");
             case "arg_min_nulls_last", "arg_max_nulls_last" ->
-                refuseIf(true, Nodes.function(call) + "; use first(value ORDER BY key NULLS LAST)");
+                refuseIf(true, SyntaxTree.function(call) + "; use first(value ORDER BY key NULLS LAST)");
             case "strptime", "try_strptime" ->
                 refuseIf(
                         call.has("arguments")
-                                && Nodes.strings(Nodes.arguments(call).getLast())
+                                && SyntaxTree.strings(SyntaxTree.arguments(call).getLast())
                                                 .filter(format -> format.contains("%"))
                                                 .map(format -> format.contains("%z"))
                                                 .distinct()

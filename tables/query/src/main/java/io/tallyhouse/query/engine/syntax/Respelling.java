@@ -139,7 +139,7 @@ final class Respelling {
     String callOf(JsonNode call, String function, int dropped) {
         Span span = span(call);
         int name = tokenAt(call.path(START).asInt());
-        while (!(Ascii.equalsIgnoreCase(tokens.get(name).text(), Nodes.function(call)) && is(name + 1, "("))) {
+        while (!(Ascii.equalsIgnoreCase(tokens.get(name).text(), SyntaxTree.function(call)) && is(name + 1, "("))) {
             name++;
         }
         List<Integer> ends = new ArrayList<>(List.of(name + 2));

@@ -28,7 +28,7 @@ final class RowComparisons {
     }
 
     void respell(JsonNode test) {
-        String type = Nodes.type(test);
+        String type = SyntaxTree.type(test);
         List<JsonNode> rows = switch (type) {
             case "COMPARE_IN", "OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL" ->
                 ImmutableList.copyOf(test.path("children"));
@@ -39,7 +39,7 @@ final class RowComparisons {
             return;
         }
         JsonNode first = rows.getFirst();
-        if ((rows.size() > 2 || type.contains("THAN")) && Nodes.draws(test)) {
+        if ((rows.size() > 2 || type.contains("THAN")) && SyntaxTree.draws(test)) {
             throw Failure.UNSUPPORTED.because(
                     "rows that draw random numbers cannot be compared in this way; draw them in a subquery");
         }
@@ -63,8 +63,8 @@ final class RowComparisons {
             return byField;
         }
         Stream<String> nulls = rows.stream()
-                .flatMap(row -> Nodes.arguments(row).stream())
-                .filter(Nodes::mayBeNull)
+                .flatMap(row -> SyntaxTree.arguments(row).stream())
+                .filter(SyntaxTree::mayBeNull)
                 .map(field -> text.operand(field) + " IS NULL");
         return "(CASE WHEN %s THEN %s ELSE %s END)"
                 .formatted(joined("OR", Stream.concat(Stream.of("false"), nulls)), byField, text.test(test));
@@ -90,7 +90,7 @@ final class RowComparisons {
     }
 
     private Stream<String> fields(JsonNode row) {
-        return Nodes.arguments(row).stream().map(text::operand);
+        return SyntaxTree.arguments(row).stream().map(text::operand);
     }
 
     private static String joined(String word, Stream<String> tests) {
@@ -98,10 +98,10 @@ final class RowComparisons {
     }
 
     private static boolean isRowLike(JsonNode first, JsonNode row) {
-        List<JsonNode> fields = Nodes.arguments(row);
-        return Nodes.function(row).equals("row")
+        List<JsonNode> fields = SyntaxTree.arguments(row);
+        return SyntaxTree.function(row).equals("row")
                 && !fields.isEmpty()
                 && fields.size() == first.path("arguments").size()
-                && fields.stream().noneMatch(field -> Nodes.type(field).matches("STAR|OPERATOR_UNPACK"));
+                && fields.stream().noneMatch(field -> SyntaxTree.type(field).matches("STAR|OPERATOR_UNPACK"));
     }
 }

@@ -32,15 +32,15 @@ public final class ZoneOffsets {
     static void respell(JsonNode node, Respelling text) {
         if (ZONED_TYPE.matcher(node.at("/type_expr/type_name").asText()).matches()) {
             respellCast(node, text);
-        } else if (Nodes.function(node).matches("(try_)?strptime")
-                && Nodes.arguments(node).size() == 2) {
-            JsonNode input = Nodes.arguments(node).getFirst();
-            if (Nodes.strings(Nodes.arguments(node).getLast()).anyMatch(format -> format.contains("%Z"))) {
+        } else if (SyntaxTree.function(node).matches("(try_)?strptime")
+                && SyntaxTree.arguments(node).size() == 2) {
+            JsonNode input = SyntaxTree.arguments(node).getFirst();
+            if (SyntaxTree.strings(SyntaxTree.arguments(node).getLast()).anyMatch(format -> format.contains("%Z"))) {
                 text.replace(
                         input,
                         "regexp_replace(%s, 'UTC([+-][0-9]{1,2}:?[0-9]{2})', 'GMT\\1')".formatted(text.operand(input)));
             }
-        } else if (Nodes.type(node).startsWith("COMPARE_")
+        } else if (SyntaxTree.type(node).startsWith("COMPARE_")
                 && Stream.concat(node.valueStream(), node.path("children").valueStream())
                         .anyMatch(ZoneOffsets::isTime)) {
             throw Failure.UNSUPPORTED.because("DuckDB would drop the minutes of a zone such as UTC+05:30;"
@@ -66,7 +66,7 @@ public final class ZoneOffsets {
     private static boolean mayBeText(JsonNode value) {
         return value.has("type_expr")
                 ? value.at("/type_expr/type_name").asText().matches("(?i).*(char|text|string).*")
-                : !value.has("literal") && !Nodes.function(value).matches("[-+]|" + MENDED);
+                : !value.has("literal") && !SyntaxTree.function(value).matches("[-+]|" + MENDED);
     }
 
     private static boolean isTime(JsonNode value) {

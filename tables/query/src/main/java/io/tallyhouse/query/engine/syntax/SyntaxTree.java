@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Reads expressions in DuckDB's syntax tree. */
-public final class Nodes {
-    private Nodes() {}
+public final class SyntaxTree {
+    private SyntaxTree() {}
 
     static String type(JsonNode node) {
         return node.path("type").asText();
