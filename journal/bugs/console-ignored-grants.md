@@ -6,7 +6,7 @@
 
 **Cause.** The pages were written before grants, when a tenant's credentials all saw the same names.
 
-**Fix.** History entries belong to a client id. The list shows grants, a live page stops at a 403, the operator's list gives its time, and the count has its right name.
+**Fix.** History entries belong to a client id. The list shows grants, a live page stops at a 403 (at first also at that of a suspension, as a second tester showed), the operator's list gives its time, and the count has its right name.
 
 **Cost.** Another credential that signs in after an expired session starts on the first page, so one existing test now opens SQL again.
 

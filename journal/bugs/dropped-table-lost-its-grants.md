@@ -6,7 +6,7 @@
 
 **Cause.** Requests that go by id were authorized by the present name, and a drop clears that.
 
-**Fix.** The head keeps the last name in a field of its own. A resend whose table was renamed out of the grants gets 204. We weighed 403, but Iceberg's Java client takes that for leave to delete the files of a commit that has landed. A 200 with blank metadata could pass for an empty table.
+**Fix.** The head keeps the last name in a field of its own. A resend whose table was renamed out of the grants gets 204. We weighed 403, but Iceberg's Java client takes that for leave to delete the files of a commit that has landed. A 200 with blank metadata could pass for an empty table. A second tester found that our own Java client then met a null pointer; its script is the only check of that repair.
 
 **Cost.** A tombstone is longer by its name. A table that an earlier release dropped has no such name, so a resend gets 204 and a plan 404.
 

@@ -74,7 +74,7 @@ export function live(periodMs, signal, render) {
         show(content, fresh);
       }
     } catch (error) {
-      isForbidden = error.status === 403;
+      isForbidden = error.status === 403 && !error.message.includes("suspended");
       show(notice, `Not up to date: ${error.message}`);
     }
     clearTimeout(late);

@@ -1,5 +1,6 @@
 package io.tallyhouse.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.RestJson;
@@ -40,8 +41,11 @@ final class Alteration implements TableOperations {
         if (!next.equals(base)) {
             var request =
                     new UpdateTableRequest(UpdateRequirements.forUpdateTable(base, next.changes()), next.changes());
-            current = RestJson.as(LoadTableResponse.class, rest.send("POST", table, request, Resend.WITH_KEY))
-                    .tableMetadata();
+            JsonNode reply = rest.send("POST", table, request, Resend.WITH_KEY);
+            // The reply is empty if the table has since left the credential's grants.
+            current = reply.isEmpty()
+                    ? next
+                    : RestJson.as(LoadTableResponse.class, reply).tableMetadata();
         }
     }
 

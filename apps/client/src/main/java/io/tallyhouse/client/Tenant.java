@@ -5,6 +5,7 @@ import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.client.http.RoutePath;
+import io.tallyhouse.model.Failure;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -80,6 +81,10 @@ public final class Tenant {
                 .setProperties(new HashMap<>(properties))
                 .build();
         JsonNode reply = rest.send("POST", route(table.namespace()).to("tables"), request, Resend.WITH_KEY);
+        if (reply.isEmpty()) {
+            // Every other kind of failure would say that nothing was changed.
+            throw Failure.UNKNOWN.because(table + " was created, but has since left the credential's grants");
+        }
         Layout layout = Layout.of(RestJson.as(LoadTableResponse.class, reply).tableMetadata());
         return new Table(this, rest.fork(), table, layout);
     }

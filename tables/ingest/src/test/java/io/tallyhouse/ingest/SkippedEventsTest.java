@@ -99,13 +99,21 @@ class SkippedEventsTest {
 
     @Test
     void oneTextAmongTheNumbersOfANewFieldPutsItsTypeInDoubt() {
-        String events = "{'id':1,'n':5}\n{'id':2,'n':'3OO'}\n{'id':3,'n':40}";
+        String events = "{'id':1,'n':5}\n{'id':2,'n':'n/a'}\n{'id':3,'n':40}";
         sender.refuses(table, Sender.bytes(events), "", "line 2", "types=n:string");
         sender.refuses(table, Sender.bytes("id,n\n1,1.10\n2,1.1\n3,1.10.1"), SKIP, "line 4", "types=n:string");
 
         assertThat(send(events, SKIP + "&types=n:double").rejected())
                 .extracting(RejectedEvent::line)
                 .containsExactly(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1.10", "pro"})
+    void butOtherStringsOfJsonAreKeptAmongNumbers(String text) {
+        send("{'id':1,'n':2}{'id':2,'n':1.1}{'id':3,'n':'" + text + "'}", "");
+
+        assertThat(Sender.rows(table)).containsExactly("1|null|2", "2|null|1.1", "3|null|" + text);
     }
 
     @Test

@@ -61,6 +61,9 @@ final class Guess {
     private boolean countsDays;
     private boolean hasTextString;
 
+    /** A value of JSON that is neither a number nor a word such as {@code "n/a"} shows that the mix is meant. */
+    private boolean hasOtherJson;
+
     Guess(String name, long firstLine, Scalars scalars) {
         this.name = name;
         this.firstLine = firstLine;
@@ -99,6 +102,10 @@ final class Guess {
         hasCode = hasCode
                 || (shape == ValueShape.TEXT && Scalars.isCode(value.text().strip()));
         hasTextString = hasTextString || (value.kind() == Value.Kind.STRING && !isUsualTime(value, shape));
+        hasOtherJson = hasOtherJson
+                || (value.kind() != Value.Kind.CELL
+                        && !NUMBERS.contains(shape)
+                        && !(value.kind() == Value.Kind.STRING && CellForms.isPlaceholder(value.text())));
         countsDays = countsDays
                 && value.kind() == Value.Kind.CELL
                 && DAY_COUNT.matcher(value.text()).matches();
@@ -206,7 +213,10 @@ final class Guess {
 
     /** The rest are then taken for mistakes, unless a name or a leading zero shows that these are ids or codes. */
     private boolean isMostlyNumbers() {
-        return numbersLessOthers > 0 && !hasCode && !ID_NAME.matcher(name).matches();
+        return !hasOtherJson
+                && numbersLessOthers > 0
+                && !hasCode
+                && !ID_NAME.matcher(name).matches();
     }
 
     /** Never {@code JSON}, even for objects: a later string would get quotes, which no comparison with it expects. */
