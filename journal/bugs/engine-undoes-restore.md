@@ -54,7 +54,7 @@ them or its own. Only then are its revived files marked, and a table that has no
 fails only jobs that began before the restore, and a changelog across it. It is one new field of the snapshot. Restores from before it have none.
 
 The restore sees only removals that are still on record. A job's load holds its snapshot for 25 hours, which keeps the record, and a job whose history has expired fails by itself. That leaves a job that has outlived
-its hold, and began at exactly the parent of the oldest listed snapshot. We did not try that.
+its hold, and began at exactly the parent of the oldest listed snapshot. `AncestryTest#aRewriteThatOutlivedItsHoldCannotUndoARestoreEither` later showed that it landed. So a restore now also looks at the oldest snapshot's count of removed delete files, at the cost of one read.
 
 **A lead that was wrong.** `FileConflicts` refuses a commit for rows that came back only if it has exactly one snapshot. But the check runs only if `read_snapshot_id` is behind the head. Only the native commit route and
 compaction set that field, and both send one snapshot. An engine's transaction names the head as its base, and `AncestryTest` shows that the marks stop it.

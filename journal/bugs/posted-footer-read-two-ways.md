@@ -18,4 +18,7 @@ every page's header encode back to their own bytes, and its pages' unpacked size
 
 **Cost.** Each footer and header is encoded once more, which was not measured. A sound file with fields newer than Parquet's Java library is rewritten. Files that were kept earlier are not examined again.
 
-**Test.** Both tests of `DamagedFootersIT`, which failed before. The tester's flips of every bit were not run again, so a header that is changed to another valid one may still be kept.
+**Test.** Both tests of `DamagedFootersIT`, which failed before.
+
+**A later sweep** posted every flip of one bit in three small files from pyarrow, each with one optional `long` column. Of 7,560, 4,586 were kept, and pyarrow and DuckDB read all but one of those alike.
+That one had a negative count of rows in a page's header, which is now refused (`test_damaged_footers.py#test_so_is_a_page_with_a_negative_count_of_rows`). Nested columns and the deprecated packing of levels were not swept.

@@ -18,6 +18,9 @@ The turn comes 30 seconds later. PyIceberg 0.11 does not retry a commit, so an i
 
 **Cost.** Widening a column that every file has now rewrites the table once.
 
-**What is left.** The fault still shows until the rewrite is done, and in earlier snapshots. It also shows in narrow files that are committed or restored after the widening, and in tables that an earlier release widened, until ordinary merges replace those files.
+**What is left.** The fault still shows until the rewrite is done, and in earlier snapshots. It also shows in narrow files that are committed after the widening, and in tables that an earlier release widened, until ordinary merges replace those files.
 
 **Tests.** `RetypingTest` covers the rewrite. In one run on three nodes, PyIceberg's filters on a former `int` and `float` were wrong just after the widening, and right 32 seconds later. `test_pyiceberg_faults.py` shows PyIceberg's own fault in its three tests of an `older_file`.
+
+**Files that a restore brings back** were not rewritten, since only a widening planned that work. Now a restore plans it too, in a table that has had a change of type. It costs a read of each revived file's footer.
+`RetypingTest#soIsOneThatARestoreBringsBackEvenDuringATurn` failed before.

@@ -88,3 +88,15 @@ def test_damaged_levels_are_refused(tenant: Tenant, values: list[Any], sound: st
         NativeTable(tenant, "levels").call(
             "POST", "files", data=file.replace(bytes.fromhex(sound), bytes.fromhex(damaged), 1)
         )
+
+
+def test_so_is_a_page_with_a_negative_count_of_rows(tenant: Tenant) -> None:
+    source = pa.table({"c": [1, None, 3]})
+    tenant.pyiceberg().create_table(f"{NAMESPACE}.counts", source.schema)
+    file = parquet(source, compression="none", data_page_version="2.0")
+    values_and_nulls = bytes.fromhex("1506150215")
+
+    with pytest.raises(AssertionError, match=r"400.*negative"):
+        NativeTable(tenant, "counts").call(
+            "POST", "files", data=file.replace(values_and_nulls + b"\x06", values_and_nulls + b"\x07", 1)
+        )

@@ -251,6 +251,9 @@ public final class CommitApplier {
                 Chores.noteWidening(table);
             }
         }
+        if (header.getRestore() && added.stream().anyMatch(files -> files.getDataFiles() > 0)) {
+            Chores.noteRevival(table);
+        }
         DefinitionVersions.listSpecs(table, header.getAddedSpecsList());
         columns.store(table);
         if (added.isEmpty()) {

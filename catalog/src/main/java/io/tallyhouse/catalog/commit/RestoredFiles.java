@@ -14,6 +14,7 @@ import io.tallyhouse.model.catalog.FilePage;
 import io.tallyhouse.model.catalog.FileTotals;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.catalog.Totals;
 import java.util.Arrays;
@@ -96,7 +97,14 @@ final class RestoredFiles {
 
     /** Whether data files come back, and some snapshot since the restored one had other delete files than that. */
     boolean revivesWithOtherDeletes() {
-        return added.getDataFiles() > 0 && (deletesWentSince || removed.getDeleteFiles() > 0);
+        return added.getDataFiles() > 0
+                && (deletesWentSince || removed.getDeleteFiles() > 0 || deletesWentUnrecorded());
+    }
+
+    /** A job may have begun at the oldest snapshot's parent, with which the record of that snapshot's removals has gone. */
+    private boolean deletesWentUnrecorded() {
+        return tables.snapshots(TableRef.byId(table), restored.getId(), 1).stream()
+                .anyMatch(oldest -> oldest.getRemoved().getDeleteFiles() > 0);
     }
 
     /** Those of the files that come back. */

@@ -12,6 +12,7 @@ import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.catalog.table.proto.TableRow;
 import io.tallyhouse.catalog.table.proto.Target;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.NarrowFiles;
 import io.tallyhouse.model.catalog.TableState;
 import io.tallyhouse.replication.LogPosition;
@@ -116,9 +117,10 @@ public final class Chores {
         planCompaction(table);
     }
 
-    /** A turn's progress counts only if no other column has been widened since it began. */
+    /** A turn's progress counts only if no widening or restore has added to its work since it began. */
     private static void noteLeft(TableEdit table, NarrowFiles left) {
-        if (left.getDefinitionVersion() != table.head().getNarrowFiles().getDefinitionVersion()) {
+        if (left.getDefinitionVersion() != table.head().getNarrowFiles().getDefinitionVersion()
+                || left.getThroughSnapshot() < table.head().getNarrowFiles().getThroughSnapshot()) {
             return;
         }
         if (left.getAfterSnapshot() < left.getThroughSnapshot()) {
@@ -134,6 +136,18 @@ public final class Chores {
                     .setNarrowFiles(NarrowFiles.newBuilder()
                             .setThroughSnapshot(table.head().getSnapshotId())
                             .setDefinitionVersion(table.head().getDefinitionVersion()));
+        }
+    }
+
+    /** The files that the head's restore brought back may be from before a widening. */
+    public static void noteRevival(TableEdit table) {
+        if (table.follows(CommandRules.RELEASE_0_5) && Definitions.edition(table.definition()) > 0) {
+            long head = table.head().getSnapshotId();
+            long after = table.head().hasNarrowFiles()
+                    ? table.head().getNarrowFiles().getAfterSnapshot()
+                    : head - 1;
+            noteWidening(table);
+            table.editHead().getNarrowFilesBuilder().setAfterSnapshot(after);
         }
     }
 

@@ -192,6 +192,42 @@ class AncestryTest {
     }
 
     @Test
+    void aRewriteThatOutlivedItsHoldCannotUndoARestoreEither() {
+        DataFile file = lake.append(table, 0);
+        lake.engine(table).manageSnapshots().createTag("before", 1).commit();
+        DeleteFile deletes = deleteFrom(file);
+        RewriteFiles rewrite = rewriteOf(file);
+        lake.commit(table, Operation.REPLACE, List.of(lake.dataFile(table, 0)), List.of(file, deletes));
+        IntStream.range(0, 4).forEach(_ -> lake.append(table, 1));
+        lake.collectAfter(Duration.ofDays(2), table);
+        lake.engine(table)
+                .updateProperties()
+                .remove("history.expire.max-snapshots-to-keep")
+                .commit();
+        restore(1);
+
+        assertThatThrownBy(rewrite::commit).hasMessageContaining("found new position delete");
+    }
+
+    @Test
+    void anEqualityDeleteThatAMoveToAnotherSpecOvertookIsRefused() {
+        DataFile file = lake.append(table, 0);
+        lake.engine(table).updateSpec().removeField("day").commit();
+        RowDelta unchecked = lake.engine(table).newRowDelta().addDeletes(deletesOf(file, "keys"));
+        RowDelta checked = lake.engine(table)
+                .newRowDelta()
+                .addDeletes(deletesOf(file, "keys"))
+                .validateFromSnapshot(1)
+                .validateDataFilesExist(List.of(file.location()));
+        lake.commit(table, Operation.OVERWRITE, List.of(lake.dataFile(table, 0)), List.of(file));
+
+        assertThatThrownBy(checked::commit).hasMessageContaining("missing data files");
+        KnownBug.stillFails(
+                "to raise a throwable",
+                () -> assertThatThrownBy(unchecked::commit).hasMessageContaining("moved"));
+    }
+
+    @Test
     void norOnceTheRecordOfThatRemovalHasExpired() {
         DataFile file = lake.append(table, 0);
         DeleteFile deletes = deleteFrom(file);

@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
@@ -16,6 +17,7 @@ import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.store.ObjectVersion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -26,19 +28,102 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
 import org.apache.iceberg.ManageSnapshots;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node keeps the text of a history, and must send what it would write afresh. */
+/** A node keeps the text of a history, and must send what it would write afresh, also after a rebuild. */
 class CachedHistoryTest {
     private static final String QUERY = "spark.sql.streaming.queryId";
 
     private final MemoryLake lake = new MemoryLake();
+    private final TableRef table = lake.create(Map.of());
+
+    @Test
+    void anEngineCommitsAndWalksHistoryAcrossTheGap() {
+        DataFile first = lake.append(table, 1);
+        DataFile second = lake.append(table, 2);
+        Runnable rebuild = lake.memory.groups().saveForRebuild(1);
+        String locationBefore = lake.node.loader().load(table).metadataLocation();
+        lake.append(table, 3);
+        lake.engine(table)
+                .updateSchema()
+                .addColumn("lost", Types.LongType.get())
+                .commit();
+        assertThat(MemoryLake.paths(lake.engine(table).newScan())).hasSize(3);
+        rebuild.run();
+
+        assertThat(lake.node.loader().load(table).metadataLocation()).isNotEqualTo(locationBefore);
+        Table engine = lake.engine(table);
+        DataFile third = lake.dataFile(table, 4);
+        engine.newAppend().appendFile(third).commit();
+        engine.updateSchema().addColumn("kept", Types.StringType.get()).commit();
+        List<String> later = LongStream.range(5, 45)
+                .mapToObj(id -> lake.append(table, id).location())
+                .toList();
+        engine.refresh();
+
+        assertThat(engine.schema().findField("kept")).isNotNull();
+        assertThat(SnapshotUtil.currentAncestors(engine)).hasSize(43);
+        assertThat(MemoryLake.paths(engine.newScan().useSnapshot(1))).containsExactly(first.location());
+        assertThat(MemoryLake.paths(engine.newScan().useSnapshot(lake.head(table) - 2)))
+                .hasSize(41);
+        assertThat(MemoryLake.paths(engine.newIncrementalAppendScan().fromSnapshotExclusive(1)))
+                .hasSize(42)
+                .containsAll(later)
+                .contains(second.location(), third.location());
+
+        engine.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .retainLast(41)
+                .cleanupLevel(CleanupLevel.NONE)
+                .commit();
+        assertThat(lake.engine(table).snapshots()).hasSize(41);
+    }
+
+    @Test
+    void renderedFilesThatTheStoreHasLostAreMadeAgain() {
+        DataFile first = lake.append(table, 1);
+        assertThat(MemoryLake.paths(lake.engine(table).newScan())).hasSize(1);
+        lake.store.deleteAll(lake.rendered(table).stream()
+                .map(object -> new ObjectVersion(object.key(), object.writeId()))
+                .toList());
+
+        lake.memory.beginEra(1);
+
+        assertThat(MemoryLake.paths(lake.engine(table).newScan())).containsExactly(first.location());
+        DataFile second = lake.append(table, 2);
+        assertThat(MemoryLake.paths(lake.engine(table).newScan()))
+                .containsExactlyInAnyOrder(first.location(), second.location());
+    }
+
+    @Test
+    void theFirstSnapshotOfATableThatWasEmptyHasNoParent() {
+        Runnable rebuild = lake.memory.groups().saveForRebuild(1);
+        lake.append(table, 1);
+        rebuild.run();
+
+        DataFile file = lake.dataFile(table, 2);
+        lake.engine(table).newAppend().appendFile(file).commit();
+        lake.append(table, 3);
+
+        List<Snapshot> snapshots = ImmutableList.copyOf(lake.engine(table).snapshots());
+        assertThat(snapshots).hasSize(2);
+        assertThat(snapshots.getFirst().parentId()).isNull();
+        assertThat(snapshots.getFirst().sequenceNumber()).isGreaterThan(1);
+        assertThat(MemoryLake.paths(lake.engine(table).newScan())).hasSize(2).contains(file.location());
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {50, 100, 200, 300})

@@ -116,6 +116,9 @@ final class ChunkPages implements PageReader {
     /** Its levels come first, and are never compressed. */
     private DataPage secondVersion(Page page) {
         DataPageHeaderV2 header = page.header().data_page_header_v2;
+        checkArgument(
+                header.num_rows >= 0 && header.num_nulls >= 0,
+                "it is damaged: a page's count of rows or nulls is negative");
         ByteBuffer body = page.body();
         int levelBytes = header.repetition_levels_byte_length + header.definition_levels_byte_length;
         ByteBuffer values = body.slice(levelBytes, body.remaining() - levelBytes);

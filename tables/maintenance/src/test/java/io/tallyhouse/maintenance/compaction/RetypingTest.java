@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.Warehouse;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.runtime.Settings;
 import java.math.BigDecimal;
@@ -52,6 +53,24 @@ class RetypingTest {
         assertThat(table.rows()).containsExactlyInAnyOrderElementsOf(rows);
         assertThat(table.head().getSnapshotId()).isEqualTo(4);
         assertThat(table.head().hasNarrowFiles()).isFalse();
+    }
+
+    @Test
+    void soIsOneThatARestoreBringsBackEvenDuringATurn() {
+        FileEntry narrow = table.append(List.of(table.row(1L, 1)));
+        table.evolve(ID, LONG);
+        table.alter(next -> {
+            Definitions.raiseEdition(next.build(), next.getViewBuilder());
+            return next;
+        });
+        var restored = warehouse.worker.calls.once(
+                "before finishCompaction", () -> warehouse.catalog.commits().restore(table.ref, 1, List.of()));
+
+        maintainAfterAMinute();
+        maintainAfterAMinute();
+
+        assertThat(restored).isTrue();
+        assertThat(table.livePaths()).hasSize(1).doesNotContain(narrow.getPath());
     }
 
     @Test
