@@ -60,7 +60,11 @@ final class GrantRules {
         }
         if (NAMESPACE_LOOK_UPS.contains(call)) {
             List<String> namespace = request.namespace();
-            if (!grants.covers(namespace) && grants.namedIn(namespace).isEmpty()) {
+            // Whether this one exists settles what SQL's names mean, which must be the same for all.
+            boolean isOpen = call.equals("HEAD N")
+                    && namespace.size() == 1
+                    && namespace.getFirst().equalsIgnoreCase(request.tenant().name());
+            if (!isOpen && !grants.shows(namespace)) {
                 throw Failure.NO_SUCH_NAMESPACE.because("Namespace does not exist: " + String.join(".", namespace));
             }
         } else if (!CHECKED_BY_HANDLERS.contains(call)) {

@@ -95,6 +95,11 @@ public record Grants(List<Entry> entries) {
         return !isNarrowed() || covering(path).findAny().isPresent();
     }
 
+    /** Whether any grant covers it, or something in it. */
+    public boolean shows(List<String> namespace) {
+        return covers(namespace) || !namedIn(namespace).isEmpty();
+    }
+
     /** The names in a namespace that have a grant, or lead to one. */
     public NavigableSet<String> namedIn(List<String> namespace) {
         return entries.stream()

@@ -300,6 +300,18 @@ class PostgresTransactionsIT {
     }
 
     @Test
+    void aReadAtThePresentIsCheckedLikeAnyOther() throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 100 AS id");
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; SELECT t.id FROM t AT (TIMESTAMP => now())");
+            sql.queries().run("UPDATE t SET id = 150");
+
+            assertState("40001", () -> statement.execute("UPDATE t SET id = 101; COMMIT"));
+        }
+    }
+
+    @Test
     void aClientThatLeavesBehindALongBatchIsNoticed() throws Exception {
         try (RawPostgres client = new RawPostgres(PostgresPortIT.url(CLUSTER), sql.credentials())) {
             client.send("Q", TenantSql.ENDLESS + "\0");

@@ -19,6 +19,7 @@ import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SystemNames;
 import io.tallyhouse.query.engine.system.SystemCatalog;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -40,8 +41,11 @@ final class Binder {
 
     /** The present means the head, even if the clock that dated it is ahead of this machine's. */
     private static final String TIME_IN_MS = """
-            SELECT to_json(epoch_ms(CASE WHEN #1 >= now() THEN TIMESTAMPTZ '9999-01-01' ELSE #1 END))
+            SELECT to_json(epoch_ms(CASE WHEN #1 >= now() THEN TIMESTAMPTZ '9999-01-01 00:00:00Z' ELSE #1 END))
             FROM (SELECT CAST((%s) AS TIMESTAMPTZ))""";
+
+    private static final Map<String, Long> PRESENT =
+            Map.of("timestamp-ms", Instant.parse("9999-01-01T00:00:00Z").toEpochMilli());
 
     private static final int MAX_RELATIONS = 256;
     private static final int LOOK_UPS_AT_ONCE = 8;
@@ -150,8 +154,14 @@ final class Binder {
     }
 
     private Found find(Reference reference, Namespace home, NamespaceResolver resolver) {
-        List<TableIdentifier> spellings = reference.name().spellings(home, resolver::spelled);
-        return sources.find(spellings, reference.unit() + reference.moment(), () -> snapshot(reference))
+        List<TableIdentifier> spellings = resolver.spellings(reference.name(), home);
+        // A transaction's present is its own snapshot, whose reads COMMIT checks.
+        boolean isPresent =
+                sources.transaction().keepsReads() && snapshot(reference).equals(PRESENT);
+        return sources.find(
+                        spellings,
+                        isPresent ? "" : reference.unit() + reference.moment(),
+                        () -> isPresent ? Map.of() : snapshot(reference))
                 .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("there is no table or view " + spellings.getLast()));
     }
 
@@ -184,7 +194,10 @@ final class Binder {
         }
         String namespace = schema(found.name().namespace());
         String view = namespace + "."
-                + Sql.name(found.name().name() + (reference.unit().isEmpty() ? "" : "@" + views.size()));
+                + Sql.name(found.name().name()
+                        + (reference.unit().isEmpty() || sources.lasting().containsValue(found.table())
+                                ? ""
+                                : "@" + views.size()));
         if (!takenInLowerCase.add(Ascii.toLowerCase(view))) {
             throw Failure.UNSUPPORTED.because(
                     "one statement cannot read %s and a name that differs from it only in case"

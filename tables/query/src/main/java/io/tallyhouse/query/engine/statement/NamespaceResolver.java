@@ -1,41 +1,72 @@
 package io.tallyhouse.query.engine.statement;
 
+import com.google.common.collect.ObjectArrays;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.query.engine.syntax.Name;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /** Tells which namespace a name means. A dot inside a quoted name parts two levels, unless a level has it in its name. */
 final class NamespaceResolver {
     private final Tenant tenant;
+    private final Grants grants;
     private final String tenantName;
     private final Map<List<String>, Namespace> meanings = new ConcurrentHashMap<>();
     private final Map<Namespace, Boolean> existing = new ConcurrentHashMap<>();
 
-    NamespaceResolver(Tenant tenant) {
-        this(tenant, tenant.name());
+    NamespaceResolver(Tenant tenant, Grants grants) {
+        this(tenant, grants, tenant.name());
     }
 
-    private NamespaceResolver(Tenant tenant, String tenantName) {
+    private NamespaceResolver(Tenant tenant, Grants grants, String tenantName) {
+        this.grants = grants;
         this.tenant = tenant;
         this.tenantName = tenantName;
     }
 
     /** For a text that was written while the tenant had this name. Empty means its present one. */
     NamespaceResolver whenCalled(String name) {
-        return name.isEmpty() || name.equals(tenantName) ? this : new NamespaceResolver(tenant, name);
+        return name.isEmpty() || name.equals(tenantName) ? this : new NamespaceResolver(tenant, grants, name);
     }
 
     /** As written if that exists, and otherwise in lower case. The answer holds for the whole attempt. */
     Namespace spelled(Name name) {
         Namespace written = of(name.written());
         Namespace folded = of(name.folded());
-        return written.equals(folded) || isKnown(written) ? written : folded;
+        if (written.equals(folded)) {
+            return written;
+        }
+        requireVisible(grants.shows(List.of(written.levels())), name);
+        return isKnown(written) ? written : folded;
+    }
+
+    /** A table's or view's, in the order to try them. */
+    List<TableIdentifier> spellings(Name name, Namespace home) {
+        List<TableIdentifier> spellings = name.spellings(home, this::spelled);
+        TableIdentifier first = spellings.getFirst();
+        requireVisible(
+                spellings.size() == 1
+                        || grants.covers(
+                                List.of(ObjectArrays.concat(first.namespace().levels(), first.name()))),
+                name);
+        return spellings;
+    }
+
+    /** What is hidden looks absent, so the name could mean one thing to this credential and another to the rest. */
+    private static void requireVisible(boolean isVisible, Name name) {
+        if (!isVisible) {
+            throw Failure.FORBIDDEN.because(
+                    "the credential has no grant on %s as it is written; if you mean %s, write that"
+                            .formatted(name, String.join(".", name.folded())));
+        }
     }
 
     Namespace of(List<String> parts) {
@@ -66,8 +97,15 @@ final class NamespaceResolver {
     }
 
     private boolean exists(Namespace namespace) {
-        return Sources.ifPresent(() -> tenant.rest().get(tenant.route(namespace)))
-                .isPresent();
+        try {
+            tenant.rest().send("HEAD", tenant.route(namespace), null, Resend.FREELY);
+            return true;
+        } catch (RequestException refused) {
+            if (refused.failure().httpStatus() != Failure.NOT_FOUND.httpStatus()) {
+                throw refused;
+            }
+            return false;
+        }
     }
 
     private Namespace choose(List<String> parts) {

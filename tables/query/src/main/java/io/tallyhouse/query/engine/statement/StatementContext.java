@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.query.engine.Statement;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.PinnedTable;
@@ -50,7 +51,8 @@ public final class StatementContext {
         this.scans = scans;
         this.sources = sources;
         this.binding = binding;
-        this.namespaces = new NamespaceResolver(tenant);
+        this.namespaces = new NamespaceResolver(
+                tenant, Grants.parse(List.copyOf(statement.audience().grants())));
         this.binder = new Binder(sandbox, scans, sources, namespaces, new SystemCatalog(tenant, sandbox, this::home));
     }
 
@@ -100,7 +102,7 @@ public final class StatementContext {
     }
 
     List<TableIdentifier> spellings(Name name, Namespace home) {
-        return name.spellings(home, namespaces::spelled);
+        return namespaces.spellings(name, home);
     }
 
     Namespace namespace(Name name) {
