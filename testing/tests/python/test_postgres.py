@@ -310,3 +310,28 @@ def test_a_name_never_means_another_table_to_a_narrowed_reader(url: str, tenant:
         for name in ("Sales.orders", "sales.Orders", f"{own}.sales.orders"):
             with pytest.raises(psycopg.Error, match=r"no grant|no table"):
                 db.execute(f"FROM {name}".encode())
+
+
+def test_a_parameter_has_its_casts_type_where_it_stands_bare(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        query = "SELECT %(n)s::float8 IS NULL OR 9 >= %(n)s, %(all)s::text[] IS NULL OR 'a' = ANY(%(all)s)"
+        assert db.execute(query, {"n": "9.4", "all": ["a"]}).fetchall() == [(False, True)]
+
+
+def test_other_spellings_of_constants_keep_their_values_too(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        found = db.execute(r"SELECT E'\\x6869'::bytea, $$\x6869$$::pg_catalog.bytea, '\x6869'::varchar(9)::bytea")
+        assert found.fetchall() == [(b"hi",) * 3]
+        assert db.execute("SELECT numeric '1.23456', 1.23456::dec").fetchall() == [(Decimal("1.23456"),) * 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare numeric is DuckDB's DECIMAL(18,3)")
+def test_an_expression_keeps_its_digits_as_a_numeric(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        assert db.execute("SELECT ARRAY[1.23456]::numeric[]").fetchall() == [([Decimal("1.23456")],)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="the two share no decimal of 38 digits")
+def test_a_long_numeric_can_be_compared_with_a_large_number(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        assert db.execute("SELECT 123456789012 > %s::numeric", [Decimal(1) / 3]).fetchall() == [(True,)]

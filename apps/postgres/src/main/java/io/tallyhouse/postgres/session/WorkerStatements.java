@@ -14,6 +14,7 @@ import io.tallyhouse.postgres.types.PgColumn;
 import io.tallyhouse.postgres.types.PgType;
 import io.tallyhouse.postgres.wire.SqlState;
 import io.tallyhouse.query.engine.syntax.SettingChange;
+import io.tallyhouse.query.engine.write.StatementCommits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -81,7 +82,7 @@ record WorkerStatements(
             }
             return rows;
         } catch (RequestException failed) {
-            if (failed.failure() == Failure.UNKNOWN) {
+            if (failed.failure() == Failure.UNKNOWN || failed.getMessage().endsWith(StatementCommits.PARTLY_DONE)) {
                 transaction.wrote();
             }
             throw failed;

@@ -44,6 +44,7 @@ final class Execution {
     private Checkpoint saved;
     private boolean isCauseLost;
     private boolean mayStartOver;
+    private boolean hasHadEffect;
 
     /** Why the last change that was sent is certainly not applied, if it is not. */
     private @Nullable RequestException conflict;
@@ -70,7 +71,9 @@ final class Execution {
                 if (!failure.equals(conflict)
                         || !mayStartOver
                         || (round >= MIN_ROUNDS && trying.elapsed().compareTo(MIN_PERSISTENCE) > 0)) {
-                    throw failure;
+                    throw hasHadEffect && failure.failure() != Failure.UNKNOWN
+                            ? failure.failure().because(failure.getMessage() + StatementCommits.PARTLY_DONE, failure)
+                            : failure;
                 }
             }
             startOver();
@@ -118,10 +121,11 @@ final class Execution {
                     case StatementPlan.Write _ when statement.describeOnly() -> new StatementOutcome(false, 0, 0, 0);
                     case StatementPlan.Write write -> count(land(write), sandbox, scans);
                 };
+                if (!hasHadEffect) {
+                    transaction.changedNothing();
+                }
                 return outcome.continuing(
-                        statement.describeOnly()
-                                ? statement.transaction()
-                                : transaction.next(sources.lasting(), scans, statement.id()));
+                        statement.describeOnly() ? statement.transaction() : sources.handOver(scans, statement.id()));
             } catch (RequestException failure) {
                 mayStartOver &= !transaction.hasUsedTarget(target.uuid());
                 if (failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN) {
@@ -185,7 +189,7 @@ final class Execution {
 
     private long send(Change change) {
         try {
-            return StatementCommits.send(tenant, change);
+            return StatementCommits.send(tenant, change, () -> hasHadEffect = true);
         } catch (RequestException refused) {
             conflict = refused.failure() == Failure.CONFLICT ? refused : null;
             throw refused;

@@ -230,6 +230,8 @@ class PostgresTransactionsIT {
             UPDATE t SET id = 150 | CREATE OR REPLACE TABLE t AS FROM t
             UPDATE t SET id = 150 | CREATE OR REPLACE TABLE t AS SELECT 101 AS id
             UPDATE t SET id = 150 | CREATE OR REPLACE TABLE t AS SELECT 101 AS id, 2 AS extra
+            DROP TABLE t; CREATE TABLE t AS SELECT 150 AS id | ALTER TABLE t RENAME TO old
+            INSERT INTO t VALUES (150); ALTER TABLE t RENAME id TO n | CREATE OR REPLACE TABLE t AS SELECT 101 AS id
             INSERT INTO t VALUES (150) | DROP TABLE t
             INSERT INTO t VALUES (150) | DROP SCHEMA app CASCADE
             DROP TABLE t; CREATE TABLE t AS SELECT 150 AS id | DROP TABLE t
@@ -297,6 +299,18 @@ class PostgresTransactionsIT {
             assertState("40001", connection::commit);
         }
         assertThat(sql.rows("FROM u")).containsExactly("[150]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CREATE VIEW v AS FROM t; FROM v", "FROM t; CREATE TABLE IF NOT EXISTS t (id INTEGER)"})
+    void ddlKeepsTheSnapshotOfATableThatItDoesNotChange(String script) throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
+        try (Connection connection = connect()) {
+            connection.createStatement().execute("BEGIN; " + script);
+            sql.queries().run("INSERT INTO t VALUES (2)");
+
+            assertThat(ids(connection)).containsExactly("1");
+        }
     }
 
     @Test

@@ -292,7 +292,9 @@ class SqlConflictsIT extends SqlTest {
         TestEngine.Query drop = engine.query(tenant, "DROP SCHEMA s CASCADE");
         drop.beforeCommit = () -> run("ALTER TABLE s.b SET ('drop.enabled' = 'false')");
 
-        assertThatThrownBy(drop::finish).hasMessageContaining("drop.enabled");
+        assertThatThrownBy(drop::finish)
+                .hasMessageEndingWith("already dropped is gone")
+                .hasMessageContaining("drop.enabled");
 
         KnownBug.stillFails(
                 "there is no table", () -> assertThatCode(() -> run("FROM s.a")).doesNotThrowAnyException());

@@ -75,6 +75,7 @@ final class Alter {
                 .build();
         return new StatementPlan.Write(() -> {
             RoutePath bound = session.bound(route, from, isView);
+            session.transaction().requireAsRead(from, session.binding().uuid());
             session.transaction().unnames(session.binding().uuid());
             session.transaction().redefines(request.destination());
             return StatementCommits.post(bound, request).build();

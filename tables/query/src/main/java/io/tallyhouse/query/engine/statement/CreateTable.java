@@ -10,6 +10,7 @@ import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
+import io.tallyhouse.query.engine.write.Draft;
 import io.tallyhouse.query.engine.write.NewTable;
 import io.tallyhouse.query.engine.write.Redefinition;
 import io.tallyhouse.query.engine.write.StatementCommits;
@@ -23,6 +24,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
@@ -104,7 +106,7 @@ final class CreateTable {
         boolean wasRead = session.transaction().rowsRead(table).isPresent();
         session.load(query.orElse("SELECT 1"));
         return new StatementPlan.Write(
-                wanted.describes(table)
+                wanted.describes(table) && !isOutdated(session, table)
                         ? session.writer().overwrite(table, query)
                         : session.writer()
                                 .redefine(
@@ -112,6 +114,15 @@ final class CreateTable {
                                         wanted,
                                         query,
                                         wasRead || session.scans().reads(table)));
+    }
+
+    /** A transaction's pin can be from before another's change of definition. */
+    private static boolean isOutdated(StatementContext session, PinnedTable table) {
+        if (!session.transaction().pins().containsValue(table.pinId())) {
+            return false;
+        }
+        TableMetadata now = Draft.load(session.tenant(), table.name()).current();
+        return now.currentSchemaId() != table.schema().schemaId() || !now.spec().compatibleWith(table.spec());
     }
 
     /** A table cannot keep one, and would compare otherwise than in DuckDB. Only a table's definition shows them, and only for its plain columns. */

@@ -85,8 +85,12 @@ final class DdlStatements {
             Sources.ifPresent(() -> each.isView()
                             ? session.uuid(each.name(), true)
                             : uuidUnlessProtected(session.tenant(), each.name()))
-                    .ifPresent(uuid -> routes.add(
-                            session.dropping(contents.route(each).with("table-uuid", uuid), each.name(), uuid)));
+                    .ifPresent(uuid -> {
+                        RoutePath plain = contents.route(each).with("table-uuid", uuid);
+                        RoutePath checked = session.dropping(plain, each.name(), uuid);
+                        // A drop that a commit can still stop goes before the others.
+                        routes.add(checked.equals(plain) ? routes.size() : 0, checked);
+                    });
         }
         below.reversed().forEach(namespace -> routes.add(session.tenant().route(namespace)));
         if (!routes.isEmpty()) {

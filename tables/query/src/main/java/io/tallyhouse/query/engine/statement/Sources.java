@@ -9,14 +9,17 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Source;
 import io.tallyhouse.query.engine.ViewText;
 import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.scan.Scans;
 import io.tallyhouse.query.engine.system.TenantContents;
 import io.tallyhouse.query.engine.transaction.SqlTransaction;
+import io.tallyhouse.query.engine.transaction.TransactionToken;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -149,8 +152,16 @@ public final class Sources implements AutoCloseable {
         return transaction;
     }
 
+    /** The transaction's next token. Its pins outlast this statement, even if no checkpoint has them. */
+    public String handOver(Scans scans, UUID queryId) {
+        String token = transaction.next(lasting(), scans, queryId);
+        Map<String, String> kept = TransactionToken.parse(token).getPinsMap();
+        pins.removeIf(table -> kept.containsValue(table.pinId()));
+        return token;
+    }
+
     /** The pins that pass to the transaction, by their keys. An AT clause is worked out anew by each statement. */
-    public Map<String, PinnedTable> lasting() {
+    Map<String, PinnedTable> lasting() {
         Map<String, PinnedTable> tables = new HashMap<>();
         found.forEach((key, each) -> {
             if (each.table() != null

@@ -3,12 +3,14 @@ package io.tallyhouse.query.engine.syntax;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.model.Failure;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +25,8 @@ public final class Placeholders {
 
     /** PostgreSQL's protocol counts them in 16 bits. */
     private static final int MAX_COUNT = 65_535;
+
+    private static final String IN_ANY = "[]";
 
     private static final Pattern TYPE = Pattern.compile("(?i)[a-z]\\w{0,31}(\\(\\d{1,3}(, ?\\d{1,3})?\\))?(\\[]){0,8}");
 
@@ -62,15 +66,25 @@ public final class Placeholders {
     }
 
     /**
-     * For each parameter, the type that the statement casts it to in all its places, in upper case, or else empty.
+     * For each parameter, the type that the statement casts it to, in upper case, or else empty.
      * One that stands alone in ANY or ALL counts as a list of text.
      */
     public List<String> casts() {
-        Map<Integer, String> casts = new HashMap<>();
-        places.forEach(place -> casts.merge(place.index(), place.cast(), (one, other) -> one.equals(other) ? one : ""));
+        ListMultimap<Integer, Place> byIndex = Multimaps.index(places, Place::index);
         return IntStream.range(0, count())
-                .mapToObj(index -> casts.getOrDefault(index, ""))
+                .mapToObj(index -> sharedType(Lists.transform(byIndex.get(index), Place::cast)))
                 .toList();
+    }
+
+    /** As in PostgreSQL, a place with no cast has the type of the first cast. If all have their own, none may narrow another's. */
+    private static String sharedType(List<String> casts) {
+        List<String> stated = casts.stream()
+                .filter(cast -> !cast.isEmpty() && !cast.equals(IN_ANY))
+                .toList();
+        if (stated.isEmpty()) {
+            return casts.contains(IN_ANY) ? "VARCHAR[]" : "";
+        }
+        return stated.size() == casts.size() && Set.copyOf(stated).size() > 1 ? "" : stated.getFirst();
     }
 
     /** @param values JSON's own, or objects that give a type with the value */
@@ -107,20 +121,18 @@ public final class Placeholders {
     private static String cast(List<Token> tokens, int first, int after) {
         SqlTokens rest = new SqlTokens("", tokens.subList(after, tokens.size()));
         if (first >= 2 && Stream.of("ANY", "ALL").anyMatch(tokens.get(first - 2)::is) && rest.peek(")")) {
-            return "VARCHAR[]";
+            return IN_ANY;
         }
         boolean isCast =
                 rest.accept(": :") || (first >= 2 && tokens.get(first - 2).is("CAST") && rest.accept("AS"));
         return isCast && !rest.isEmpty() ? typeName(rest) : "";
     }
 
-    /** Empty if the type may hold more than its first word does, as FLOAT(53) does. */
+    /** A type may hold more than its first word does, as FLOAT(53) does. */
     private static String typeName(SqlTokens type) {
         String name = Ascii.toUpperCase(type.value());
         if (type.peek("(")) {
-            if (name.equals("FLOAT")) {
-                return "";
-            }
+            name = name.equals("FLOAT") ? "DOUBLE" : name;
             type.parenthesized();
         }
         var _ = type.accept("WITHOUT TIME ZONE") || type.accept("PRECISION");

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.syntax;
 
+import com.google.common.base.Ascii;
 import io.tallyhouse.model.Failure;
 import java.math.BigDecimal;
 import java.util.List;
@@ -16,6 +17,8 @@ public final class PostgresConstants {
     public static final Pattern NUMBER =
             Pattern.compile("[+-]?(\\d{1,500}(\\.\\d{0,500})?|\\.\\d{1,500})([eE][+-]?\\d{1,3})?");
 
+    private static final Pattern OTHER_STRING = Pattern.compile("(?s)[eE]'(.*)'|(\\$[^$]*\\$)(.*)\\2");
+
     private static final int MAX_DIGITS = 38;
 
     /** DuckDB's numeric has this many digits before its point, and this many after. */
@@ -23,12 +26,16 @@ public final class PostgresConstants {
 
     private static final int USUAL_SCALE = 3;
 
+    private static final List<String> NUMERICS = List.of("NUMERIC", "DECIMAL", "DEC");
+
     private final String sql;
     private final List<Token> tokens;
     private final NavigableMap<Integer, String> insertions = new TreeMap<>();
 
     /** Within an INSERT's VALUES, a column's type tells what its text means. */
     private boolean isInValues;
+
+    private int lists;
 
     private PostgresConstants(String sql) {
         this.sql = sql;
@@ -58,6 +65,7 @@ public final class PostgresConstants {
         if (whole + scale > MAX_DIGITS) {
             throw Failure.INVALID.because("a numeric has at most 38 digits, and those in an array share one scale");
         }
+        scale = Math.max(scale, Math.min(USUAL_SCALE, MAX_DIGITS - whole));
         return whole <= USUAL_WHOLE && scale <= USUAL_SCALE
                 ? ""
                 : "(%d, %d)".formatted(Math.min(MAX_DIGITS, Math.max(whole, USUAL_WHOLE) + scale), scale);
@@ -78,8 +86,18 @@ public final class PostgresConstants {
             int first = at++;
             isInValues |= token.is("VALUES") && tokens.getFirst().is("INSERT");
             Matcher number = NUMBER.matcher(sql).region(token.start(), sql.length());
+            Matcher string = OTHER_STRING.matcher(sql).region(token.start(), token.end());
+            lists += token.is("[") || token.is("]") ? token.nesting() : 0;
             if (token.kind() == Token.Kind.STRING) {
                 followCasts(first, at, List.of(token.text()));
+            } else if (token.kind() == Token.Kind.OTHER && string.matches()) {
+                followCasts(
+                        first,
+                        at,
+                        List.of(
+                                string.group(1) == null
+                                        ? string.group(3)
+                                        : string.group(1).replaceAll("\\\\(.)", "$1")));
             } else if (token.is("?") || (token.is("$") && at < tokens.size())) {
                 int index = token.is("?") ? plain++ : Placeholders.index(token, tokens.get(at++));
                 followCasts(first, at, index < parameters.size() ? parameters.get(index) : List.of());
@@ -95,8 +113,11 @@ public final class PostgresConstants {
     /** A driver may add parentheses and a cast of its own, inside the statement's. */
     private void followCasts(int first, int after, List<String> values) {
         SqlTokens rest = new SqlTokens(sql, tokens.subList(after, tokens.size()));
-        int before = first - 1;
-        boolean isCast = false;
+        int before = is(first - 1, "-") ? first - 2 : first - 1;
+        boolean isCast = is(before, "BLOB");
+        if (tokens.get(first).kind() == Token.Kind.STRING && NUMERICS.stream().anyMatch(name -> is(first - 1, name))) {
+            insertions.put(tokens.get(first - 1).end(), digitsFor(values));
+        }
         while (true) {
             boolean isInCast = is(before, "(") && (is(before - 1, "CAST") || is(before - 1, "TRY_CAST"));
             if ((isInCast || opensGroup(before)) && rest.accept(")")) {
@@ -107,15 +128,20 @@ public final class PostgresConstants {
                 break;
             }
             isCast = true;
-            if (rest.accept("BYTEA")) {
+            rest.accept("pg_catalog .");
+            String type = rest.accept("DOUBLE PRECISION") ? "DOUBLE" : Ascii.toUpperCase(rest.value());
+            if (type.equals("BYTEA")) {
                 decodeIfHex(first, after, values);
-            } else if ((rest.accept("NUMERIC") || rest.accept("DECIMAL")) && !rest.peek("(")) {
+            } else if (NUMERICS.contains(type) && !rest.peek("(")) {
                 insertions.put(rest.offset(), digitsFor(values));
-            } else if (!rest.accept("TEXT") && !rest.accept("VARCHAR") && !rest.accept("DOUBLE PRECISION")) {
+            } else if (!type.matches("TEXT|VARCHAR|DOUBLE")) {
                 break;
+            } else if (rest.peek("(")) {
+                rest.parenthesized();
             }
         }
-        if (!isCast && !isInValues && values.stream().anyMatch(HEX_BYTES.asMatchPredicate())) {
+        boolean meetsAColumn = isInValues && lists == 0 && !is(first - 1, "BYTEA");
+        if (!isCast && !meetsAColumn && values.stream().anyMatch(HEX_BYTES.asMatchPredicate())) {
             throw Failure.INVALID.because(
                     "a text could be a BLOB in the hex format; cast it to bytea if so, or else to text");
         }

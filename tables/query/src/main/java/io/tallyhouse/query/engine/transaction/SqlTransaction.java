@@ -90,6 +90,22 @@ public final class SqlTransaction {
                         .anyMatch(read -> read.getNameList().equals(path(name)));
     }
 
+    /** It is a conflict if earlier statements read another table under this name. */
+    public void requireAsRead(TableIdentifier name, String tableUuid) {
+        if (before.getReadsMap().values().stream()
+                .anyMatch(read -> read.getNameList().equals(path(name))
+                        && !read.getTableUuid().equals(tableUuid))) {
+            throw Failure.CONFLICT.because(
+                    "another table took the name %s after the transaction read it".formatted(name));
+        }
+    }
+
+    /** DDL that found nothing to do outdates no snapshot. */
+    public void changedNothing() {
+        redefined.clear();
+        unnamedUuids.clear();
+    }
+
     /** No statement follows this one. */
     public void end() {
         isOpen = false;
@@ -165,12 +181,7 @@ public final class SqlTransaction {
         if (before.getHasUnknownReads()) {
             throw Failure.CONFLICT.because("an earlier statement was interrupted, so what it read cannot be checked");
         }
-        if (before.getReadsMap().values().stream()
-                .anyMatch(read -> read.getNameList().equals(path(table.name()))
-                        && !read.getTableUuid().equals(table.uuid().toString()))) {
-            throw Failure.CONFLICT.because(
-                    "another table took the name %s after the transaction read it".formatted(table.name()));
-        }
+        requireAsRead(table.name(), table.uuid().toString());
         OptionalLong firstRead = before.getReadsMap().entrySet().stream()
                 .filter(read -> !read.getKey().equals(table.pinId())
                         && read.getValue().getTableUuid().equals(table.uuid().toString()))

@@ -28,6 +28,9 @@ import org.apache.iceberg.util.UUIDUtil;
  * only sends it again, and the catalog applies it once.
  */
 public final class StatementCommits {
+    /** Ends the message of a cascade that failed half done. */
+    public static final String PARTLY_DONE = "; what the statement had already dropped is gone";
+
     private static final int MAX_INLINE_BYTES = 64 << 10;
     private static final int UUID_CHARS = 36;
 
@@ -88,14 +91,19 @@ public final class StatementCommits {
         return sealed.clearBody().build();
     }
 
-    /** Returns how many rows it changed, which is none if its failure was tolerated. */
-    public static long send(Tenant tenant, Change change) {
+    /**
+     * Returns how many rows it changed, which is none if its failure was tolerated.
+     *
+     * @param onEffect is run for each of its requests that changed something
+     */
+    public static long send(Tenant tenant, Change change, Runnable onEffect) {
         for (int index = 0; index < change.getFirstCount(); index++) {
             send(
                     tenant,
                     change.getFirst(index).toBuilder()
                             .setKey(keyOfDrop(change.getKey(), index))
-                            .build());
+                            .build(),
+                    onEffect);
         }
         byte[] body = change.hasStoredBody()
                 ? read(tenant, change.getStoredBody())
@@ -109,6 +117,7 @@ public final class StatementCommits {
                             body,
                             Resend.WITH_KEY,
                             change.getKey());
+            onEffect.run();
             return change.getRows();
         } catch (RequestException refused) {
             if ((change.getMayBeOvertaken() && refused.failure() == Failure.ALREADY_EXISTS)
