@@ -33,6 +33,23 @@ public final class TypeChanges {
         });
     }
 
+    /** Whether every column stays, in a type with which an engine reads its earlier values rightly or fails. */
+    public static boolean keepsColumns(Schema from, Schema to) {
+        return from.idToName().keySet().stream().allMatch(id -> {
+            Type former = from.findType(id);
+            Type type = to.findType(id);
+            return type != null
+                    && (canRead(former, type) || (type.typeId() == Type.TypeID.STRING && !isStoredAsBytes(former)));
+        });
+    }
+
+    private static boolean isStoredAsBytes(Type type) {
+        return switch (type.typeId()) {
+            case BINARY, FIXED, UUID, DECIMAL -> true;
+            default -> false;
+        };
+    }
+
     /** Whether a field id of both schemas has bounds of another type in the second. */
     public static boolean changesAType(Schema from, Schema to) {
         return from.idToName().keySet().stream().anyMatch(id -> {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataUpdate;
@@ -31,7 +32,7 @@ final class NewSnapshots {
     private final List<org.apache.iceberg.Snapshot> added;
     private final boolean removesMain;
     private final boolean isRebased;
-    private final boolean keepsHistory;
+    private final boolean assertsParent;
 
     /** How many commits overtook a create-or-replace. Its sequence numbers all rise by that much. */
     private final long overtakenBy;
@@ -43,7 +44,7 @@ final class NewSnapshots {
         this.added = request.updates(AddSnapshot.class).stream()
                 .map(AddSnapshot::snapshot)
                 .toList();
-        keepsHistory = !added.isEmpty() && request.assertsMain();
+        assertsParent = !added.isEmpty() && request.assertsMain();
         Optional<Long> before = listing.ref(SnapshotRef.MAIN_BRANCH).map(ListedSnapshot::shownId);
         Optional<Long> after = before;
         for (MetadataUpdate update : request.updates()) {
@@ -104,7 +105,11 @@ final class NewSnapshots {
 
     /** Reads the manifests. A table cannot be left without a snapshot, so removing "main" makes an empty one. */
     List<SnapshotDraft> read(
-            SentManifests sent, ManifestDiff diff, List<ManifestFile> current, IntUnaryOperator schemaIds) {
+            SentManifests sent,
+            ManifestDiff diff,
+            List<ManifestFile> current,
+            IntUnaryOperator schemaIds,
+            BooleanSupplier keepsColumns) {
         List<SnapshotDraft> drafts = new ArrayList<>();
         List<ManifestFile> parent = current;
         for (org.apache.iceberg.Snapshot snapshot : added) {
@@ -117,13 +122,16 @@ final class NewSnapshots {
             if (overtakenBy > 0) {
                 renumber(draft, drafts.isEmpty() ? current : List.of());
             }
-            drafts.add(drafts.isEmpty() && replacesTable() ? replacing(draft) : draft.build());
+            drafts.add(
+                    drafts.isEmpty() && replacesTable()
+                            ? replacing(draft, keepsColumns.getAsBoolean())
+                            : draft.build());
             parent = child;
         }
         if (removesMain) {
             SnapshotDraft.Builder draft = SnapshotDraft.newBuilder();
             diff.compare(current, List.of(), listing.lastSequenceNumber() + 1, draft);
-            drafts.add(replacing(draft));
+            drafts.add(replacing(draft, false));
         }
         return drafts;
     }
@@ -176,9 +184,12 @@ final class NewSnapshots {
         }
     }
 
-    private SnapshotDraft replacing(SnapshotDraft.Builder draft) {
+    private SnapshotDraft replacing(SnapshotDraft.Builder draft, boolean keepsColumns) {
         return draft.setOperation(Operation.OVERWRITE)
-                .setView(SnapshotView.newBuilder().setReplacesTable(true).setKeepsHistory(keepsHistory))
+                .setView(SnapshotView.newBuilder()
+                        .setReplacesTable(true)
+                        .setKeepsHistory(assertsParent && keepsColumns)
+                        .setHidesHistory(assertsParent && !keepsColumns))
                 .build();
     }
 

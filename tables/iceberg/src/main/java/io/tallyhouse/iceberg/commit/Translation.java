@@ -1,6 +1,7 @@
 package io.tallyhouse.iceberg.commit;
 
 import com.google.common.base.Suppliers;
+import io.tallyhouse.data.columns.TypeChanges;
 import io.tallyhouse.iceberg.IcebergRefusals;
 import io.tallyhouse.iceberg.compat.DoubledZeros;
 import io.tallyhouse.iceberg.compat.GuardedCommits;
@@ -106,7 +107,8 @@ final class Translation {
                     diff,
                     rebased.map(RebasedAppend::parent).orElseGet(current),
                     clientsId -> knownSchema(
-                            edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change)));
+                            edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change),
+                    () -> TypeChanges.keepsColumns(base.get().schema(), layout.schema())));
             if (!snapshots.replacesTable()) {
                 checkGuards(new GuardedCommits(seen.get(), layout), sent, commit.getSnapshotsList());
                 MisjudgedDeletes misjudged = new MisjudgedDeletes(tables, listing);

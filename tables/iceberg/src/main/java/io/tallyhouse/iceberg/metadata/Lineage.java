@@ -30,7 +30,9 @@ public record Lineage(
         return new Lineage(
                 shownOperation(snapshot),
                 Summaries.restoredId(snapshot),
-                removesRows || changesDeletesUnseen(snapshot),
+                removesRows
+                        || changesDeletesUnseen(snapshot)
+                        || snapshot.getView().getHidesHistory(),
                 hasWriterMarker);
     }
 

@@ -63,16 +63,18 @@ final class SnapshotPages {
         }
         long id = cursor.number(Snapshot.ID_FIELD_NUMBER);
         long parentId = id - 1;
+        boolean hidesHistory = false;
         Lineage lineage = Lineage.ofPlainAppend(hasWriterMarker);
         if (!isPlainAppend(cursor)) {
             Snapshot parsed = ListedSnapshot.parse(bytes, from, length);
-            parentId = SnapshotIds.startsAfresh(parsed) ? 0 : SnapshotIds.parent(parsed);
+            hidesHistory = parsed.getView().getHidesHistory();
+            parentId = SnapshotIds.startsAfresh(parsed) && !hidesHistory ? 0 : SnapshotIds.parent(parsed);
             lineage = Lineage.of(parsed, hasWriterMarker);
         }
         return new ListedSnapshot(
                 id,
                 SnapshotIds.shown(id, cursor.number(Snapshot.ALIAS_FIELD_NUMBER)),
-                parentId,
+                hidesHistory ? 0 : parentId,
                 parentId == 0 ? 0 : SnapshotIds.shown(parentId, cursor.number(Snapshot.PARENT_ALIAS_FIELD_NUMBER)),
                 cursor.number(Snapshot.TIMESTAMP_MS_FIELD_NUMBER),
                 (int) cursor.number(Snapshot.SCHEMA_ID_FIELD_NUMBER),

@@ -120,7 +120,7 @@ class EmptyReplacementIT {
 
         assertThatThrownBy(overtaken::commitTransaction).isInstanceOf(CommitFailedException.class);
         assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
-        if (!meanwhile.equals("other tables")) {
+        if (!meanwhile.startsWith("other")) {
             // For all that the server knows, a second replacement still runs.
             deleteAllRows();
         }
@@ -184,6 +184,7 @@ class EmptyReplacementIT {
         cookies.lapse();
 
         assertThat(commitAfterAThirdHasLoadedNewRows(cookies)).isEqualTo(409);
+        assertThat(Clicks.readIds(table)).containsExactly(2L);
     }
 
     @Test

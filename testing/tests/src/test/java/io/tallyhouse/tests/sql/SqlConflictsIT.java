@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -370,6 +371,30 @@ class SqlConflictsIT extends SqlTest {
         run("ALTER TABLE t ALTER n TYPE VARCHAR");
 
         assertThat(table("t").load().currentSnapshot().parentId()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k, n::DECIMAL(12, 4) AS n", "to_timestamp(k) AS k, n", "k, n AS m"})
+    void enginesFindAGapBeforeAReplacementWhoseEarlierFilesTheyWouldMisread(String columns) {
+        run("CREATE TABLE t AS SELECT 1::BIGINT AS k, 12.5::DECIMAL(10, 2) AS n");
+
+        run("CREATE OR REPLACE TABLE t AS SELECT " + columns + " FROM t");
+
+        var shown = table("t").load();
+        assertThat(shown.currentSnapshot().parentId()).isNotNull();
+        assertThat(shown.snapshot(shown.currentSnapshot().parentId())).isNull();
+    }
+
+    /** Spark begins a stream at the oldest ancestor if it finds none from before the stream's time. */
+    @Test
+    void aStreamCanStillBeginBeforeSuchAReplacement() {
+        run("CREATE TABLE t AS SELECT 12.5::DECIMAL(10, 2) AS n");
+        run("ALTER TABLE t ALTER n TYPE VARCHAR");
+
+        var shown = table("t").load();
+        var ancestors = SnapshotUtil.ancestorIds(shown.currentSnapshot(), shown::snapshot);
+        KnownBug.stillFails(
+                "ancestors", () -> assertThat(ancestors).as("ancestors").hasSize(2));
     }
 
     @Test
