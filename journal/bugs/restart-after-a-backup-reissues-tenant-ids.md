@@ -28,3 +28,13 @@ The tester's script passed in one run after the fix.
 **Cost.** Such a cluster could issue a living tenant's id again if it is brought back from volumes of different times, over 1,000 ids were used or skipped between them, and a tenant is made before the review ends.
 
 **Test.** `TenantIdsTest` failed without the fix.
+
+## A short skip could meet a living tenant's id
+
+**Found by** a review of the cost above (by a model).
+
+**Fix.** A node whose skip will be short first asks for a review. While skips are short and a review is wanted, a new tenant gets 429. The review moves the last id past every account.
+
+**Cost.** Each new tenant takes one more read. After a reboot, a cluster that is so far ahead makes no tenants until all its shards have answered.
+
+**Test.** `TenantIdsTest#aShortSkipIssuesNoIdUntilTheReviewHasPassedTheLivingTenants` failed without the fix.

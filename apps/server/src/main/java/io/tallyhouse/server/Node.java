@@ -247,6 +247,7 @@ public final class Node implements AutoCloseable {
 
         ClusterSecret signing = cluster.identity().signingSecret(config.secret());
         Gateway.Security security = secrets.forPorts(signing, home.tenants(), clock.checked());
+        AccessNews.shareOver(transport, cluster, security.permits());
         SignedCredentials credentials = new SignedCredentials(signing);
         IcebergService iceberg = new IcebergService(catalog, objects, settings, System::nanoTime);
         S3Server s3 = new S3Server(

@@ -6,7 +6,7 @@ import java.net.ProtocolException;
 public enum Service {
     /** Raft messages and recovery probes. */
     RAFT(1),
-    /** Commands on their way to a group's leader. */
+    /** Commands on their way to a group's leader, and as one-way messages the changes of tenants' access. */
     PROPOSAL(2),
     /** Reads on their way to a group's leader, and as one-way messages the changes of tenants' limits. */
     QUERY(3),

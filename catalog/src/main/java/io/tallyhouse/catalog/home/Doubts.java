@@ -1,7 +1,10 @@
 package io.tallyhouse.catalog.home;
 
 import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.home.proto.HomeQuery;
+import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.names.NameChanges;
+import io.tallyhouse.model.Failure;
 
 /**
  * What this node owes the registry after a start that may have been from a backup. Its shards may then be of different
@@ -21,9 +24,25 @@ public final class Doubts {
         ofNames = ofNamesToo;
     }
 
+    /** After a short skip, only the review is sure to pass the id of every living tenant. */
+    public void requireFreshTenantIds() {
+        skipTenantIdsOnce();
+        HomeReply skips = askIfSkipsAreShort();
+        if (skips.getMore() && skips.getReviewWanted() != 0) {
+            throw Failure.UNAVAILABLE.because("new tenants must wait until every shard's tenants have been reviewed");
+        }
+    }
+
+    private HomeReply askIfSkipsAreShort() {
+        return shards.query(HomeShards.REGISTRY, HomeQuery.newBuilder().setSkipsAreShort(true));
+    }
+
     /** A home shard may have tenants whose ids the registry has forgotten. */
-    public void skipTenantIdsOnce() {
+    void skipTenantIdsOnce() {
         if (ofTenantIds) {
+            if (askIfSkipsAreShort().getMore()) {
+                NameChanges.changingNothing(this::askForReview);
+            }
             NameChanges.changingNothing(() ->
                     shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setSkipTenantIds(true)));
             ofTenantIds = false;
@@ -34,8 +53,12 @@ public final class Doubts {
         if (ofNames) {
             // The next tenant may be made through a node that has no doubts.
             skipTenantIdsOnce();
-            shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setAskForReview(true));
+            askForReview();
             ofNames = false;
         }
+    }
+
+    private HomeReply askForReview() {
+        return shards.propose(HomeShards.REGISTRY, HomeCommand.newBuilder().setAskForReview(true));
     }
 }

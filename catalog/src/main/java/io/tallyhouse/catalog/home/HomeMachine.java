@@ -169,6 +169,10 @@ public final class HomeMachine implements StateMachine {
             case WAS_DROPPED -> NameRows.wasDropped(tenant, query.getWasDropped(), rows);
             case REFUSED_POST -> RefusedPostRows.find(tenant, query.getRefusedPost(), rows);
             case REVIEW_WANTED -> ReviewRows.wanted(rows);
+            case SKIPS_ARE_SHORT ->
+                ReviewRows.wanted(rows).toBuilder()
+                        .setMore(RegistryRows.skipsAreShort(position, rows))
+                        .build();
             case ACCOUNT_AFTER -> AccountRows.after(query.getAccountAfter(), rows);
             case CHORES_DUE -> chores.anyDue(position, rows);
             case QUESTION_NOT_SET -> throw new IllegalStateException("unknown home shard query");

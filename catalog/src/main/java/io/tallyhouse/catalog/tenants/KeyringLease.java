@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One tenant's keyring as this node last read it, trusted for a limited time from when it asked. Nobody tells a node
- * of a revocation: one that is cut off stops honouring all of the tenant's secrets, except for pinned reads.
+ * One tenant's keyring as this node last read it, trusted for a limited time from when it asked. A node may miss the news
+ * of a revocation, so one that is cut off stops honouring all of the tenant's secrets, except for pinned reads.
  */
 public final class KeyringLease {
     private static final Logger LOG = LoggerFactory.getLogger(KeyringLease.class);

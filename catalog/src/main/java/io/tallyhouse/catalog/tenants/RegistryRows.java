@@ -52,8 +52,12 @@ public final class RegistryRows {
     /** Nothing bounds the number of reboots, so they skip less once the ids are far ahead of the clock. */
     public static void skipTenantIdsAfterAReboot(LogPosition position, WritableRows rows) {
         long now = byClock(position.wallTimeMs());
-        long count = passedTenant(rows) - now > FAR_AHEAD ? SKIPPED_WHEN_FAR_AHEAD : LEAST_SKIPPED;
+        long count = skipsAreShort(position, rows) ? SKIPPED_WHEN_FAR_AHEAD : LEAST_SKIPPED;
         putId(HomeKeys.lastTenant(), Math.max(passedTenant(rows), now) + count, rows);
+    }
+
+    public static boolean skipsAreShort(LogPosition position, Rows rows) {
+        return passedTenant(rows) - byClock(position.wallTimeMs()) > FAR_AHEAD;
     }
 
     private static long byClock(long wallTimeMs) {

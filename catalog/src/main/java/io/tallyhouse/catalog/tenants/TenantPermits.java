@@ -13,6 +13,8 @@ import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -33,6 +35,8 @@ public final class TenantPermits implements Permits {
     /** Those that know of a change made here, which pinned reads must heed even if nobody has a permit meanwhile. */
     private final Cache<Integer, KeyringLease> changed =
             Caffeine.newBuilder().maximumSize(MAX_CHANGED_TENANTS).build();
+
+    private volatile Consumer<TenantAccount> tellPeers = _ -> {};
 
     public TenantPermits(
             Tenants tenants, KeyringMemory memory, Settings settings, InstantSource clock, LongSupplier nanoTime) {
@@ -95,6 +99,17 @@ public final class TenantPermits implements Permits {
         lease(tenant.id(), tenant.homeShard()).catchUp();
     }
 
+    /** The peers should {@link #hearOfChange}, or in an outage one that the tenant has not called would serve an ended secret's pins. */
+    public void announceChangesTo(Consumer<TenantAccount> peers) {
+        tellPeers = peers;
+    }
+
+    /** Does not wait. */
+    public void hearOfChange(int tenant, int homeShard) {
+        // If the home is already out of reach, this node is as one that missed the message.
+        var _ = CompletableFuture.runAsync(lease(tenant, homeShard)::catchUp, Thread::startVirtualThread);
+    }
+
     /** Call it regularly. A suspension stops pinned reads in an outage, so its end must be heard of before one. */
     public void recheckSuspensions() {
         for (int tenant : memory.tenants()) {
@@ -137,6 +152,7 @@ public final class TenantPermits implements Permits {
             KeyringLease lease = lease(tenant.id(), tenant.homeShard());
             changed.put(tenant.id(), lease);
             lease.distrust(doubted);
+            tellPeers.accept(tenant);
         }
     }
 

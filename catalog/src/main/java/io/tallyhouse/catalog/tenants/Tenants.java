@@ -72,7 +72,7 @@ public final class Tenants {
                 .setName(name)
                 .setHomeShard(homes.get(random.nextInt(homes.size())))
                 .setSecretSha256(Credentials.hash(secret));
-        doubts.skipTenantIdsOnce();
+        doubts.requireFreshTenantIds();
         return enrol(toRegistry(settingSecret(wanted, key).setRegister(wanted)));
     }
 

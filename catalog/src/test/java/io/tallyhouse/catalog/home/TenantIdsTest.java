@@ -6,26 +6,51 @@ import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Registration;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class TenantIdsTest {
-    private final MemoryHome cluster = new MemoryHome(1);
+    private final MemoryHome cluster = new MemoryHome(2);
     private final Doubts doubts = new Doubts(cluster.home.review().names().shards());
 
     /** A container that crashes again and again has a new {@code /dev/shm} each time. */
     @Test
     void rebootsDoNotUseThemUpAndEachStillSkipsSome() {
         reboot(25_000);
+        cluster.home.review().runIfWanted();
         int before = cluster.newTenant("before").id();
 
         reboot(1);
+        cluster.home.review().runIfWanted();
 
         assertThat(cluster.newTenant("after").id()).isGreaterThan(before + 1_000);
+    }
+
+    /** The backup has lost a reboot's skip, and its own start makes the same one. */
+    @Test
+    void aShortSkipIssuesNoIdUntilTheReviewHasPassedTheLivingTenants() {
+        reboot(2_000);
+        Runnable restore = cluster.groups.saveBackup(HomeShards.REGISTRY);
+        reboot(1);
+        cluster.home.review().runIfWanted();
+        int living = IntStream.range(0, 9)
+                .mapToObj(each -> cluster.newTenant("late" + each))
+                .filter(tenant -> tenant.homeShard() != HomeShards.REGISTRY)
+                .findFirst()
+                .orElseThrow()
+                .id();
+        restore.run();
+        reboot(1);
+
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> cluster.newTenant("next"));
+        cluster.home.review().runIfWanted();
+        assertThat(cluster.newTenant("next").id()).isGreaterThan(living);
     }
 
     /** An earlier rebuild has put the ids ahead of the clock, which therefore cannot tell the two apart. */

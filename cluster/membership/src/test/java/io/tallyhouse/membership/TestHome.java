@@ -3,6 +3,7 @@ package io.tallyhouse.membership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 
 record TestHome(Path directory, boolean isCurrent, boolean mayFound) implements ClusterHome {
@@ -17,7 +18,8 @@ record TestHome(Path directory, boolean isCurrent, boolean mayFound) implements 
 
     @Override
     public Optional<String> cluster() {
-        return Optional.ofNullable(directory.resolve("entered").toFile().list()).map(names -> names[0]);
+        return Optional.ofNullable(directory.resolve("entered").toFile().list())
+                .flatMap(names -> Arrays.stream(names).findAny());
     }
 
     @Override

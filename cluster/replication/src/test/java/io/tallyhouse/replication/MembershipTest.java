@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.replication.platform.Messages;
+import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Envelope;
 import io.tallyhouse.replication.wire.MemberChange;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,8 +76,7 @@ class MembershipTest {
         try (ReplicaCluster cluster = new ReplicaCluster(directory, 1, Map.of(), "a", "b")) {
             cluster.awaitHealthy();
             ReplicaNode b = cluster.node("b");
-            b.loses = message -> Messages.parse(Envelope.parser(), message).getAppend().getEntriesList().stream()
-                    .anyMatch(entry -> entry.getChange().getKind() == MemberChange.Kind.REMOVE);
+            b.loses = message -> changesIn(message).contains(MemberChange.Kind.REMOVE);
             Futures.await(b.replicas().changeMembers(ReplicaCluster.GROUP, List.of("b")));
             cluster.fill("b", 1);
             b.stop();
@@ -90,6 +92,45 @@ class MembershipTest {
             b.restoreDisk(whole);
             cluster.start("b");
             assertThat(cluster.awaitCount("b")).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aLeaderThatLeavesHandsOverBeforeThereAreFourVoters() throws IOException {
+        try (ReplicaCluster cluster = ReplicaCluster.ofThree(directory, Map.of())) {
+            cluster.makeLeader("a");
+            cluster.start("d");
+            Map<MemberChange.Kind, String> senders = new ConcurrentHashMap<>();
+            for (ReplicaNode node : cluster.running()) {
+                node.loses = message -> {
+                    changesIn(message).forEach(kind -> senders.putIfAbsent(kind, node.id));
+                    return false;
+                };
+            }
+            move(cluster, "b", "c", "d");
+            assertThat(senders.get(MemberChange.Kind.PROMOTE)).isNotEqualTo("a");
+        }
+    }
+
+    /** Every move passes through this state, and a and d may share a zone. */
+    @Test
+    void aGroupGoesOnIfItLosesBothItsLeaverAndItsNewcomer() throws IOException {
+        try (ReplicaCluster cluster = ReplicaCluster.ofThree(directory, Map.of())) {
+            cluster.start("d");
+            move(cluster, "a", "b", "c", "d");
+            cluster.network.leave("a");
+            cluster.network.leave("d");
+
+            ReplicaNode b = cluster.node("b");
+            ReplicaCluster.eventually()
+                    .ignoreExceptions()
+                    .until(() -> !b.replicas().stoppages().isEmpty()
+                            || cluster.propose("b", "x").number() > 0);
+            KnownBug.stillFails(
+                    "MEMBERS_SILENT",
+                    () -> assertThat(b.replicas().stoppages())
+                            .extracting(Stoppage::cause)
+                            .isEmpty());
         }
     }
 
@@ -125,6 +166,13 @@ class MembershipTest {
 
             assertThat(cluster.countOn("c")).isEqualTo(3);
         }
+    }
+
+    private static List<MemberChange.Kind> changesIn(ByteString message) {
+        return Messages.parse(Envelope.parser(), message).getAppend().getEntriesList().stream()
+                .filter(Entry::hasChange)
+                .map(entry -> entry.getChange().getKind())
+                .toList();
     }
 
     private static void move(ReplicaCluster cluster, String... members) {

@@ -157,6 +157,22 @@ class UpgradeTest {
     }
 
     @Test
+    void aVouchCannotStandInForAVoterSoItIsNeitherAdvisedNorTaken() throws IOException {
+        Files.delete(cluster.node("b").mark());
+        Files.delete(cluster.node("c").mark());
+        cluster.start("b", "c");
+        awaitStoppageFor("a");
+
+        Replicas b = cluster.node("b").replicas();
+        assertThat(b.vouch(GROUP))
+                .failsWithin(Duration.ofSeconds(20))
+                .withThrowableThat()
+                .withMessageContaining("rebuild");
+        assertThat(b.stoppages())
+                .containsExactly(new Stoppage("shard 1", Stoppage.Cause.MEMBERS_SILENT, List.of("a"), List.of()));
+    }
+
+    @Test
     void aRebuildGoesOnWithoutAVoterWhichThenCopiesTheRows() {
         cluster.start("b", "c");
         awaitStoppageFor("a");

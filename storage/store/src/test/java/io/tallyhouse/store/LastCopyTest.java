@@ -6,6 +6,7 @@ import static io.tallyhouse.store.StoreCluster.eventually;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Stoppage.Cause;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.DiskProbe;
@@ -98,6 +99,28 @@ class LastCopyTest extends ThreeNodeTest {
                 () -> assertThat(cluster.service("b").awaitedNodes()).isEmpty());
         assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, SMALL));
         assertThat(readOwnCopy("a", undeleted)).isEqualTo(bytes(2, SMALL));
+    }
+
+    @Test
+    void norDoesOneWhoseClockWasAhead() throws IOException {
+        StoredObject undeleted = cluster.put("a", "undeleted", bytes(2, SMALL));
+        cluster.awaitRepaired();
+        cluster.keepNobodyOut();
+        cluster.stop("c");
+        cluster.clockErrors.put("a", Duration.ofHours(1));
+        deleteAll("a", List.of(undeleted));
+        List.of("a", "b").forEach(cluster::stop);
+        cluster.clockErrors.clear();
+        cluster.wipe("b");
+        rebuildOn("b", "c");
+
+        cluster.start("a");
+        StoreCluster.eventually(
+                () -> assertThat(cluster.service("b").awaitedNodes()).isEmpty());
+        List<StoredObject> left = cluster.via("b").list("", "", 10);
+        KnownBug.stillFails(
+                "what the rebuild kept",
+                () -> assertThat(left).as("what the rebuild kept").containsExactly(undeleted));
     }
 
     /** A ran on an empty disk meanwhile, so its partners' cursors have passed all that its own disk has. */

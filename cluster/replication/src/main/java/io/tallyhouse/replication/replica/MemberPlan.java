@@ -99,7 +99,18 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
                 .filter(voter -> sameNode(voter, learner))
                 .findAny()
                 .map(lost -> removal(leader, lost::equals).filter(_ -> voters.size() > 2))
-                .orElseGet(() -> change(MemberChange.Kind.PROMOTE, learner, leader.getCommitted()));
+                .orElseGet(() -> handOverIfSurplus(leader)
+                        .or(() -> change(MemberChange.Kind.PROMOTE, learner, leader.getCommitted())));
+    }
+
+    /** Before a promotion if it can be, since two of four voters may share a zone, whose failure would stop the group. */
+    private Optional<LeaderRequest> handOverIfSurplus(Standing leader) {
+        return wanted.stream()
+                .filter(leader.getCommitted().getVotersList()::contains)
+                .filter(caughtUp(leader)::contains)
+                .findFirst()
+                .filter(_ -> surplus.test(leader.getSelf()))
+                .map(successor -> request().setHandOverTo(successor.getNode()).build());
     }
 
     /** Silent voters go first and the leader last, and none goes unless a majority of the rest is caught up. */
@@ -113,11 +124,7 @@ public record MemberPlan(int group, List<Member> wanted, Predicate<Member> surpl
             return Optional.empty();
         }
         if (leaving.get().equals(leader.getSelf())) {
-            return wanted.stream()
-                    .filter(caughtUp::contains)
-                    .findFirst()
-                    .map(successor ->
-                            request().setHandOverTo(successor.getNode()).build());
+            return handOverIfSurplus(leader);
         }
         long remaining = voters.stream()
                 .filter(caughtUp::contains)

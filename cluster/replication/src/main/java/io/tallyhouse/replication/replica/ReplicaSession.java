@@ -291,8 +291,11 @@ final class ReplicaSession {
         boolean hasLostEveryCopy = heard.best().isEmpty() && replica.groupHasRun();
         List<String> silentHosts =
                 raft == null && stored != null ? heard.silentHostsOfSoleVoter(replica.nodes()) : List.of();
-        heard.stoppage(context.group())
+        // An upgrade needs every voter, whatever is vouched for.
+        Optional<Stoppage> found = heard.stoppage(context.group());
+        found.filter(stoppage -> stoppage.cause() == Stoppage.Cause.MAJORITY_LOST)
                 .or(() -> new Upgrade(heard).stoppage(context.group()))
+                .or(() -> found)
                 .or(() -> waitingFor(silentHosts))
                 .or(() -> hasLostEveryCopy
                         ? Optional.of(heard.withoutAnyCopy(context.group(), replica.nodes()))
@@ -355,6 +358,14 @@ final class ReplicaSession {
 
     /** A source that is behind these rows soon passes them, and until then its copy would take them back. */
     private void upgrade(StoredReplica from, Standing own, Upgrade upgrade) {
+        if (vouched != null
+                && stoppage().isPresent()
+                && upgrade.stoppage(context.group()).isPresent()) {
+            vouched.completeExceptionally(Failure.CONFLICT.because(
+                    "an upgrade needs every voter of %s; start them, or run `tallyhouse rebuild`"
+                            .formatted(Hearing.partName(context.group()))));
+            vouched = null;
+        }
         boolean chosen = upgrade.chooses(own.getSelf());
         // Nobody could copy damaged rows. Passing over them instead could let two replicas choose themselves.
         chosenOnceSound =

@@ -2,12 +2,12 @@ package io.tallyhouse.replication.route;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.platform.Platform;
 import io.tallyhouse.replication.replica.MemberPlan;
 import io.tallyhouse.replication.replica.Probes;
 import io.tallyhouse.replication.wire.Member;
+import io.tallyhouse.replication.wire.MemberChange;
 import io.tallyhouse.replication.wire.Members;
 import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.wire.Standing;
@@ -62,11 +62,15 @@ final class MemberMove {
                                 nodes,
                                 Probe.newBuilder().setGroup(group).build())
                         .thenCompose(answers -> advance(leader, answers)))
-                .whenComplete((_, _) -> platform.loop(group).schedule(this::step, PAUSE));
+                .exceptionally(_ -> PAUSE)
+                .thenAccept(pause -> platform.loop(group).schedule(this::step, pause));
     }
 
-    /** A node counts once it has rows. A silent one counts if it votes already, or may stay out if a majority votes. */
-    private CompletableFuture<ByteString> advance(Standing leader, List<Standing> answers) {
+    /**
+     * A node counts once it has rows. A silent one counts if it votes already, or may stay out if a majority votes.
+     * Returns the pause before the next step, which is none while the group has a voter too many.
+     */
+    private CompletableFuture<Duration> advance(Standing leader, List<Standing> answers) {
         Members members = leader.getCommitted();
         Map<String, Member> staying = new TreeMap<>();
         Stream.concat(members.getOutList().stream(), members.getVotersList().stream())
@@ -82,12 +86,16 @@ final class MemberMove {
                         present.contains(member) || !members.getOutList().contains(member))
                 .toList();
         if (staying.size() < nodes.size() || 2 * wanted.size() <= nodes.size()) {
-            return completedFuture(ByteString.EMPTY);
+            return completedFuture(PAUSE);
         }
         MemberPlan plan = new MemberPlan(group, wanted, member -> !staying.containsValue(member));
         if (plan.isMet(leader.getCommitted()) && leader.getCommitted().equals(leader.getEffective())) {
             done.complete(null);
         }
-        return plan.nextStep(leader).map(router::send).orElse(completedFuture(ByteString.EMPTY));
+        return plan.nextStep(leader)
+                .map(step -> router.send(step)
+                        .thenApply(
+                                _ -> step.getChange().getKind() == MemberChange.Kind.PROMOTE ? Duration.ZERO : PAUSE))
+                .orElse(completedFuture(PAUSE));
     }
 }

@@ -80,6 +80,28 @@ class HomeOutageIT {
     }
 
     @Test
+    void soDoesANodeThatTheTenantHadNeverCalled() throws Exception {
+        TestNode store = cluster.node("node2");
+        Tenant tenant = cluster.clientOf(List.of(cluster.node("node1"))).tenant(cluster.newTenant());
+        Table table = Clicks.create(tenant, "events");
+        Tenant reader = cluster.clientOf(List.of(cluster.node("node1")))
+                .tenant(tenant.access().create("reader", TenantRole.READ));
+        StorageKeys keys = reader.table(table.name()).pin().storage().keys();
+        String file = table.location().replaceFirst("s3://[^/]+", "") + "/data/none";
+        tenant.access().revoke("reader");
+        await().atMost(TestCluster.PATIENCE).until(() -> remembered(store).getCredentialsCount() == 1);
+
+        cluster.node("node1").pause();
+        try {
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> S3Call.send(store, keys, "HEAD", "", "").status() == 503);
+            assertThat(S3Call.send(store, keys, "GET", file, "").status()).isEqualTo(503);
+        } finally {
+            cluster.node("node1").resume();
+        }
+    }
+
+    @Test
     void aSuspensionThatEndedBeforeAnOutageStopsNoPinThoughTheTenantHasNotCalledThatNodeSince() throws Exception {
         TestNode store = cluster.node("node2");
         Tallyhouse elsewhere = cluster.clientOf(List.of(cluster.node("node1")));
@@ -112,11 +134,13 @@ class HomeOutageIT {
     }
 
     private static boolean remembersASuspension(TestNode node) throws IOException {
+        return remembered(node).getSuspension().getSuspended();
+    }
+
+    private static Keyring remembered(TestNode node) throws IOException {
         File[] kept = node.disk().resolve("keyrings").toFile().listFiles((_, name) -> name.matches("[0-9]+"));
-        return kept != null
-                && kept.length > 0
-                && Keyring.parseFrom(Files.readAllBytes(kept[0].toPath()))
-                        .getSuspension()
-                        .getSuspended();
+        return kept != null && kept.length > 0
+                ? Keyring.parseFrom(Files.readAllBytes(kept[0].toPath()))
+                : Keyring.getDefaultInstance();
     }
 }
