@@ -92,6 +92,32 @@ The same tester found that `ln(0)` and `sqrt(-1)` now give an infinity and NaN, 
 Columns with no alias are also spelled differently: `CAST(i AS VARCHAR)` is now `CAST(i AS text)`. No setting restores that. A view could take its names from its stored schema by position,
 but a view of `SELECT *` would then mislabel columns after its table had lost one and gained another.
 
+## A second reading of DuckDB's newer tests
+
+The list of those 169 files was not kept, so we ran the comparison again, against DuckDB's commit `cab8beba775`. It is 8,344 commits past 2.0.1, not counting merges.
+We did not read those commits. We read about 200 subjects that a search picked, and relied on their tests for the rest.
+
+Of 2,668 new or changed test files we left out 854, on storage, indexes, CSV, settings and other parts that a tenant cannot reach. A throwaway runner put the other
+1,814 through the library with our settings and respellings. It skipped slow tests, hashed results, and files that need other extensions. In 236 files a query gave
+another answer, and we read the first difference of each. We also read the first query of each file that hung, that should have failed, or that differed after a failed set-up.
+
+Most are new features, changes of intent such as wider decimals, or faults of DuckDB's own tables. [Some we now mend or refuse](../bugs/duckdbs-newer-tests-showed-more-faults.md),
+and eleven are in [the known issues](../../docs/reference/known-issues.md#wrong-answers-in-sql). These rarer ones are also open, and were seen only with the library:
+
+- `COLUMNS` with a lambda leaves out the key of a `FULL JOIN ... USING`, and `COLUMNS([x FOR x IN t.*])` takes other tables' columns.
+- A filter that tells 0.0 from -0.0 passes an `EXCEPT`, or moves along an equality. Two aggregates that differ in `1 month` and `30 days` inside a struct are taken for one.
+- `< ALL` and `> ANY` over structs whose fields are in another order, and `entropy` of equal intervals that are spelt differently.
+- `TRY_CAST` of a date beyond the timestamps' range in a comparison, quantiles between infinite timestamps, and quarters before the year 1.
+- `strptime` with `%z` takes 30 February, and misreads a format that has `%Z` too. `prefix`, `suffix` and `ends_with` ignore a collation.
+- `fill` of small integers, `round_even` of doubles, `strip_accents` beside a NUL, JSON keys that hold quotes, and the evenness of reservoir samples.
+- Corners of `USING KEY`, `recurring`, `EXPORT_STATE`, `UNION`, `VARIANT`, `BIGNUM`, `UHUGEINT` and the types with nanoseconds.
+
+Two faults looked serious and were not ours. Directly over `read_parquet`, `t::DATE = ...` loses the last hour of a day of 25, and a filter on `t::TIMETZ` loses rows.
+We wrote a fix, but its tests passed without it: the faults vanish behind a projection, and our scans always have one. The fix went, and the tests stayed.
+A tester's lead on `common_subplan` over repeated self-joins did not repeat, in eight forms of ours or in DuckDB's own test for it.
+
+`SqlAgainstPostgresIT` now sends generated reads and writes to a node and to PostgreSQL. The build runs 300. One run of 2,000 with another seed found no difference either.
+
 ## The standing test
 
 `SqlOptimizerIT` draws queries from a grammar of filters, limits, windows, joins, subqueries and set operations, and compares the product, cached and streamed, with a

@@ -5,6 +5,7 @@ import static io.tallyhouse.model.Failure.UNSUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhouse.model.KnownBug;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -32,6 +33,8 @@ class SqlFaultsIT extends SqlTest {
             -2    @ SELECT approx_quantile(dbm, 0.99) OVER w FROM t WINDOW w AS (ORDER BY id DESC) QUALIFY id = 2
             -1    @ PIVOT (SELECT dbm, 'a' AS k FROM t) ON k IN ('a') USING approx_quantile(dbm, 0.99)
             true  @ SELECT approx_quantile(dbm::DECIMAL(9, 2), 0.99) = -1 AND year(approx_quantile(day - 30000 - id, 0.99)) < 1950 FROM t
+            31|31 @ SELECT day(TIMESTAMPTZ '2024-03-01' + INTERVAL '1 month -1 second'), day((INTERVAL 1 MONTH - INTERVAL (1) SECOND) + TIMESTAMPTZ '2024-03-01')
+            2021  @ SELECT DISTINCT year(COLUMNS(*)::TIMESTAMPTZ) FROM (SELECT day FROM t)
             0     @ SELECT count_if(v = 'x') FROM t WHERE id = 3
             30    @ SELECT minute(moment AT TIME ZONE 'UTC+05:30') FROM t WHERE id = 1
             6|30  @ SELECT hour(timezone(zone, moment)), minute((moment || ' ' || zone)::TIMESTAMPTZ) FROM t WHERE id = 1
@@ -72,7 +75,11 @@ class SqlFaultsIT extends SqlTest {
             lower()       @ SELECT approx_count_distinct(v COLLATE NOCASE) FROM t
             in a subquery @ SELECT DISTINCT unnest({a: 1, b: id}) FROM t
             in a subquery @ SELECT unnest({a: 1, b: id}), v FROM t ORDER BY #2
-            one after     @ SELECT late + INTERVAL '1 month -1 second' FROM t
+            one after     @ SELECT late + 2 * INTERVAL '1 month -1 second' FROM t
+            LIMIT 1       @ FROM t ASOF JOIN LATERAL (FROM range(9) r(n) WHERE n <> id) ON id >= n
+            LIMIT 1       @ FROM t ASOF JOIN (FROM range(9) r(n) WHERE n <> t.id) ON id >= n
+            parentheses   @ SELECT 5 + ~id & 12 FROM t
+            in a subquery @ SELECT unnest({a: 1, b: id}), v FROM t UNION ALL SELECT 1, 2, 'a' ORDER BY t.v
             use EXPLAIN   @ SELECT system.main.JSON_serialize_plan('FROM duckdb_settings()')
             """)
     void isRefusedWithTheWayRound(String wayRound, String sql) {
@@ -90,8 +97,35 @@ class SqlFaultsIT extends SqlTest {
     }
 
     @Test
+    void aDayWithNoMidnightCounts() {
+        assertThat(inZone("America/Sao_Paulo", """
+                SELECT date_diff('day', TIMESTAMPTZ '2015-10-18 12:00', '2015-10-19 12:00'),
+                    datediff('hour', TIME '01:00', TIME '03:00'), date_diff('day', day, late) FROM t WHERE id = 1""")).containsExactly("1|2|1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
+            1.23  @ SELECT '0.00123e3'::DECIMAL(4, 2)
+            true  @ SELECT ('{"0": 1}'::JSON)['0'] IS NOT NULL
+            3     @ SELECT count(b.*) FROM t LEFT JOIN (SELECT NULL::INTEGER AS x) b ON true
+            0     @ SELECT (SELECT unnest([coalesce(sum(b.id), 0)]) FROM t b WHERE b.id = t.id + 9) FROM t WHERE id = 1
+            true  @ SELECT least(INTERVAL 36 HOUR, INTERVAL 1 DAY) = INTERVAL 1 DAY
+            30    @ SELECT minute((['2027-01-05 12:00:00 UTC+05:30']::TIMESTAMPTZ[])[1])
+            3     @ SELECT count(*) FROM t ASOF JOIN (FROM range(9) r(n) WHERE n <> id) ON id >= n
+            true  @ SELECT median(x) = min(x) FROM (SELECT 90071992547409.93::DECIMAL(18, 2) AS x FROM t WHERE id < 3)
+            0     @ SELECT count(list_select([{a: id}], [2])[1].a) FROM t
+            2     @ SELECT max(l[-1][1]) FROM (SELECT list(a) OVER (ROWS UNBOUNDED PRECEDING) AS l FROM (VALUES ([1]::INT[1]), ([2]::INT[1])) v(a))
+            {}    @ SELECT json_merge_patch('5', '{"a": null}')::VARCHAR
+            """)
+    void isStillAnsweredWrongly(String right, String sql) {
+        List<String> answer = rows(sql);
+        KnownBug.stillFails("to contain exactly", () -> assertThat(answer).containsExactly(right));
+    }
+
+    /** DuckDB gets this and the next wrong if the filter stands directly over its Parquet reader. */
+    @Test
     void theLastHourOfALongDayIsRead() {
-        assertThat(inNewYork("SELECT count(*) FROM t WHERE late::DATE = '2021-11-07'"))
+        assertThat(inZone("America/New_York", "SELECT count(*) FROM t WHERE late::DATE = '2021-11-07'"))
                 .containsExactly("3");
     }
 
@@ -104,8 +138,9 @@ class SqlFaultsIT extends SqlTest {
     @Test
     void datesInASubqueryAreNotTakenForUtc() {
         String query = "SELECT count(*) FROM t WHERE date_trunc('day', late) IN (SELECT %s FROM t)";
-        assertFails(UNSUPPORTED, "cast those", () -> inNewYork(query.formatted("day")));
-        assertThat(inNewYork(query.formatted("day::TIMESTAMPTZ"))).containsExactly("3");
+        assertFails(UNSUPPORTED, "cast those", () -> inZone("America/New_York", query.formatted("day")));
+        assertThat(inZone("America/New_York", query.formatted("day::TIMESTAMPTZ")))
+                .containsExactly("3");
     }
 
     @Test
@@ -159,9 +194,9 @@ class SqlFaultsIT extends SqlTest {
         assertRows(listed.formatted("broken"), "v|VARCHAR");
     }
 
-    private List<String> inNewYork(String sql) {
+    private List<String> inZone(String zone, String sql) {
         TestEngine.Query query = engine.query(tenant, sql);
-        query.timeZone = "America/New_York";
+        query.timeZone = zone;
         query.finish();
         return query.rows();
     }

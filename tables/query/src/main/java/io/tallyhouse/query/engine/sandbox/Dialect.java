@@ -7,7 +7,7 @@ import io.tallyhouse.query.engine.syntax.FaultyCalls;
 import io.tallyhouse.query.engine.syntax.FaultyForms;
 import io.tallyhouse.query.engine.syntax.ListTests;
 import io.tallyhouse.query.engine.syntax.Sql;
-import io.tallyhouse.query.engine.syntax.ZoneOffsets;
+import io.tallyhouse.query.engine.syntax.ZoneMinutes;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -39,6 +39,12 @@ final class Dialect {
                     - date_part('timezone', system.main.date_trunc(given['unit'], given['instant']::TIMESTAMPTZ)), 0)))[1]
             ELSE [system.main.date_trunc(part, value)][1] END""".formatted(TRUNCATION, IS_UNDER_A_DAY);
 
+    /** DuckDB counts one day too few from a day whose midnight the clocks skipped. */
+    private static final String LOCAL_DIFFERENCE = """
+            CREATE OR REPLACE MACRO %s(part, since, until) AS CASE
+                WHEN 'TIMESTAMP WITH TIME ZONE' IN (typeof(since), typeof(until)) AND lower(part) SIMILAR TO 'd|days?|w|weeks?'
+                THEN system.main.date_diff(part, since::DATE, until::DATE) ELSE system.main.date_diff(part, since, until) END""";
+
     /** The slice makes a list of an array, whose fixed length one NULL would not have. */
     private static final String ELEMENTS =
             "CREATE MACRO %s(items) AS coalesce(items[:], [NULL])".formatted(ListTests.ELEMENTS);
@@ -67,7 +73,7 @@ final class Dialect {
                     SETTINGS.stream(),
                     truncations(TRUNCATION),
                     FaultyForms.DRAWS.stream().map(Dialect::draw),
-                    ZoneOffsets.MACROS.stream(),
+                    ZoneMinutes.MACROS.stream(),
                     Stream.of(MATCHING, ELEMENTS, FaultyCalls.MACRO, StrayFields.MACRO))
             .toList();
 
@@ -75,7 +81,10 @@ final class Dialect {
 
     /** For one statement in a zone other than UTC. It is undone with that statement's connection and transaction. */
     static List<String> inTimeZone(String zone) {
-        return Stream.concat(Stream.of("SET SESSION TimeZone = " + Sql.string(zone)), truncations(LOCAL_TRUNCATION))
+        return Streams.concat(
+                        Stream.of("SET SESSION TimeZone = " + Sql.string(zone)),
+                        truncations(LOCAL_TRUNCATION),
+                        Stream.of("date_diff", "datediff").map(LOCAL_DIFFERENCE::formatted))
                 .toList();
     }
 

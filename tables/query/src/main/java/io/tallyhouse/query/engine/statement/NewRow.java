@@ -7,7 +7,7 @@ import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
-import io.tallyhouse.query.engine.syntax.ZoneOffsets;
+import io.tallyhouse.query.engine.syntax.ZoneMinutes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +83,7 @@ final class NewRow {
     private String value(Types.NestedField column, Function<Types.NestedField, String> otherwise) {
         String given = values.get(column.fieldId());
         if (given != null && column.type().equals(Types.TimestampType.withZone())) {
-            given = ZoneOffsets.mended(given);
+            given = ZoneMinutes.mended(given);
         }
         return Sql.cast(given == null ? otherwise.apply(column) : typed(given, column), column.type());
     }

@@ -10,7 +10,7 @@ public final class FaultyCalls {
     /** Passes a value on, unless its type matches the pattern. */
     public static final String MACRO = """
             CREATE MACRO tallyhouse_unless(pattern, value) AS [value][CASE WHEN typeof(value) SIMILAR TO pattern THEN error(
-                'DuckDB gives wrong rows if a struct is unnested beside DISTINCT, or an order by # or COLLATE; '
+                'DuckDB gives wrong rows if a struct is unnested beside DISTINCT, or under such an order; '
                 || 'unnest it in a subquery') ELSE 1 END]""";
 
     private final Respelling text;
@@ -33,10 +33,19 @@ public final class FaultyCalls {
     }
 
     /** DuckDB numbers the columns before it spreads a struct over several. Only the type tells a struct from a list. */
-    void guardUnnests(JsonNode select) {
-        if (SyntaxTree.parts(select.path("modifiers")).noneMatch(FaultyCalls::numbersColumns)) {
-            return;
+    void guardUnnests(JsonNode query) {
+        boolean ordersASetByExpression = query.has("setop_type")
+                && query.path("modifiers").findValues("expression").stream()
+                        .anyMatch(key -> key.path("column_names").size() > 1 || key.has("function_name"));
+        if (ordersASetByExpression
+                || (query.has("modifiers")
+                        && SyntaxTree.parts(query.path("modifiers")).anyMatch(FaultyCalls::numbersColumns))) {
+            guardUnnestsOf(query);
         }
+    }
+
+    private void guardUnnestsOf(JsonNode select) {
+        select.path("children").forEach(this::guardUnnestsOf);
         for (JsonNode item : select.path("select_list")) {
             List<JsonNode> arguments = SyntaxTree.arguments(item);
             if (SyntaxTree.function(item).matches("unnest|unlist") && !arguments.isEmpty() && text.isAsWritten(item)) {
@@ -67,6 +76,45 @@ public final class FaultyCalls {
         String capped =
                 isList ? "list_transform(%s, lambda tallyhouse_each: least(tallyhouse_each, %s))" : "least(%s, %s)";
         text.replace(call, capped.formatted(text.operand(call), text.callOf(call, "max", 1)));
+    }
+
+    /** If any part of an interval is negative, DuckDB adds its hours to a TIMESTAMPTZ before its months. */
+    void addPartsInOrder(JsonNode sum) {
+        String sign = SyntaxTree.function(sum);
+        List<JsonNode> terms = SyntaxTree.arguments(sum);
+        if (terms.size() != 2 || !sign.matches("[-+]")) {
+            return;
+        }
+        if (sign.equals("+") && isInterval(terms.getFirst())) {
+            terms = terms.reversed();
+        }
+        // The tree gives a sum no length of its own.
+        if (mayMixSigns(terms.getLast())
+                && !isInterval(terms.getFirst())
+                && SyntaxTree.parts(terms.getLast()).anyMatch(text::isAsWritten)) {
+            String interval = text.operand(terms.getLast());
+            String days = "(to_months((12 * year(%1$s) + month(%1$s))::INTEGER) + to_days(day(%1$s)::INTEGER))"
+                    .formatted(interval);
+            text.replace(
+                    sum,
+                    "(%1$s %2$s %3$s %2$s (%4$s - %3$s))"
+                            .formatted(text.operand(terms.getFirst()), sign, days, interval));
+        }
+    }
+
+    private static boolean mayMixSigns(JsonNode term) {
+        return isInterval(term)
+                && !SyntaxTree.draws(term)
+                && (term.path("arguments").size() == 2
+                        || term.at("/child/literal/text").asText().matches("(?s)(?=.*-).*\\p{Alpha}.*\\d.*"));
+    }
+
+    private static boolean isInterval(JsonNode term) {
+        return term.at("/type_expr/type_name").asText().equalsIgnoreCase("interval")
+                || SyntaxTree.function(term)
+                        .matches("to_(year|quarter|month|week|day|hour|minute|(milli|micro)?second)s")
+                || (SyntaxTree.function(term).matches("[-+]")
+                        && SyntaxTree.arguments(term).stream().allMatch(FaultyCalls::isInterval));
     }
 
     private void countNoneAsZero(JsonNode call) {

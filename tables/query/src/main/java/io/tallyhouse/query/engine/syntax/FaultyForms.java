@@ -50,13 +50,14 @@ public final class FaultyForms {
         if (!node.isObject()) {
             return;
         }
-        RefusedForms.check(node);
+        RefusedForms.check(node, text);
         if (node.has("group_sets")) {
-            Groups.respell(node, text);
+            GroupSpellings.respell(node, text);
         }
+        calls.guardUnnests(node);
+        calls.addPartsInOrder(node);
         if (node.has("select_list")) {
             Stream.of("where_clause", "having", "qualify").map(node::path).forEach(this::hideTestsOfDraws);
-            calls.guardUnnests(node);
             node.path("select_list").forEach(this::keepName);
         }
         if (text.isAsWritten(node)) {
@@ -65,7 +66,7 @@ public final class FaultyForms {
             hideTestOfInfiniteDate(node);
             drawOperandOnce(node);
             calls.respell(node);
-            ZoneOffsets.respell(node, text);
+            ZoneMinutes.respell(node, text);
         }
     }
 

@@ -51,6 +51,9 @@ final class Respelling {
             throw Failure.UNSUPPORTED.because("DuckDB gives wrong rows for this form of expression");
         }
         int from = tokenAt(bytes.getMin());
+        if (is(from - 2, "COLUMNS") && is(from - 1, "(") && expression.findValue("columns") != null) {
+            from -= 2;
+        }
         int to = tokenAt(bytes.getMax());
         int depth = 0;
         int least = 0;

@@ -12,11 +12,11 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** DuckDB's faults in telling which group a position, an alias or an expression means. */
-final class Groups {
+final class GroupSpellings {
     private static final Set<String> MEANINGLESS =
             Set.of(Respelling.START, Respelling.LENGTH, "alias", "qualified_name");
 
-    private Groups() {}
+    private GroupSpellings() {}
 
     static void respell(JsonNode select, Respelling text) {
         if (select.path("group_sets").size() > 1) {
@@ -38,7 +38,7 @@ final class Groups {
                 .dropWhile(group -> position(group) == 0)
                 .toList();
         List<String> aliases = fromFirstPosition.stream()
-                .map(Groups::bareName)
+                .map(GroupSpellings::bareName)
                 .filter(aliased::containsKey)
                 .toList();
         if (!aliases.isEmpty()) {
@@ -59,7 +59,7 @@ final class Groups {
                 .filter(place -> place >= 0)
                 .map(String::valueOf)
                 .toList();
-        if (SyntaxTree.parts(select).map(Groups::bareName).anyMatch(places::contains)) {
+        if (SyntaxTree.parts(select).map(GroupSpellings::bareName).anyMatch(places::contains)) {
             throw Failure.UNSUPPORTED.because("DuckDB confuses a name such as \"0\" with a group that is given by its"
                     + " position or alias; use another name, or group by the expression");
         }

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** DuckDB drops the minutes of a zone such as {@code UTC+05:30}. It keeps those of {@code GMT+05:30}, which means the same. */
-public final class ZoneOffsets {
+public final class ZoneMinutes {
     private static final String MENDED = "tallyhouse_zoned";
 
     /** For a value that is no text, DuckDB folds the first to the value itself. */
@@ -22,7 +22,7 @@ public final class ZoneOffsets {
             Pattern.compile("\\s*\\d+-\\d+-\\d+[ T][\\d:.]+ UTC[+-]\\d{1,2}:?(?!00)\\d\\d\\s*");
     private static final Pattern ZONED_TYPE = Pattern.compile("(?i)timestamptz(_ns)?|timestamp with time zone");
 
-    private ZoneOffsets() {}
+    private ZoneMinutes() {}
 
     /** A value that is about to be cast to TIMESTAMPTZ. */
     public static String mended(String value) {
@@ -42,7 +42,7 @@ public final class ZoneOffsets {
             }
         } else if (SyntaxTree.type(node).startsWith("COMPARE_")
                 && Stream.concat(node.valueStream(), node.path("children").valueStream())
-                        .anyMatch(ZoneOffsets::isTime)) {
+                        .anyMatch(ZoneMinutes::isTime)) {
             throw Failure.UNSUPPORTED.because("DuckDB would drop the minutes of a zone such as UTC+05:30;"
                     + " cast the string to TIMESTAMPTZ or VARCHAR, or write the offset as +05:30");
         }
