@@ -21,6 +21,10 @@ public record DirectoryStorage(Path root) implements FileStorage {
     public void put(String name, byte[] content) {
         try {
             DurableFiles.replace(root.resolve(name), content);
+            if (name.startsWith(RepositoryLock.LOCKS)) {
+                // Another user of the place must be able to see that it has ended.
+                var _ = root.resolve(name).toFile().setReadable(true, false);
+            }
         } catch (IOException problem) {
             throw failed("write", name, problem);
         }

@@ -18,7 +18,7 @@ public final class RepositoryLock implements AutoCloseable {
     /** With its frequent renewals, this leaves over a minute for clocks that differ. */
     public static final Duration LEASE = Duration.ofMinutes(2);
 
-    private static final String LOCKS = "locks/";
+    static final String LOCKS = "locks/";
     private static final Pattern FILE = Pattern.compile(LOCKS + "(backup|restore|verification|prune)-[-0-9a-f]{36}");
 
     /** A prune runs only alone, and the others together. */
@@ -41,11 +41,17 @@ public final class RepositoryLock implements AutoCloseable {
         this.file = LOCKS + purpose.name().toLowerCase(Locale.ROOT) + "-" + UUID.randomUUID();
         this.clock = clock;
         this.written = tryFirstWrite(purpose);
-        storage.list(LOCKS).keySet().stream()
-                .filter(other -> !other.equals(file))
-                .map(FILE::matcher)
-                .filter(Matcher::matches)
-                .forEach(other -> meet(other.group(), other.group(1), purpose));
+        try {
+            storage.list(LOCKS).keySet().stream()
+                    .filter(other -> !other.equals(file))
+                    .map(FILE::matcher)
+                    .filter(Matcher::matches)
+                    .filter(other -> purpose == Purpose.PRUNE || other.group(1).equals("prune"))
+                    .forEach(other -> meet(other.group(), other.group(1)));
+        } catch (RuntimeException refusal) {
+            close();
+            throw refusal;
+        }
     }
 
     /** False for good once the lease has run out here, or by the clock of another, which then removes the file. */
@@ -90,18 +96,17 @@ public final class RepositoryLock implements AutoCloseable {
         return untilMs;
     }
 
-    private void meet(String other, String theirs, Purpose ours) {
+    private void meet(String other, String theirs) {
         long leftMs = storage.get(other)
                         .filter(content -> content.length == Long.BYTES)
                         .map(Longs::fromByteArray)
                         .orElse(0L)
                 - clock.millis();
         if (leftMs <= 0) {
-            if (ours == Purpose.PRUNE || (written && theirs.equals("prune"))) {
+            if (written) {
                 storage.delete(other);
             }
-        } else if (ours == Purpose.PRUNE || theirs.equals("prune")) {
-            close();
+        } else {
             throw Failure.UNAVAILABLE.because("a %s is using %s; if it has died, its lock ends in %d s"
                     .formatted(theirs, storage.location(), Math.ceilDiv(leftMs, 1000)));
         }

@@ -5,9 +5,11 @@ import static io.tallyhouse.backup.repository.RepositoryLock.Purpose.PRUNE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +54,16 @@ class RepositoryLockTest {
 
         running.renew();
         assertThat(running.isHeld()).isFalse();
+    }
+
+    @Test
+    void anotherUserCanReadWhenALockEnds() throws IOException {
+        try (RepositoryLock _ = lock(RepositoryLock.Purpose.VERIFICATION)) {
+            assertThat(Files.getPosixFilePermissions(
+                            MoreFiles.listFiles(directory.resolve("locks")).getFirst()))
+                    .contains(PosixFilePermission.OTHERS_READ);
+            assertThatThrownBy(() -> lock(PRUNE)).hasMessageContaining("a verification is using");
+        }
     }
 
     @Test

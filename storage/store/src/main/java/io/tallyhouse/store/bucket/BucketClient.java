@@ -156,6 +156,18 @@ public final class BucketClient implements Closeable {
         return find(name).map(Found::key);
     }
 
+    List<String> marksUnder(String prefix) {
+        return call(() ->
+                reads
+                        .listObjectsV2Paginator(
+                                request -> request.bucket(address.bucket()).prefix(keyOf(prefix)))
+                        .contents()
+                        .stream()
+                        .map(object -> object.key().substring(keyOf("").length()))
+                        .filter(name -> !name.endsWith("/"))
+                        .toList());
+    }
+
     /** A mark is empty, so that whatever has a size in the bucket is data. Its text lies where a copy's key does. */
     void writeMark(String name, String text) {
         call(() -> reads.putObject(

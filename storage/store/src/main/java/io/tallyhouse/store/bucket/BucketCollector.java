@@ -10,6 +10,8 @@ import io.tallyhouse.store.ObjectStream;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.agreement.Coordinator;
 import io.tallyhouse.store.agreement.Holders;
+import io.tallyhouse.store.agreement.KeyChange;
+import io.tallyhouse.store.agreement.Placement;
 import io.tallyhouse.store.agreement.StagedBytes;
 import io.tallyhouse.store.disk.Index;
 import io.tallyhouse.store.disk.IndexBatch;
@@ -17,6 +19,7 @@ import io.tallyhouse.store.disk.Section;
 import io.tallyhouse.store.format.Write;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -28,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The only code that deletes copies from the bucket. It first sees a copy there, which shows that its claim was decided,
- * and only then asks the holders. If they no longer have that claim, they never will again.
+ * and only then asks the holders. If they no longer have that claim, they take it back only if theirs has no copy.
  */
 public final class BucketCollector {
     private static final Logger LOG = LoggerFactory.getLogger(BucketCollector.class);
@@ -43,11 +46,13 @@ public final class BucketCollector {
     private final Map<Integer, Integer> keptByGroup = new ConcurrentHashMap<>();
     private final Queue<Integer> unswept = new ArrayDeque<>();
     private long sweepDueNanos;
+    private long sweptDoubt;
 
     public BucketCollector(BucketDuties duties, BucketOwnership ownership, Settings settings, MeterRegistry meters) {
         this.duties = duties;
         this.sweepInterval = settings.get(StoreSettings.ERASE).dividedBy(2);
         this.ownership = ownership;
+        this.sweptDoubt = duties.disk().index().state().getDoubt().getUnsureThrough();
         this.forgotten = new ForgottenCopies(duties, settings.get(StoreSettings.BUCKET_GIVEN_UP));
         this.sweepDueNanos =
                 System.nanoTime() + Comparators.min(FIRST_SWEEP, sweepInterval).toNanos();
@@ -61,13 +66,32 @@ public final class BucketCollector {
     public void collectDropped() {
         if (ownership.isOwner()) {
             duties.work(Section.DROPPED_CLAIMS, this::collect, IndexBatch::forgetDropped);
+        } else {
+            fetchClaimedAndWanted();
+        }
+    }
+
+    /** An owner would drop these claims for new ones, and fetch their copies then. */
+    private void fetchClaimedAndWanted() {
+        Index index = duties.disk().index();
+        List<Index.Wanted> page = index.wanted(null, Placement.BATCH_KEYS);
+        for (; !page.isEmpty(); page = index.wanted(page.getLast(), Placement.BATCH_KEYS)) {
+            for (Index.Wanted wanted : page) {
+                Write write = index.row(wanted.key()).getVote().getWrite();
+                if (write.getClaim() != 0 && hasCopy(wanted.key(), write)) {
+                    fetchIfWanted(Index.Claim.of(wanted.key(), write), write);
+                }
+            }
         }
     }
 
     /** Finds what that misses, such as the copy of a mover that died just after its object was deleted. */
     public void sweepIfDue() {
-        var _ = forgotten.noteDoubt();
-        if (System.nanoTime() - sweepDueNanos >= 0) {
+        long doubt = forgotten.noteDoubt().getUnsureThrough();
+        // After a rebuild, reads may be waiting for a copy that only a sweep finds.
+        if (System.nanoTime() - sweepDueNanos >= 0 || doubt != sweptDoubt) {
+            sweptDoubt = doubt;
+            sweepDueNanos = System.nanoTime();
             ownership.renew();
             Set<Integer> own = duties.ownGroups();
             keptByGroup.keySet().retainAll(own);
@@ -104,13 +128,23 @@ public final class BucketCollector {
             return false;
         }
         // A rebuild can go back to an earlier claim, whose copy has been deleted since.
-        if (write.getId() == claim.writeId()
-                && !TieredReader.hasCopy(
-                        Optional.of(duties.bucket()), duties.coordinator().placement(), claim.key(), write)) {
+        if (write.getId() == claim.writeId() && !hasCopy(claim.key(), write)) {
+            Write adopted = write.toBuilder().setClaim(claim.ballot()).build();
+            if (hasCopy(claim.key(), adopted)) {
+                duties.coordinator().proposer().apply(List.of(KeyChange.amend(claim.key(), write, adopted)));
+            }
+            return false;
+        }
+        if (!ownership.isOwner()) {
             return false;
         }
         duties.bucket().delete(duties.nameOf(claim));
         return true;
+    }
+
+    private boolean hasCopy(String key, Write write) {
+        return TieredReader.hasCopy(
+                Optional.of(duties.bucket()), duties.coordinator().placement(), key, write);
     }
 
     /** A rebuild can go back to a vote from before the move, whose holders have none of the bytes. */
@@ -162,11 +196,12 @@ public final class BucketCollector {
     /** False if it is kept. Without its key, the holders cannot be asked about it. */
     private boolean collectStray(CopyName name, BucketClient.Found copy) {
         Index.Claim claim = new Index.Claim(name.ballot(), name.writeId(), copy.key());
-        if (copy.key().isEmpty() || !duties.nameOf(claim).equals(name) || !ownership.isOwner()) {
+        if (copy.key().isEmpty() || !duties.nameOf(claim).equals(name)) {
             return false;
         }
         // If the holders know the write, they have not forgotten it.
-        if (forgotten.mayInclude(copy) && duties.decided(claim.key()).getId() != claim.writeId()) {
+        if ((!ownership.isOwner() || forgotten.mayInclude(copy))
+                && duties.decided(claim.key()).getId() != claim.writeId()) {
             return false;
         }
         var _ = collectSeen(claim);

@@ -31,6 +31,8 @@ public final class BucketOwnership {
     /** A snapshot of a running node's volume is out of date after this long. */
     private static final Duration RENEWAL = Duration.ofSeconds(10);
 
+    private static final String MARKS = "owners/";
+
     private record Mark(String directory, long count) {
         static Mark parse(String text) {
             int space = text.lastIndexOf(' ');
@@ -51,7 +53,9 @@ public final class BucketOwnership {
     private volatile BucketTitle title = BucketTitle.UNPROVEN;
     private Optional<Mark> mark = Optional.empty();
     private long readDueNanos = System.nanoTime();
+    private final long startedNanos = System.nanoTime();
     private boolean displaced;
+    private boolean placeIsTaken;
     private String loggedCode = "";
 
     public BucketOwnership(BucketDuties duties, Settings settings) {
@@ -134,7 +138,30 @@ public final class BucketOwnership {
         int unproven = Collections.frequency(partners, BucketTitle.UNPROVEN);
         return partners.contains(BucketTitle.OWNER)
                 || (title == BucketTitle.MARKED && Collections.frequency(partners, BucketTitle.MARKED) >= unproven)
-                || (title == BucketTitle.NO_TITLE && mark.isEmpty() && unproven == 0);
+                || (title == BucketTitle.NO_TITLE
+                        && mark.isEmpty()
+                        && unproven == 0
+                        && !placeIsTaken
+                        && becomeFirstOwner());
+    }
+
+    /** Release 0.4.0 left files but no marks. Only one of its disks can claim those, and even that may be a copy. */
+    private boolean becomeFirstOwner() {
+        boolean inUse = new BucketCheck(duties.bucket(), false).isInUse();
+        if (!duties.bucket().marksUnder(MARKS).isEmpty()
+                || (inUse && !duties.disk().index().state().getPredatesMarks())) {
+            placeIsTaken = true;
+            return false;
+        }
+        if (inUse) {
+            doubtUnknownCopies();
+        }
+        return true;
+    }
+
+    /** Other directories may know of files that these do not. */
+    private void doubtUnknownCopies() {
+        duties.disk().writer().commit(batch -> batch.state().setUnsureThrough(batch.advanceFeed()));
     }
 
     /** The code follows from the mark, so it works once, and not at all while another cluster keeps raising that. */
@@ -143,13 +170,19 @@ public final class BucketOwnership {
                 .hashString(directory + mark.map(Mark::text).orElse(""), UTF_8)
                 .toString();
         if (code.equals(givenCode)) {
-            // The directories that owned it may know of files that these do not.
-            duties.disk().writer().commit(batch -> batch.state().setUnsureThrough(batch.advanceFeed()));
+            doubtUnknownCopies();
+            // The former owner may have nodes that this cluster has not.
+            duties.bucket().marksUnder(MARKS).stream()
+                    .filter(name -> !name.equals(markName()))
+                    .forEach(name -> duties.bucket().writeMark(name, new Mark("deposed-by-" + code, 0).text()));
             LOG.warn("This cluster takes over {}, on an operator's word", place());
             return true;
         }
-        boolean onlyAwaitsPartners = title == BucketTitle.MARKED || (title == BucketTitle.NO_TITLE && mark.isEmpty());
-        if (!onlyAwaitsPartners && !code.equals(loggedCode)) {
+        boolean onlyAwaitsPartners =
+                title == BucketTitle.MARKED || (title == BucketTitle.NO_TITLE && mark.isEmpty() && !placeIsTaken);
+        // A new cluster's node may see a partner's first mark before that partner's report.
+        boolean isSettled = !placeIsTaken || System.nanoTime() - startedNanos > RENEWAL.toNanos();
+        if (!onlyAwaitsPartners && isSettled && !code.equals(loggedCode)) {
             loggedCode = code;
             LOG.warn(
                     "This node's directory is not the one that last used {}. Unless its partners' are, the cluster"
@@ -175,7 +208,7 @@ public final class BucketOwnership {
     }
 
     private String markName() {
-        return "owners/" + self;
+        return MARKS + self;
     }
 
     private String place() {

@@ -1,5 +1,6 @@
 package io.tallyhouse.store.disk;
 
+import com.google.common.io.MoreFiles;
 import io.tallyhouse.membership.DurableFiles;
 import io.tallyhouse.store.format.DiskState;
 import java.io.IOException;
@@ -21,13 +22,31 @@ final class DirectoryOrigin {
     }
 
     /** Returns the directory's identity, and records whose state this is if none is recorded yet. */
-    static String establish(Path directory, DiskState found, BatchWriter writer) throws IOException {
+    static String establish(Path directory, DiskState found, boolean wasRefreshed, BatchWriter writer)
+            throws IOException {
         String identity = of(directory);
         if (found.getOwningDirectory().isEmpty()) {
-            boolean copied = found.getStamp() != 0 && isYoungerThanItsState(directory.resolve("FORMAT"), found);
-            writer.commit(batch -> batch.state().setOwningDirectory(copied ? "another" : identity));
+            boolean copied = found.getStamp() != 0
+                    && (wasRefreshed || isYoungerThanItsState(directory.resolve("FORMAT"), found));
+            writer.commit(batch -> batch.state()
+                    .setOwningDirectory(copied ? "another" : identity)
+                    .setPredatesMarks(found.getStamp() != 0));
         }
         return identity;
+    }
+
+    /** A copy that is brought up to date keeps its old files, but its latest was born after its last change. */
+    static boolean wasRefreshed(Path directory) throws IOException {
+        Path latest = directory.resolve("FORMAT");
+        if (Files.isDirectory(directory.resolve("redo"))) {
+            for (Path file : MoreFiles.listFiles(directory.resolve("redo"))) {
+                latest = Files.getLastModifiedTime(file).compareTo(Files.getLastModifiedTime(latest)) > 0
+                                && Files.size(file) > 0
+                        ? file
+                        : latest;
+            }
+        }
+        return birthOf(latest).compareTo(Files.getLastModifiedTime(latest)) > 0;
     }
 
     /** The inode and the birth of a file that never changes. A device's number can change at a reboot. */

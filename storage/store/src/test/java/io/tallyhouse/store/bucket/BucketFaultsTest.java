@@ -3,6 +3,7 @@ package io.tallyhouse.store.bucket;
 import static io.tallyhouse.store.StoreCluster.assertFails;
 import static io.tallyhouse.store.StoreCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.tallyhouse.model.Failure;
@@ -189,6 +190,7 @@ class BucketFaultsTest extends BucketCase {
             assertReadable(object);
         } else {
             takeOver("a");
+            staysSo(() -> assertThat(bucket.copies()).hasSize(1));
             set(StoreSettings.BUCKET_GIVEN_UP, Instant.now().plusSeconds(60));
             cluster.holders.forEach(cluster::restart);
             awaitMoved(0);
@@ -254,6 +256,7 @@ class BucketFaultsTest extends BucketCase {
         wipeAll();
         cluster.restore(old, disk);
         startAndRebuild();
+        eventually(() -> assertThatCode(() -> assertReadable(object)).doesNotThrowAnyException());
         takeOver("a");
 
         eventually(() -> assertThat(total("store.bucket.bytes")).isEqualTo(3.0 * LARGE));

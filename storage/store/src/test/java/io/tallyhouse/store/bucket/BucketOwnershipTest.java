@@ -1,6 +1,7 @@
 package io.tallyhouse.store.bucket;
 
 import static io.tallyhouse.store.StoreCluster.CLIENT;
+import static io.tallyhouse.store.StoreCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +19,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +83,47 @@ class BucketOwnershipTest extends BucketCase {
 
         staysSo(() -> assertThat(bucket.copies()).hasSize(1));
         assertThat(total("store.bucket.owned")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"owners/elsewhere", "in-use"})
+    void newDisksClaimNoPlaceThatOtherNodesHaveUsed(String sign) throws IOException {
+        bucket.put("cold/ours/" + sign, new Blob(ByteString.EMPTY, Map.of()));
+        cluster.startAll();
+        put("k", JUST_LARGE);
+
+        staysSo(() -> assertThat(total("store.bucket.owned")).isZero());
+
+        Blob former = new Blob(ByteString.EMPTY, Map.of("key", "aw=="));
+        bucket.put("cold/ours/owners/elsewhere", former);
+        takeOver("a");
+        assertThat(bucket.get("cold/ours/owners/elsewhere")).isNotEqualTo(former);
+    }
+
+    @Test
+    void oldDirectoriesFindAFileThatAResendHasMovedAgain() throws IOException {
+        set(StoreSettings.ERASE, 1);
+        cluster.startAll();
+        StoredObject object = put("k", JUST_LARGE);
+        awaitMoved(1);
+        List<String> first = bucket.copies();
+        Map<String, Path> copies = new HashMap<>();
+        cluster.holders.forEach(cluster::stop);
+        for (String node : cluster.holders) {
+            copies.put(node, cluster.backUp(node));
+        }
+        cluster.holders.forEach(cluster::start);
+        put("k", JUST_LARGE);
+        eventually(() -> assertThat(bucket.copies()).hasSize(1).isNotEqualTo(first));
+
+        for (String node : cluster.holders) {
+            cluster.powerOff(node);
+            cluster.restore(node, copies.get(node));
+        }
+        cluster.holders.forEach(cluster::start);
+
+        eventually(() -> assertThat(store().findIntact(List.of("k"))).containsExactly(Optional.of(object)));
+        assertReadable(object);
     }
 
     private void restartWith(String secret, String address) throws IOException {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,8 +158,12 @@ class BucketTest extends BucketCase {
     @Test
     void aFailedUploadInPartsIsAbortedWithoutASweep() {
         cluster.startAll();
+        CompletableFuture<Void> aborted = new CompletableFuture<>();
         bucket.before(step -> {
-            if (step == Step.COMPLETE) {
+            if (step == Step.ABORT) {
+                aborted.complete(null);
+            }
+            if (step == Step.COMPLETE || step == Step.HEAD) {
                 reached.complete(null);
                 throw LoopbackBucket.slowDown();
             }
@@ -166,6 +171,9 @@ class BucketTest extends BucketCase {
         StoredObject object = put("parts", IN_PARTS);
         eventually(() -> assertThat(reached).isDone());
 
+        // The object stays, and no holder can look for its copies, so only the mover can abort.
+        eventually(() -> assertThat(aborted).isDone());
+        bucket.before(_ -> {});
         store().deleteAll(List.of(object.version()));
 
         eventually(() -> assertThat(bucket.unfinishedUploads()).isZero());
@@ -238,6 +246,7 @@ class BucketTest extends BucketCase {
         bucket.put(ofAnother, blob);
         bucket.put(ofNoNode, new Blob(blob.content(), Map.of()));
         bucket.put(stray, blob);
+        bucket.beginUpload(ofNoNode);
         eventually(() -> assertThat(total("store.bucket.strays.kept")).isEqualTo(1));
 
         eventually(() -> assertThat(bucket.unfinishedUploads()).isZero());

@@ -15,6 +15,7 @@ import org.gaul.s3proxy.auth.AuthenticationType;
 import org.gaul.s3proxy.blobstore.BlobStore;
 import org.gaul.s3proxy.nio2blob.TransientNio2BlobStore;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -97,6 +98,11 @@ public final class LoopbackBucket implements AutoCloseable {
                 .map(S3Object::key)
                 .filter(key -> key.matches(".*/\\w{16}-\\w{16}"))
                 .toList();
+    }
+
+    void beginUpload(String key) {
+        store.initiateMultipartUpload(
+                CreateMultipartUploadRequest.builder().bucket(NAME).key(key).build());
     }
 
     public int unfinishedUploads() {
