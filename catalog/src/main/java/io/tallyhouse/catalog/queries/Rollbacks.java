@@ -55,7 +55,7 @@ final class Rollbacks {
         if (rebuiltAtMs == 0) {
             return false;
         }
-        long keyTimeMs = KeyLifetimes.timeMs(submit.getKey().getKey());
+        long keyTimeMs = KeyLifetimes.timeMs(KeyLifetimes.origin(submit.getKey().getKey()));
         long nowMs = edits.now().wallTimeMs();
         if (keyTimeMs != 0 && keyTimeMs <= nowMs + MOST_AHEAD_MS) {
             return keyTimeMs < rebuiltAtMs;

@@ -54,6 +54,9 @@ class ReleasedBackupIT {
         table.append(Clicks.rows(5));
         assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(2L, 3L, 4L, 5L);
         assertThat(sql(tenant, "SELECT n FROM total")).containsExactly("[4]");
+        var update = tenant.queries().inTransaction("new").run("DELETE FROM app.events WHERE id = 5");
+        tenant.queries().inTransaction(update.await().transaction()).run("COMMIT");
+        assertThat(sql(tenant, "SELECT n FROM total")).containsExactly("[3]");
         assertThat(cluster.admin().check(_ -> {}).problemCount()).isZero();
         CommandRun.of("backup prune --keep 1 --from", scratch.resolve(PLACE)).json();
         assertThat(CommandRun.of("backup verify --from", scratch.resolve(PLACE))

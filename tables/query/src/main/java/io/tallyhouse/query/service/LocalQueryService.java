@@ -3,6 +3,7 @@ package io.tallyhouse.query.service;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.QueryLedgers;
 import io.tallyhouse.catalog.queries.QueryService;
 import io.tallyhouse.catalog.queries.QueryService.Place;
@@ -120,8 +121,8 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
         if (id.isEmpty() || job.getDescribeOnly()) {
             return Optional.empty();
         }
-        // No header can hold a line break, so no client's key is the same.
-        String key = "end\n" + Hashing.sha256().hashUnencodedChars(credential + "\n" + id);
+        // The id's date shows whether the transaction began after a rebuild.
+        String key = KeyLifetimes.derived("end\n" + Hashing.sha256().hashUnencodedChars(credential + "\n" + id), id);
         return read(job.getSql(), Statements::endingVerb)
                 .map(verb -> verb.equals("COMMIT") ? job.getTransaction() : verb)
                 .map(request -> RequestKey.newBuilder()
