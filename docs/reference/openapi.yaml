@@ -1462,6 +1462,16 @@ paths:
           description: The findings
           content: {application/json: {schema: {$ref: '#/components/schemas/Audit'}}}
         default: {$ref: '#/components/responses/Error'}
+  /admin/v1/leaks/{table-uuid}:
+    parameters:
+      - {name: table-uuid, in: path, required: true, schema: {type: string}}
+    delete:
+      tags: [admin]
+      summary: Delete the files under a UUID that is no table's. The answer is 400 if they are a table's
+      security: [{operator: []}]
+      responses:
+        '204': {description: Deleted}
+        default: {$ref: '#/components/responses/Error'}
   /metrics:
     get:
       tags: [admin]

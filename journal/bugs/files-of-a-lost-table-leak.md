@@ -1,4 +1,4 @@
-# The files of a table whose creation was lost stay for ever (open)
+# The files of a table whose creation was lost stayed for ever
 
 **Found by** a review of [the rebuild's design](../design/rebuild.md) (by a model).
 
@@ -6,11 +6,15 @@
 
 **Cause.** Orphans are swept table by table, and the shard no longer has this one.
 
-**Why it is not fixed.** A fix must list the whole store, and delete under every prefix that no shard knows. Those files are also all that is left of acknowledged commits, and an operator may want to
+**Why it stayed open.** A fix must list the whole store, and delete under every prefix that no shard knows. Those files are also all that is left of acknowledged commits, and an operator may want to
 commit them again. Such a sweep needs a fence against creations that are under way, and we did not build it. The leak costs space, and the rows cannot be erased.
-
-**Test.** `CollectionTest#theFilesOfATableWhoseCreationARebuildLostAreSwept` is expected to fail.
 
 **A second look** found that a fence would not be enough. A lost table and one whose shard was rebuilt from the wrong copy look the same: the shard says that it has no such table. The operator
 can still bring back a newer backup of the catalog, which needs those very files. A sweep would thus delete the last copy of acknowledged rows on the word of a shard that is known to have forgotten things.
-Only an operator can say that they are not wanted, and a command for that is a new feature.
+Only an operator can say that they are not wanted.
+
+**Fix.** `check --erase-leaked UUID` deletes them. It asks the table's shard after listing each page, and refuses if that has the table.
+
+**What it costs.** The operator must ask for it.
+
+**Test.** `CollectionTest#theFilesOfATableWhoseCreationARebuildLostGoOnlyOnAnOperatorsWord`, which replaces one that expected a sweep and failed.

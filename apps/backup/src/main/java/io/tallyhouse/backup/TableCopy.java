@@ -80,9 +80,11 @@ record TableCopy(
                 () -> files(source.id()).filter(file -> !unusable.contains(file.getPath()));
         unusable.forEach(path -> leftOut.accept(TablePaths.key(source.id(), path)));
         sendDataFiles(source.id(), usable, copy, packs, contents);
-        commitFiles(
+        long head = commitFiles(
                 usable, copy, new SavedDeletes(source.id(), layout, contents), commit -> take(step.setCommit(commit)));
         take(step.setCommit(Commit.newBuilder()
+                // The earlier snapshots have only some of the files.
+                .setRaiseFloorTo(head)
                 .setDefinitionVersion(1)
                 .setDefinitionChange(DefinitionChange.newBuilder()
                         .setNext(relocated(first.getNext(), source.id(), copy))
@@ -177,8 +179,8 @@ record TableCopy(
                         contents.readAttached(some)));
     }
 
-    /** A listing gives every delete file before any data file. */
-    private void commitFiles(
+    /** Returns the last snapshot. A listing gives every delete file before any data file. */
+    private long commitFiles(
             Supplier<Stream<FileEntry>> files, TableId copy, SavedDeletes deletes, Consumer<Commit> committing) {
         try (deletes) {
             AtomicLong head = new AtomicLong();
@@ -190,6 +192,7 @@ record TableCopy(
                             .setBaseSnapshotId(head.getAndIncrement())
                             .addSnapshots(adding(some, copy, deletes))
                             .build()));
+            return head.get();
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.cli.admin.StatusReport;
 import io.tallyhouse.client.ClusterStatus;
 import java.net.URI;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,18 @@ class StatusReportTest {
 
         assertThat(report.isWell()).isFalse();
         assertThat(report.lines(false)).anyMatch(line -> line.endsWith(trouble));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1, true", "16, false"})
+    void theVerdictWaitsForRecentWritesToBeConfirmed(double laterAge, boolean well) {
+        Iterator<Double> ages = List.of(14.0, laterAge).iterator();
+
+        StatusReport report =
+                StatusReport.onceConfirmed(() -> withFigures(Map.of("store.repair.backlog.age.seconds", ages.next()))
+                        .status());
+
+        assertThat(report.isWell()).isEqualTo(well);
     }
 
     @Test

@@ -266,4 +266,9 @@ public final class Admin {
         }
         return totals;
     }
+
+    /** Deletes the files under a UUID that is no table's, as those of a table whose creation a rebuild has lost. */
+    public void eraseLeaked(String tableUuid) {
+        rest.allowing(AUDIT_PAGE_TIME).send("DELETE", ADMIN.to("leaks", tableUuid), null, Resend.REPEATABLE);
+    }
 }

@@ -35,7 +35,7 @@ class EveryRouteTest {
             (backend, store) -> List.of(
                     new EventRoutes(backend, new NoEvents(backend), Duration.ofHours(1)),
                     new FileRoutes(backend, new NoEvents(backend), (_, response) -> response),
-                    new AuditRoutes((_, _) -> Map.of(), List::of),
+                    new AuditRoutes((_, _) -> Map.of(), _ -> {}, List::of),
                     new RebuildRoutes(new FixedMembership()),
                     new BackupRoutes(step -> step),
                     new MembershipRoutes(new FixedMembership(), (_, _) -> OneNodeCluster.NODE),

@@ -280,7 +280,7 @@ public final class Node implements AutoCloseable {
                         new MembershipRoutes(cluster.admin(), this::newMember),
                         new RebuildRoutes(cluster.admin()),
                         backupRoutes(cluster, groups, store.objects(), home),
-                        new AuditRoutes(new Audit(catalog, objects, clock)::page, cluster::stoppedAnywhere)),
+                        auditRoutes(new Audit(catalog, objects, clock), cluster)),
                 settings,
                 metrics));
         listen(s3, gateway, security.tls(), cluster);
@@ -297,6 +297,10 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() throws IOException {
         started.close();
+    }
+
+    private static AuditRoutes auditRoutes(Audit audit, ClusterService cluster) {
+        return new AuditRoutes(audit::page, audit::eraseLeaked, cluster::stoppedAnywhere);
     }
 
     private BackupRoutes backupRoutes(ClusterService cluster, Groups groups, ObjectStore objects, Home home) {

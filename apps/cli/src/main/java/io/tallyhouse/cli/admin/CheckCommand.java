@@ -10,6 +10,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,12 @@ public final class CheckCommand extends ClientCommand {
     @Option(names = "--rows", description = "Also read every current data file, for rows that a filter could miss.")
     boolean rows;
 
+    @Option(
+            names = "--erase-leaked",
+            paramLabel = "UUID",
+            description = "First delete the files under this UUID, which must be no table's.")
+    List<String> leaked = new ArrayList<>();
+
     private final Set<String> shownReasons = new HashSet<>();
 
     @Override
@@ -47,6 +54,7 @@ public final class CheckCommand extends ClientCommand {
             if (!stopped.isEmpty()) {
                 throw Failure.UNAVAILABLE.because(String.join("\n", stopped));
             }
+            leaked.forEach(admin::eraseLeaked);
             CheckTotals totals = check(admin);
             print(totals);
             return totals.problemCount() == 0 ? 0 : ExitCodes.FAILED;

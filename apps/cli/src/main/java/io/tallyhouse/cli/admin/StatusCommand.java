@@ -27,8 +27,7 @@ public final class StatusCommand extends ClientCommand {
     @Override
     public Integer call() throws IOException {
         try (Tallyhouse house = connection.open()) {
-            StatusReport report = new StatusReport(
-                    house.admin(connection.cluster.adminToken()).cluster());
+            StatusReport report = StatusReport.onceConfirmed(house.admin(connection.cluster.adminToken())::cluster);
             report.lines(all).forEach(spec.commandLine().getOut()::println);
             return report.isWell() ? 0 : ExitCodes.FAILED;
         }

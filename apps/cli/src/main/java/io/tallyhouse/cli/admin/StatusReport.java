@@ -1,13 +1,17 @@
 package io.tallyhouse.cli.admin;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.client.ClusterStatus;
 import io.tallyhouse.client.ClusterStatus.Node;
 import io.tallyhouse.client.ClusterStatus.Shard;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,6 +21,9 @@ public record StatusReport(ClusterStatus status) {
     private static final long SILENT_AFTER_SECONDS = 3;
     /** Partners confirm even a write that they took part in only after a few rounds. */
     private static final long USUAL_REPAIR_SECONDS = 15;
+
+    private static final String REPAIR_AGE = "store.repair.backlog.age.seconds";
+    private static final Duration POLL = Duration.ofMillis(500);
 
     private static final List<String> NODE_HEADINGS = List.of(
             "NODE",
@@ -44,6 +51,25 @@ public record StatusReport(ClusterStatus status) {
                 && status.nodes().stream()
                         .allMatch(node -> (node.takesWork() && troubles(node).isEmpty())
                                 || node.state().equals("drained"));
+    }
+
+    /** A partner may lack a recent write, so this asks again until those from before the call are confirmed, or overdue. */
+    public static StatusReport onceConfirmed(Supplier<ClusterStatus> ask) {
+        Stopwatch waited = Stopwatch.createStarted();
+        while (true) {
+            Duration age = waited.elapsed();
+            StatusReport report = new StatusReport(ask.get());
+            if (!report.isWell() || report.isConfirmedBeyond(age)) {
+                return report;
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL);
+        }
+    }
+
+    private boolean isConfirmedBeyond(Duration age) {
+        return status.nodes().stream()
+                .filter(Node::takesWork)
+                .allMatch(node -> node.figures().getOrDefault(REPAIR_AGE, 0.0) * 1000 <= age.toMillis());
     }
 
     public List<String> lines(boolean everyShard) {
@@ -93,7 +119,7 @@ public record StatusReport(ClusterStatus status) {
                 figure(node, "disk.free.bytes", 1 << 30, "%.1f GiB"),
                 node.queries(),
                 figure(node, "store.copies.wanted", 1, "%.0f"),
-                figure(node, "store.repair.backlog.age.seconds", 1, "%.0f s"),
+                figure(node, REPAIR_AGE, 1, "%.0f s"),
                 figure(node, "tallyhouse.backlog.age", 1, "%.0f s"),
                 String.join(", ", troubles(node)));
     }
@@ -158,7 +184,7 @@ public record StatusReport(ClusterStatus status) {
         if (node.figures().getOrDefault("transport.links.cut", 0.0) > 0) {
             troubles.add("link cut");
         }
-        if (node.figures().getOrDefault("store.repair.backlog.age.seconds", 0.0) > USUAL_REPAIR_SECONDS) {
+        if (node.figures().getOrDefault(REPAIR_AGE, 0.0) > USUAL_REPAIR_SECONDS) {
             troubles.add("partners behind");
         }
         return troubles;

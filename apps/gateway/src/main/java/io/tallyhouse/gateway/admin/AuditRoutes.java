@@ -1,5 +1,6 @@
 package io.tallyhouse.gateway.admin;
 
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 
 import io.tallyhouse.gateway.http.Json;
@@ -9,17 +10,25 @@ import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * The online audit of the catalog against the store.
  *
  * @param audit checks the next part, given a page token that is empty at first and whether to read rows, and returns a record of its findings
+ * @param eraseLeaked deletes the files under a UUID that is no table's
  * @param stopped why parts of the cluster do not serve, if any
  */
-public record AuditRoutes(BiFunction<String, Boolean, ?> audit, Supplier<List<String>> stopped) implements RouteSet {
+public record AuditRoutes(
+        BiFunction<String, Boolean, ?> audit, Consumer<String> eraseLeaked, Supplier<List<String>> stopped)
+        implements RouteSet {
     @Override
     public void addTo(Routes routes) {
+        routes.operator(DELETE, "/admin/v1/leaks/{table-uuid}", request -> {
+            eraseLeaked.accept(request.path("table-uuid"));
+            return Response.noContent();
+        });
         routes.operator(
                 GET,
                 "/admin/v1/check",

@@ -1,5 +1,6 @@
 package io.tallyhouse.maintenance.audit;
 
+import com.google.common.collect.Iterables;
 import io.tallyhouse.data.decoder.ReaderProcesses;
 import io.tallyhouse.maintenance.Pages;
 import io.tallyhouse.model.Failure;
@@ -79,6 +80,20 @@ public final class Audit {
             throw Failure.INVALID.because("that page token is not from a check");
         }
         return tablesAfter(after);
+    }
+
+    /** Only on an operator's word, since a newer copy of the catalog may yet need these files. */
+    public void eraseLeaked(String uuid) {
+        TableId table = TableId.parse(uuid)
+                .orElseThrow(() -> Failure.INVALID.because("'%s' is not a table's UUID".formatted(uuid)));
+        for (List<StoredObject> page : Iterables.partition(Pages.objects(store, table), Pages.SIZE)) {
+            // After the listing, since a table is made before any of its files.
+            if (exists(table)) {
+                throw Failure.INVALID.because(
+                        "the catalog has table %s, so its files have not leaked".formatted(table));
+            }
+            store.deleteAll(page.stream().map(StoredObject::version).toList());
+        }
     }
 
     private AuditPage tablesAfter(Optional<TableId> after) {

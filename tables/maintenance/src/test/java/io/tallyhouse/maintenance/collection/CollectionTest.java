@@ -9,7 +9,6 @@ import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.TestWorker;
 import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
@@ -221,16 +220,19 @@ class CollectionTest {
     }
 
     @Test
-    void theFilesOfATableWhoseCreationARebuildLostAreSwept() {
+    void theFilesOfATableWhoseCreationARebuildLostGoOnlyOnAnOperatorsWord() {
         Runnable rebuild = warehouse.memory.groups().saveForRebuild(Warehouse.SHARD);
         StockTable lost = warehouse.createTable(KEEP_HEAD_ONLY);
         lost.append(1);
+        assertThatThrownBy(() -> warehouse.worker.audit.eraseLeaked(lost.id.toString()))
+                .hasMessageContaining("have not leaked");
         rebuild.run();
         warehouse.collectForDays();
+        assertThat(lost.stored()).hasSize(1);
 
-        KnownBug.stillFails(
-                "the lost table's files",
-                () -> assertThat(lost.stored()).as("the lost table's files").isEmpty());
+        warehouse.worker.audit.eraseLeaked(lost.id.toString());
+
+        assertThat(lost.stored()).isEmpty();
     }
 
     @Test

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.catalog.Namespace;
@@ -105,6 +106,24 @@ class PartialRestoreIT {
         assertThat(Clicks.readIds(tenant.table(name("copy"))))
                 .containsExactlyInAnyOrderElementsOf(ids.subList(1, ids.size() - 1));
         assertSound(CLUSTER);
+    }
+
+    @Test
+    void aCopyOfManyFilesHasNoSnapshotWithOnlySomeOfThem() {
+        Table table = BackupCase.uncompacted(tenant, "clicks");
+        table.commit(Commit.append(LongStream.range(0, 501)
+                .boxed()
+                .flatMap(id -> table.write(Clicks.rows(id)).stream())
+                .toList()));
+        CommandRun.of("check --erase-leaked", table.uuid(), "--dir", CLUSTER.directory())
+                .failsWith(1, "have not leaked");
+        backUp();
+
+        restoreTable("app.clicks", "app.copy").json();
+
+        assertThat(sql(tenant, "SELECT count(*) FROM copy")).containsExactly("[501]");
+        assertThatThrownBy(() -> sql(tenant, "SELECT count(*) FROM copy AT (VERSION => 1)"))
+                .hasMessageContaining("expired");
     }
 
     @Test
