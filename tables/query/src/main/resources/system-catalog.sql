@@ -25,6 +25,16 @@ CREATE TEMP MACRO pg_version() AS 'PostgreSQL 15.0 (Tallyhouse, with the SQL of 
 
 -- information_schema, with the names of types that DESCRIBE gives.
 
+-- A view's column can have a type that no table's has.
+CREATE TEMP MACRO sent_type(given) AS CASE
+    WHEN given IN ('TINYINT', 'UTINYINT') THEN 'SMALLINT'
+    WHEN given = 'USMALLINT' THEN 'INTEGER'
+    WHEN given = 'UINTEGER' THEN 'BIGINT'
+    WHEN given IN ('HUGEINT', 'UBIGINT') THEN 'DECIMAL(38,0)'
+    WHEN given IN ('TIMESTAMP_S', 'TIMESTAMP_MS', 'TIMESTAMP_NS') THEN 'TIMESTAMP'
+    WHEN given SIMILAR TO '(?s)UHUGEINT|BIGNUM|BIT|TIME WITH TIME ZONE|VARIANT|(ENUM|UNION|GEOMETRY).*' THEN 'VARCHAR'
+    ELSE given END;
+
 CREATE TEMP MACRO decimal_digits(sql_type, part) AS
     TRY_CAST(regexp_extract(sql_type, '^DECIMAL\((\d+),(\d+)\)$', part) AS INTEGER);
 
@@ -74,7 +84,7 @@ CREATE TEMP VIEW plain_types (type_oid, array_oid, short_name, long_name, bytes,
     (17, 1001, 'bytea', 'bytea', -1, 'U', 'BLOB'),
     (19, 1003, 'name', 'name', 64, 'S', NULL),
     (20, 1016, 'int8', 'bigint', 8, 'N', 'BIGINT'),
-    (21, 1005, 'int2', 'smallint', 2, 'N', NULL),
+    (21, 1005, 'int2', 'smallint', 2, 'N', 'SMALLINT'),
     (23, 1007, 'int4', 'integer', 4, 'N', 'INTEGER'),
     (25, 1009, 'text', 'text', -1, 'S', 'VARCHAR'),
     (26, 1028, 'oid', 'oid', 4, 'N', NULL),
@@ -86,7 +96,7 @@ CREATE TEMP VIEW plain_types (type_oid, array_oid, short_name, long_name, bytes,
     (1083, 1183, 'time', 'time without time zone', 8, 'D', 'TIME'),
     (1114, 1115, 'timestamp', 'timestamp without time zone', 8, 'D', 'TIMESTAMP'),
     (1184, 1185, 'timestamptz', 'timestamp with time zone', 8, 'D', 'TIMESTAMP WITH TIME ZONE'),
-    (1186, 1187, 'interval', 'interval', 16, 'T', NULL),
+    (1186, 1187, 'interval', 'interval', 16, 'T', 'INTERVAL'),
     (1700, 1231, 'numeric', 'numeric', -1, 'N', 'DECIMAL'),
     (2950, 2951, 'uuid', 'uuid', 16, 'U', 'UUID');
 
@@ -133,7 +143,9 @@ SELECT relation_oid AS attrelid, label AS attname, coalesce(type_oid, 114)::BIGI
     'p' AS attstorage, '' AS attcompression, is_required AS attnotnull, false AS atthasdef, '' AS attidentity,
     '' AS attgenerated, false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0 AS attcollation,
     NULL::VARCHAR[] AS attacl, NULL::VARCHAR[] AS attoptions
-FROM listed_columns LEFT JOIN known_types ON sql_name = regexp_replace(sql_type, '^DECIMAL\(\d+,\d+\)', 'DECIMAL');
+FROM (SELECT * REPLACE (sent_type(regexp_replace(sql_type, '\[\d*\]$', '')) || if(sql_type LIKE '%]', '[]', '') AS sql_type)
+    FROM listed_columns)
+LEFT JOIN known_types ON sql_name = regexp_replace(sql_type, '^DECIMAL\(\d+,\d+\)', 'DECIMAL');
 
 CREATE TEMP VIEW pg_description AS
 SELECT owner_oid AS objoid, if(owner_oid IN (SELECT namespace_oid FROM listed_namespaces), 2615, 1259) AS classoid,

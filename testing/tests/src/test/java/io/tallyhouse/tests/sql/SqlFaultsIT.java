@@ -35,6 +35,7 @@ class SqlFaultsIT extends SqlTest {
             true  @ SELECT approx_quantile(dbm::DECIMAL(9, 2), 0.99) = -1 AND year(approx_quantile(day - 30000 - id, 0.99)) < 1950 FROM t
             31|31 @ SELECT day(TIMESTAMPTZ '2024-03-01' + INTERVAL '1 month -1 second'), day((INTERVAL 1 MONTH - INTERVAL (1) SECOND) + TIMESTAMPTZ '2024-03-01')
             2021  @ SELECT DISTINCT year(COLUMNS(*)::TIMESTAMPTZ) FROM (SELECT day FROM t)
+            4     @ SELECT count(m) FROM (SELECT month(day::TIMESTAMPTZ) AS m FROM t GROUP BY GROUPING SETS ((month(day::TIMESTAMPTZ), id), (MONTH(day::timestamptz))))
             0     @ SELECT count_if(v = 'x') FROM t WHERE id = 3
             30    @ SELECT minute(moment AT TIME ZONE 'UTC+05:30') FROM t WHERE id = 1
             6|30  @ SELECT hour(timezone(zone, moment)), minute((moment || ' ' || zone)::TIMESTAMPTZ) FROM t WHERE id = 1
@@ -63,6 +64,7 @@ class SqlFaultsIT extends SqlTest {
             in two ways   @ SELECT upper(v) AS c, id FROM t GROUP BY GROUPING SETS ((c, id), (UPPER(app.t.V)))
             in two ways   @ SELECT id, v FROM t GROUP BY GROUPING SETS ((#1, v), (id))
             in two ways   @ SELECT * FROM (SELECT id, v FROM t) GROUP BY GROUPING SETS ((1, 2), (id))
+            in two ways   @ SELECT 1 FROM t GROUP BY GROUPING SETS ((day::TIMESTAMPTZ, id), (CAST(day AS TIMESTAMPTZ)))
             UNION ALL     @ SELECT 42 FROM t GROUP BY GROUPING SETS ((), ())
             another name  @ SELECT id % 2 AS x, id % 3 AS "0", x + 100 FROM t GROUP BY x, "0"
             inside OVER   @ SELECT lag(v ORDER BY id IGNORE NULLS) OVER () FROM t
@@ -150,6 +152,25 @@ class SqlFaultsIT extends SqlTest {
         run("INSERT INTO w SELECT id, moment || ' ' || zone FROM t WHERE id = 1");
         run("UPDATE w SET happened = '2027-01-05 12:00:00 UTC+05:30' WHERE id = 9");
         assertRows("SELECT count(*) FROM w WHERE happened = '2027-01-05 06:30Z'", "3");
+    }
+
+    @Test
+    void anUntypedNullCanBeAnInstant() {
+        run("UPDATE t SET late = NULL");
+        run("INSERT INTO t (id, late) SELECT 4, NULL");
+        run("INSERT INTO t (id, late) VALUES (5, DEFAULT)");
+        assertRows("SELECT count(*), count(late), count(moment AT TIME ZONE NULL) FROM t", "5|0|0");
+    }
+
+    @Test
+    void aViewsColumnsHavePostgresTypes() {
+        run("CREATE VIEW sums AS SELECT sum(id), 1::TINYINT, INTERVAL 1 DAY, 'a'::ENUM('a') FROM t");
+        assertRows(
+                "SELECT atttypid FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relname = 'sums'",
+                "1700",
+                "21",
+                "1186",
+                "25");
     }
 
     @Test

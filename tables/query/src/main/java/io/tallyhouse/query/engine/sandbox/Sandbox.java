@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -138,8 +140,8 @@ public final class Sandbox {
 
     /** It lasts for this statement. */
     public void useTimeZone(String zone) {
-        isInUtc = zone.equals(TimeZones.UTC);
-        if (!isInUtc) {
+        isInUtc = ZoneId.of(zone).normalized().equals(ZoneOffset.UTC);
+        if (!zone.equals(TimeZones.UTC)) {
             Dialect.inTimeZone(zone).forEach(this::post);
         }
     }

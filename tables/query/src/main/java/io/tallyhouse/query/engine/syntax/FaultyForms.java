@@ -43,7 +43,12 @@ public final class FaultyForms {
     public static String respelled(SqlTokens query, JsonNode tree, UnaryOperator<String> duckDb) {
         FaultyForms forms = new FaultyForms(query, tree, duckDb);
         Traverser.<JsonNode>forTree(parent -> parent).depthFirstPostOrder(tree).forEach(forms::respell);
-        return forms.text.text();
+        String respelled = forms.text.text();
+        int groups = respelled.equals(query.source()) ? 0 : GroupSpellings.count(tree);
+        RefusedForms.refuseIf(
+                groups > 0 && groups != GroupSpellings.count(Sql.json(duckDb.apply(References.treeOf(respelled)))),
+                "grouping sets that write one group in two ways; use its alias");
+        return respelled;
     }
 
     private void respell(JsonNode node) {

@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine.syntax;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import io.tallyhouse.model.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,10 @@ final class GroupSpellings {
     static void respell(JsonNode select, Respelling text) {
         if (select.path("group_sets").size() > 1) {
             refuseTwoSpellings(select);
+            select.path("group_expressions")
+                    .valueStream()
+                    .filter(text::hasChanged)
+                    .forEach(text::replaceRepeats);
         } else {
             putAliasesFirst(select, text);
         }
@@ -29,6 +34,14 @@ final class GroupSpellings {
                 && !select.has("group_expressions")) {
             throw Failure.UNSUPPORTED.because("DuckDB loses rows if all grouping sets are empty; use UNION ALL");
         }
+    }
+
+    /** How many groups the statement's grouping sets have. */
+    static int count(JsonNode tree) {
+        return Streams.stream(Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(tree))
+                .filter(select -> select.path("group_sets").size() > 1)
+                .mapToInt(select -> select.path("group_expressions").size())
+                .sum();
     }
 
     /** An alias that follows its own position comes to mean the number 42, which it does not if it is named first. */

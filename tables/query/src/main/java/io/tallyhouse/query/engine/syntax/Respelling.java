@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine.syntax;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
+import com.google.common.collect.Lists;
 import io.tallyhouse.model.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -117,6 +118,30 @@ final class Respelling {
         return !replacements.isEmpty()
                 && expression.findValue(LENGTH) != null
                 && !within(span(expression)).isEmpty();
+    }
+
+    /** The tree has a group only once, however many grouping sets repeat it. */
+    void replaceRepeats(JsonNode group) {
+        Span first = span(group);
+        int length = first.to() - first.from();
+        for (int from = first.to(); from + length <= tokens.size() && !is(from, "SELECT"); from++) {
+            Span copy = new Span(from, from + length);
+            Span before = replacements.lowerKey(copy);
+            if ((is(from - 1, "(") || is(from - 1, ","))
+                    && (is(copy.to(), ")") || is(copy.to(), ",") || copy.to() == tokens.size())
+                    && (before == null || before.to() <= from)
+                    && words(copy).equals(words(first))) {
+                replace(copy, text(first));
+            }
+        }
+    }
+
+    private List<String> words(Span span) {
+        return Lists.transform(
+                tokens.subList(span.from(), span.to()),
+                token -> token.kind() == Token.Kind.WORD
+                        ? Ascii.toLowerCase(token.text())
+                        : source.substring(token.start(), token.end()));
     }
 
     String original(JsonNode expression) {

@@ -13,7 +13,7 @@ public final class ZoneMinutes {
     /** For a value that is no text, DuckDB folds the first to the value itself. */
     public static final List<String> MACROS = List.of("""
             CREATE MACRO %s(value) AS CASE WHEN typeof(value) = 'VARCHAR'
-                THEN cast_to_type(regexp_replace(value::VARCHAR, 'UTC([+-][0-9]{1,2}:?[0-9]{2}\\s*)$', 'GMT\\1'), [value][1])
+                THEN cast_to_type(regexp_replace(value::VARCHAR, 'UTC([+-][0-9]{1,2}:?[0-9]{2}\\s*)$', 'GMT\\1'), coalesce(value, ''))
                 ELSE value END""".formatted(MENDED), """
             CREATE MACRO timezone(value) AS system.main.timezone(value),
                 (zone, value) AS system.main.timezone(%s(zone), value)""".formatted(MENDED));
