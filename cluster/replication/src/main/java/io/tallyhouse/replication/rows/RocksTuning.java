@@ -7,12 +7,12 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.runtime.FlushWatch;
-import io.tallyhouse.runtime.RocksManifests;
 import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.BlockBasedTableConfig;
@@ -154,8 +154,13 @@ public final class RocksTuning implements Databases {
         return options;
     }
 
+    /** A manifest names the first and last key of each file that it ever listed, so every change begins a new one. */
     private static Options withFreshManifests() {
-        try (DBOptions database = DBOptions.getDBOptionsFromProps(RocksManifests.alwaysFresh());
+        Properties properties = new Properties();
+        properties.setProperty("max_manifest_file_size", "1");
+        // The Java binding has no setter for this one.
+        properties.setProperty("max_manifest_space_amp_pct", "0");
+        try (DBOptions database = DBOptions.getDBOptionsFromProps(properties);
                 ColumnFamilyOptions family = new ColumnFamilyOptions()) {
             return new Options(database, family);
         }

@@ -3,7 +3,6 @@ package io.tallyhouse.store.disk;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.runtime.FlushWatch;
-import io.tallyhouse.runtime.RocksManifests;
 import io.tallyhouse.store.format.Redo;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,11 +18,9 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
-import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.CompressionType;
-import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -61,7 +58,7 @@ public final class IndexDatabase implements Closeable {
     // and must not count: each would have most of the index rewritten.
     private final TablePropertiesCollectorFactory compactDeletions =
             TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(0, 0, 0.8);
-    private final Options options = withFreshManifests();
+    private final Options options = new Options();
     private final CompactRangeOptions purging = new CompactRangeOptions()
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForce)
             .setExclusiveManualCompaction(false)
@@ -193,6 +190,19 @@ public final class IndexDatabase implements Closeable {
             }
             return purging;
         });
+        renewManifest();
+    }
+
+    /** A manifest names the first and last key of each file that it ever listed, and each opening begins a new one. */
+    private synchronized void renewManifest() {
+        try {
+            if (!closed) {
+                reopen();
+            }
+        } catch (UncheckedIOException problem) {
+            writeFailure = readOnly ? problem : writeFailure;
+            throw problem;
+        }
     }
 
     void cancelPurges() {
@@ -261,13 +271,6 @@ public final class IndexDatabase implements Closeable {
 
     private static UncheckedIOException failure(RocksDBException cause) {
         return new UncheckedIOException(new IOException("the store's index failed", cause));
-    }
-
-    private static Options withFreshManifests() {
-        try (DBOptions database = DBOptions.getDBOptionsFromProps(RocksManifests.alwaysFresh());
-                ColumnFamilyOptions family = new ColumnFamilyOptions()) {
-            return new Options(database, family);
-        }
     }
 
     private void closeOptions() {
