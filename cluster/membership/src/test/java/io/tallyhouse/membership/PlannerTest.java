@@ -155,6 +155,10 @@ class PlannerTest extends PlannerTestBase {
         settle();
         assertThat(Lists.transform(topology.placementGroups(), Assignment::everyone))
                 .isEqualTo(holders);
+        setState("n2", ClusterNode.State.DRAINING);
+        rounds(100);
+        assertThat(Lists.transform(topology.placementGroups(), Assignment::everyone))
+                .isEqualTo(holders);
 
         setState("n2", ClusterNode.State.LEAVING);
         settle();

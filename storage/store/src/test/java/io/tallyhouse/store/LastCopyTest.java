@@ -113,14 +113,18 @@ class LastCopyTest extends ThreeNodeTest {
         cluster.clockErrors.clear();
         cluster.wipe("b");
         rebuildOn("b", "c");
+        assertThat(cluster.via("b").list("", "", 10)).containsExactly(undeleted);
 
         cluster.start("a");
-        StoreCluster.eventually(
-                () -> assertThat(cluster.service("b").awaitedNodes()).isEmpty());
-        List<StoredObject> left = cluster.via("b").list("", "", 10);
-        KnownBug.stillFails(
-                "what the rebuild kept",
-                () -> assertThat(left).as("what the rebuild kept").containsExactly(undeleted));
+        // Nothing shows when its tombstone has reached every holder that a listing may ask.
+        KnownBug.stillFails("what the rebuild kept", () -> {
+            for (int look = 0; look < 300; look++) {
+                assertThat(cluster.via("b").list("", "", 10))
+                        .as("what the rebuild kept")
+                        .containsExactly(undeleted);
+                Thread.sleep(100);
+            }
+        });
     }
 
     /** A ran on an empty disk meanwhile, so its partners' cursors have passed all that its own disk has. */

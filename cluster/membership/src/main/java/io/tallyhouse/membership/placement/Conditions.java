@@ -74,10 +74,10 @@ public record Conditions(Liveness liveness, Duration replaceAfter) {
 
     /**
      * A node deletes the copies of a group that has left it. If those may be the last, the group leaves only a node that
-     * stays away, and that an operator has given up.
+     * stays away, and that an operator removes.
      */
     boolean mustKeep(ClusterNode node, Assignment placementGroup) {
-        return (node.isActive() || !stallsMoves(node))
+        return (node.state() != ClusterNode.State.LEAVING || !stallsMoves(node))
                 && placementGroup.members().contains(node.id())
                 && placementGroup.members().stream()
                         .anyMatch(member ->
