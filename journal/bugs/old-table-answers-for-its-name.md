@@ -23,4 +23,4 @@ A post without `table-uuid` that is resent after a rename gets 404 from every no
 a read in the home shard. Commands have one new field, and the home shard one new command. Speed was not measured.
 
 ## The tests
-`FinalAnswersIT#postsLandInTheTableThatHasTheNameUnlessARenamedOneHasThem` and `FinalAnswersIT#aResentRestoreFollowsItsTableAndSparesTheNamesNext`.
+`FinalAnswersIT#postsLandInTheTableThatHasTheNameWhateverKeysItsLastTableKnew` and `FinalAnswersIT#aResentRestoreFollowsItsTableAndSparesTheNamesNext`.

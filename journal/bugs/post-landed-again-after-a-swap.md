@@ -1,4 +1,4 @@
-# A resent post landed again after its table was swapped
+# A resent post lands again after its table was swapped
 
 **Found by** a reader of the code (a model).
 
@@ -6,8 +6,8 @@
 
 **Cause.** Keys belong to a table.
 
-**Fix.** Such a post now asks the tables that were renamed away in the last hour, and gets 410 if one has it. Giving the first answer would bring back an older bug, in which a replay that was meant to fill the new table was dropped in silence. After a drop it still lands, since the first rows are gone. A first copy that is still on its way cannot land under the lost name.
+**Fix.** None; we built one and undid it. It asked the tables that had been renamed away, and answered 410 if one had the post. `TortureIT` then failed, since it replays a post into a name's new table, as the manual promises that a sender may. That replay and a resend are the same bytes, so any answer is wrong for one of them. A sender that means one table gives its `table-uuid`.
 
-**Cost.** One more read when a node first serves a table by name. For an hour after a swap, each keyed post by name makes three more reads, and two for each renamed table.
+**Cost.** The attempt cost three reads for each keyed post in the hour after a swap.
 
-**Test.** `FinalAnswersIT#postsLandInTheTableThatHasTheNameUnlessARenamedOneHasThem`, which had asserted the second landing, failed before the fix.
+**Test.** `FinalAnswersIT#postsLandInTheTableThatHasTheNameWhateverKeysItsLastTableKnew` asserts the second landing.

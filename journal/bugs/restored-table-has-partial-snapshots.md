@@ -1,13 +1,13 @@
-# A restored table had snapshots that the original never had
+# A restored table has snapshots with only some of its files
 
 **Found by** an independent tester (a model).
 
-**How it showed.** A copy of 1,300 files listed snapshots of 500 and of 1,000 files.
+**How it showed.** The first snapshot of a copy of 501 files has 500.
 
-**Cause.** A copy commits 500 files at a time.
+**Cause.** A partial restore commits 500 files at a time.
 
-**Fix.** Its last commit expires all snapshots but the whole one.
+**Fix.** None yet. We expired all snapshots but the last, and undid that: a second tester showed that a new Spark stream then read only the last batch, 20 rows of 520, with no error. One staged commit of all the files is left to try.
 
-**What it costs.** Nothing.
+**Cost.** None.
 
-**Test.** `PartialRestoreIT#aCopyOfManyFilesHasNoSnapshotWithOnlySomeOfThem`.
+**Test.** `PartialRestoreIT#aCopyOfManyFilesHasNoSnapshotWithOnlySomeOfThem` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Any fraction made the column a double.
 
-**Fix.** A column with a number that a double would change is a decimal.
+**Fix.** A column with a number that a double would change is a decimal. At first that included doubles that were printed with 17 digits, whose seeds then failed, as a second tester showed.
 
 **Cost.** None.
 

@@ -268,7 +268,7 @@ def test_a_column_that_cannot_be_dropped_does_not_fail_a_model_whose_rows_have_l
 
 
 def test_a_seed_keeps_more_digits_than_a_double_has(project: Project) -> None:
-    project.write("seeds/sums.csv", "total\n9007199254740993\n0.5\n")
+    project.write("seeds/sums.csv", f"total,rate\n9007199254740993,{0.1:.17g}\n0.5,{3.3e-26:.18e}\n")
     project.dbt("seed", "--select", "sums")
 
     assert project.sql("SELECT total::VARCHAR FROM marts.sums ORDER BY total") == [["0.5"], ["9007199254740993.0"]]

@@ -25,10 +25,23 @@ class TallyhouseRelation(BaseRelation):
     include_policy: Policy = field(default_factory=lambda: Policy(database=False))
     require_alias: bool = False
 
+    @classmethod
+    def create_from(cls, quoting: Any, relation_config: Any, **kwargs: Any) -> Any:
+        """A credential with grants must spell a name as it is stored. Only a source's spelling is not ours to know."""
+        relation = super().create_from(quoting, relation_config, **kwargs)
+        if relation_config.resource_type == "source":
+            return relation
+        return relation.replace_path(schema=relation.stored("schema"), identifier=relation.stored("identifier"))
+
     def stored(self, part: str) -> str:
         """The schema or identifier as the catalog has it, which is in lower case unless it is quoted."""
         name = self.path.get_part(ComponentName(part)) or ""
         return name if self.quote_policy.get_part(ComponentName(part)) else name.lower()
+
+
+def _is_printed_double(number: Decimal) -> bool:
+    """Programs print a double with as many digits as they are told to."""
+    return Decimal(f"{float(number):.{len(number.normalize().as_tuple().digits)}g}") == number
 
 
 class TallyhouseAdapter(SQLAdapter):
@@ -44,7 +57,7 @@ class TallyhouseAdapter(SQLAdapter):
         numbers = agate_table.columns[col_idx].values_without_nulls()
         if all(number == number.to_integral_value() for number in numbers):
             return "bigint"
-        if all(Decimal(repr(float(number))) == number for number in numbers if number.is_finite()):
+        if all(_is_printed_double(number) for number in numbers if number.is_finite()):
             return "double"
         return f"decimal(38, {max(-number.as_tuple().exponent for number in numbers if number.is_finite())})"
 

@@ -87,10 +87,13 @@ public final class ClusterRestore {
         StepReply target = cluster.describe();
         String source = backup.name() + " of cluster " + repository.clusterId();
         if (target.getUnreportedSource().equals(source)) {
-            return new Filled(
-                    target.getRestoreId(),
-                    RestJson.as(
-                            Result.class, RestJson.read(target.getReportBytes().toByteArray())));
+            Result earlier = RestJson.as(
+                    Result.class, RestJson.read(target.getReportBytes().toByteArray()));
+            if (earlier.suspended() == suspend) {
+                progress.say(
+                        "An earlier run restored this backup here. This is its report, and nothing is restored again");
+                return new Filled(target.getRestoreId(), earlier);
+            }
         }
         if (target.getHasHadTenants()) {
             throw Failure.INVALID.because(NOT_EMPTY);

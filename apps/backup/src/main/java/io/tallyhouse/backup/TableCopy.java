@@ -80,11 +80,9 @@ record TableCopy(
                 () -> files(source.id()).filter(file -> !unusable.contains(file.getPath()));
         unusable.forEach(path -> leftOut.accept(TablePaths.key(source.id(), path)));
         sendDataFiles(source.id(), usable, copy, packs, contents);
-        long head = commitFiles(
+        commitFiles(
                 usable, copy, new SavedDeletes(source.id(), layout, contents), commit -> take(step.setCommit(commit)));
         take(step.setCommit(Commit.newBuilder()
-                // The earlier snapshots have only some of the files.
-                .setRaiseFloorTo(head)
                 .setDefinitionVersion(1)
                 .setDefinitionChange(DefinitionChange.newBuilder()
                         .setNext(relocated(first.getNext(), source.id(), copy))
@@ -179,8 +177,8 @@ record TableCopy(
                         contents.readAttached(some)));
     }
 
-    /** Returns the last snapshot. A listing gives every delete file before any data file. */
-    private long commitFiles(
+    /** A listing gives every delete file before any data file. */
+    private void commitFiles(
             Supplier<Stream<FileEntry>> files, TableId copy, SavedDeletes deletes, Consumer<Commit> committing) {
         try (deletes) {
             AtomicLong head = new AtomicLong();
@@ -192,7 +190,6 @@ record TableCopy(
                             .setBaseSnapshotId(head.getAndIncrement())
                             .addSnapshots(adding(some, copy, deletes))
                             .build()));
-            return head.get();
         }
     }
 

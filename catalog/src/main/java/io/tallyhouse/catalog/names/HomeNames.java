@@ -53,7 +53,7 @@ public final class HomeNames implements Names {
         this.changes = new NameChanges(shards, lifecycle, settler);
         this.clusterShards = clusterShards;
         this.cache = cache;
-        this.posts = new PostsByName(settler, this::formerTables);
+        this.posts = new PostsByName(settler);
     }
 
     @Override

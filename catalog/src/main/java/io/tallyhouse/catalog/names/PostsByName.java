@@ -17,10 +17,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -32,14 +29,12 @@ final class PostsByName {
     private static final int MAX_REMEMBERED_TABLES = 100_000;
 
     private final Settler settler;
-    private final BiFunction<TenantAccount, TableName, Set<TableId>> formerTables;
 
     /** The name version under which each table inherits none. The table's shard checks it on every call. */
     private final Cache<TableRef, Long> clean =
             Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_TABLES).build();
 
-    PostsByName(Settler settler, BiFunction<TenantAccount, TableName, Set<TableId>> formerTables) {
-        this.formerTables = formerTables;
+    PostsByName(Settler settler) {
         this.settler = settler;
     }
 
@@ -71,16 +66,10 @@ final class PostsByName {
         if (!naming.name().equals(Optional.of(name))) {
             throw Kind.TABLE.missing(name);
         }
-        List<TableId> renamed = formerTables.apply(tenant, name).stream()
-                .filter(former -> !former.equals(table.id())
-                        && settler.lifecycle().naming(former).name().isPresent())
-                .toList();
         try {
-            renamed.forEach(former -> requireNotLanded(former, hasLanded));
             if (!settler.shards()
-                            .query(tenant, HomeQuery.newBuilder().setRefusedPost(post.lookup()))
-                            .getMore()
-                    && renamed.isEmpty()) {
+                    .query(tenant, HomeQuery.newBuilder().setRefusedPost(post.lookup()))
+                    .getMore()) {
                 clean.put(table, naming.version());
             }
         } catch (RequestException refusal) {
@@ -96,24 +85,6 @@ final class PostsByName {
     /** Makes a post's 404 final. False, and nothing is kept, if a table has taken the name meanwhile. */
     boolean keepMissing(TenantAccount tenant, TableName name, RequestKey key, RequestException missing) {
         return keep(new Post(tenant, RefusedPostRows.NO_TABLE, name, key), missing);
-    }
-
-    /** Nothing tells a resend, which must not land twice, from a replay that is meant to fill the name's new table. */
-    private static void requireNotLanded(TableId former, Predicate<TableId> hasLanded) {
-        try {
-            if (!hasLanded.test(former)) {
-                return;
-            }
-        } catch (RequestException answer) {
-            if (answer.failure().isKept()) {
-                // There the key was refused, or belongs to another body.
-                return;
-            }
-            throw answer;
-        }
-        throw Failure.EXPIRED.because(
-                "this request landed in the table %s, which has since been renamed; to repeat it here, use a new key"
-                        .formatted(former));
     }
 
     private <T> T keepingRefusal(Post post, TableRef table, Function<TableRef, T> call) {

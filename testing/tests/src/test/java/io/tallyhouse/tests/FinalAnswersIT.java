@@ -101,7 +101,7 @@ class FinalAnswersIT {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void postsLandInTheTableThatHasTheNameUnlessARenamedOneHasThem(boolean isDropped) throws Exception {
+    void postsLandInTheTableThatHasTheNameWhateverKeysItsLastTableKnew(boolean isDropped) throws Exception {
         Clicks.create(tenant, "t");
         for (String events : List.of(EVENT, "{'id':2,'name':'two'}")) {
             assertLands(post("/events", "k", events));
@@ -116,10 +116,7 @@ class FinalAnswersIT {
             Clicks.create(tenant, "t");
         }
 
-        if (!isDropped) {
-            assertRefused(post("/events", "k", "{'id':2,'name':'two'}"), 410, "has since been renamed");
-        }
-        assertLands(post("/events", isDropped ? "k" : "new", "{'id':2,'name':'two'}"));
+        assertLands(post("/events", "k", "{'id':2,'name':'two'}"));
         assertThat(Clicks.readIds(tenant.table(NAME))).containsExactly(2L);
     }
 

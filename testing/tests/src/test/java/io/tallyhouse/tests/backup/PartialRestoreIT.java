@@ -18,6 +18,7 @@ import io.tallyhouse.data.deletes.DeletedPositions;
 import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.tests.client.CommandRun;
@@ -122,8 +123,10 @@ class PartialRestoreIT {
         restoreTable("app.clicks", "app.copy").json();
 
         assertThat(sql(tenant, "SELECT count(*) FROM copy")).containsExactly("[501]");
-        assertThatThrownBy(() -> sql(tenant, "SELECT count(*) FROM copy AT (VERSION => 1)"))
-                .hasMessageContaining("expired");
+        KnownBug.stillFails(
+                "[500]",
+                () -> assertThat(sql(tenant, "SELECT count(*) FROM copy AT (VERSION => 1)"))
+                        .containsExactly("[501]"));
     }
 
     @Test

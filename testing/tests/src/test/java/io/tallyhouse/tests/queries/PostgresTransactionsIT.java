@@ -326,6 +326,18 @@ class PostgresTransactionsIT {
     }
 
     @Test
+    void andNeverShowsTheTransactionsOwnWrites() throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 100 AS id");
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; DELETE FROM t");
+
+            assertThatThrownBy(() -> statement.execute("INSERT INTO t FROM t AT (TIMESTAMP => now())"))
+                    .hasMessageContaining("give a VERSION");
+        }
+    }
+
+    @Test
     void aClientThatLeavesBehindALongBatchIsNoticed() throws Exception {
         try (RawPostgres client = new RawPostgres(PostgresPortIT.url(CLUSTER), sql.credentials())) {
             client.send("Q", TenantSql.ENDLESS + "\0");

@@ -102,7 +102,9 @@ class SqlFaultsIT extends SqlTest {
     void aDayWithNoMidnightCounts() {
         assertThat(inZone("America/Sao_Paulo", """
                 SELECT date_diff('day', TIMESTAMPTZ '2015-10-18 12:00', '2015-10-19 12:00'),
-                    datediff('hour', TIME '01:00', TIME '03:00'), date_diff('day', day, late) FROM t WHERE id = 1""")).containsExactly("1|2|1");
+                    datediff('hour', TIME '01:00', TIME '03:00'), date_diff('day', day, late),
+                    date_diff('day', TIMESTAMPTZ '2024-01-02T01:00:00Z', '2024-01-02T01:00:00Z')
+                FROM t WHERE id = 1""")).containsExactly("1|2|1|0");
     }
 
     @ParameterizedTest

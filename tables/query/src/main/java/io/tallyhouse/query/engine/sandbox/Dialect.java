@@ -43,7 +43,8 @@ final class Dialect {
     private static final String LOCAL_DIFFERENCE = """
             CREATE OR REPLACE MACRO %s(part, since, until) AS CASE
                 WHEN 'TIMESTAMP WITH TIME ZONE' IN (typeof(since), typeof(until)) AND lower(part) SIMILAR TO 'd|days?|w|weeks?'
-                THEN system.main.date_diff(part, since::DATE, until::DATE) ELSE system.main.date_diff(part, since, until) END""";
+                THEN system.main.date_diff(part, since::TIMESTAMPTZ::DATE, until::TIMESTAMPTZ::DATE)
+                ELSE system.main.date_diff(part, since, until) END""";
 
     /** The slice makes a list of an array, whose fixed length one NULL would not have. */
     private static final String ELEMENTS =

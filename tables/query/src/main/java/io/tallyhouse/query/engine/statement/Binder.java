@@ -158,11 +158,18 @@ final class Binder {
         // A transaction's present is its own snapshot, whose reads COMMIT checks.
         boolean isPresent =
                 sources.transaction().keepsReads() && snapshot(reference).equals(PRESENT);
-        return sources.find(
+        Found found = sources.find(
                         spellings,
                         isPresent ? "" : reference.unit() + reference.moment(),
                         () -> isPresent ? Map.of() : snapshot(reference))
                 .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("there is no table or view " + spellings.getLast()));
+        if (isPresent
+                && found.table() instanceof PinnedTable table
+                && sources.transaction().hasWritten(table)) {
+            throw Failure.UNSUPPORTED.because(
+                    "a transaction cannot read a table that it has changed AT the present time; give a VERSION");
+        }
+        return found;
     }
 
     /** A version is a snapshot's id, or as a string a tag. */

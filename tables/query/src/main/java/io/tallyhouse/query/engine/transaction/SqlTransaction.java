@@ -277,7 +277,7 @@ public final class SqlTransaction {
                 .getFiltersList();
     }
 
-    private boolean hasWritten(PinnedTable table) {
+    public boolean hasWritten(PinnedTable table) {
         return before.getWritten().getPinId().equals(table.pinId());
     }
 
