@@ -163,9 +163,7 @@ final class Binder {
                         isPresent ? "" : reference.unit() + reference.moment(),
                         () -> isPresent ? Map.of() : snapshot(reference))
                 .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("there is no table or view " + spellings.getLast()));
-        if (isPresent
-                && found.table() instanceof PinnedTable table
-                && sources.transaction().hasWritten(table)) {
+        if (isPresent && found.table() != null && sources.transaction().hasWritten(found.table())) {
             throw Failure.UNSUPPORTED.because(
                     "a transaction cannot read a table that it has changed AT the present time; give a VERSION");
         }
