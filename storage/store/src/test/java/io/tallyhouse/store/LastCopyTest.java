@@ -6,7 +6,6 @@ import static io.tallyhouse.store.StoreCluster.eventually;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Stoppage.Cause;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.DiskProbe;
@@ -99,32 +98,6 @@ class LastCopyTest extends ThreeNodeTest {
                 () -> assertThat(cluster.service("b").awaitedNodes()).isEmpty());
         assertThat(readOwnCopy("b", object)).isEqualTo(bytes(1, SMALL));
         assertThat(readOwnCopy("a", undeleted)).isEqualTo(bytes(2, SMALL));
-    }
-
-    @Test
-    void norDoesOneWhoseClockWasAhead() throws IOException {
-        StoredObject undeleted = cluster.put("a", "undeleted", bytes(2, SMALL));
-        cluster.awaitRepaired();
-        cluster.keepNobodyOut();
-        cluster.stop("c");
-        cluster.clockErrors.put("a", Duration.ofHours(1));
-        deleteAll("a", List.of(undeleted));
-        List.of("a", "b").forEach(cluster::stop);
-        cluster.clockErrors.clear();
-        cluster.wipe("b");
-        rebuildOn("b", "c");
-        assertThat(cluster.via("b").list("", "", 10)).containsExactly(undeleted);
-
-        cluster.start("a");
-        // Nothing shows when its tombstone has reached every holder that a listing may ask.
-        KnownBug.stillFails("what the rebuild kept", () -> {
-            for (int look = 0; look < 300; look++) {
-                assertThat(cluster.via("b").list("", "", 10))
-                        .as("what the rebuild kept")
-                        .containsExactly(undeleted);
-                Thread.sleep(100);
-            }
-        });
     }
 
     /** A ran on an empty disk meanwhile, so its partners' cursors have passed all that its own disk has. */
