@@ -10,6 +10,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.runtime.Patience;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -52,6 +54,14 @@ class ConnectionTest {
                         200, "text/plain", Thread.currentThread().getName().getBytes(UTF_8)));
         routes.tenant(POST, "/bug", _ -> {
             throw new IllegalStateException("an internal detail");
+        });
+        routes.tenant(POST, "/queue", _ -> {
+            waitBegan.complete(null);
+            Patience patience = Patience.current();
+            await().atMost(Duration.ofSeconds(30))
+                    .until(() -> !patience.mayWait().getAsBoolean());
+            gate.complete(null);
+            throw Failure.UNAVAILABLE.because("may go on: " + patience.mayGoOn().getAsBoolean());
         });
         routes.tenant(POST, "/wait", _ -> {
             waitBegan.complete(null);
@@ -281,6 +291,29 @@ class ConnectionTest {
 
             assertThat(reply).startsWith("HTTP/1.1 204").containsIgnoringCase("connection: close");
         }
+    }
+
+    @Test
+    void andOneThatWouldOutlastTheStopIsRefusedInTime() throws IOException {
+        try (Socket slow = open(post("/queue", acme, ""))) {
+            waitBegan.join();
+            gateway.close();
+            start(Map.of());
+
+            assertThat(slow.getInputStream().readAllBytes())
+                    .asString(UTF_8)
+                    .startsWith("HTTP/1.1 429")
+                    .contains("may go on: false");
+        }
+    }
+
+    @Test
+    void aRequestStopsWaitingOnceItsClientHasLeft() throws IOException {
+        try (Socket _ = open(post("/queue", acme, ""))) {
+            waitBegan.join();
+        }
+
+        assertThat(gate).succeedsWithin(Duration.ofSeconds(30));
     }
 
     private void start(Map<String, String> settings) {

@@ -126,6 +126,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return open.shouldBeAvoided();
     }
 
+    boolean isOpen() {
+        return channel.isActive();
+    }
+
+    boolean isAboutToClose() {
+        return open.isAboutToClose();
+    }
+
     boolean isStopping() {
         return open.isStopping();
     }

@@ -3,6 +3,7 @@ package io.tallyhouse.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 
 /** One address that an {@link HttpServer} listens on, and the connections that were made to it. */
 public final class HttpPort {
@@ -22,8 +23,8 @@ public final class HttpPort {
         return open.count();
     }
 
-    void beginStop() {
-        open.beginStop();
+    void beginStop(Duration untilLastCall) {
+        open.beginStop(untilLastCall);
         listener.close().awaitUninterruptibly();
     }
 

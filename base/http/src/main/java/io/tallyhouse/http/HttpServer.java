@@ -38,6 +38,7 @@ public final class HttpServer implements AutoCloseable {
     /** Half of the time that {@code down} and the systemd unit give a node before they kill it. */
     private static final Duration DRAIN = Duration.ofSeconds(15);
 
+    private static final Duration TIME_TO_REFUSE = Duration.ofSeconds(3);
     private static final Duration DRAIN_POLL = Duration.ofMillis(5);
 
     /** Accepting has a thread of its own, so that a new client is not kept waiting by a busy loop. */
@@ -104,7 +105,7 @@ public final class HttpServer implements AutoCloseable {
     /** Takes no more connections, and lets the requests in progress finish before it closes the others. */
     @Override
     public void close() {
-        ports.forEach(HttpPort::beginStop);
+        ports.forEach(port -> port.beginStop(DRAIN.minus(TIME_TO_REFUSE)));
         Stopwatch waited = Stopwatch.createStarted();
         while (ports.stream().anyMatch(HttpPort::isBusy) && waited.elapsed().compareTo(DRAIN) < 0) {
             Uninterruptibles.sleepUninterruptibly(DRAIN_POLL);

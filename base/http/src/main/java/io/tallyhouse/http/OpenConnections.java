@@ -1,5 +1,6 @@
 package io.tallyhouse.http;
 
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -18,6 +19,7 @@ final class OpenConnections {
     private final SequencedSet<HttpConnection> strangers = new LinkedHashSet<>();
     private final SequencedSet<HttpConnection> known = new LinkedHashSet<>();
     private volatile boolean stopping;
+    private volatile long lastCallNanos;
 
     OpenConnections(int maxKnown, BooleanSupplier unwell) {
         this.unwell = unwell;
@@ -52,12 +54,17 @@ final class OpenConnections {
         return Stream.concat(strangers.stream(), known.stream()).toList();
     }
 
-    void beginStop() {
+    void beginStop(Duration untilLastCall) {
+        lastCallNanos = System.nanoTime() + untilLastCall.toNanos();
         stopping = true;
     }
 
     boolean isStopping() {
         return stopping;
+    }
+
+    boolean isAboutToClose() {
+        return stopping && System.nanoTime() - lastCallNanos > 0;
     }
 
     boolean shouldBeAvoided() {

@@ -61,6 +61,16 @@ public final class ServerExchange {
         return connection.isStopping();
     }
 
+    /** From any thread: whether a stop has left only the time to send a refusal. */
+    public boolean isAboutToClose() {
+        return connection.isAboutToClose();
+    }
+
+    /** From any thread. */
+    public boolean hasClientLeft() {
+        return !connection.isOpen();
+    }
+
     /** On the loop: gives the body to {@code receiver}, until it ends or {@link #ignoreBody} is called. */
     public void receive(BodyReceiver receiver) {
         consent();

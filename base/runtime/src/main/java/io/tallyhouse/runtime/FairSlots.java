@@ -42,6 +42,12 @@ public final class FairSlots {
         return place;
     }
 
+    /** Leaves the queue. Returns false if it is too late, because the place has been given. */
+    public synchronized boolean withdraw(int tenant, CompletableFuture<Void> place) {
+        waiting.computeIfPresent(tenant, (_, tasks) -> tasks.remove(place) && tasks.isEmpty() ? null : tasks);
+        return !place.isDone();
+    }
+
     /** It passes nobody, since whoever waits may not have a place now. */
     public synchronized boolean tryTake(int tenant) {
         return mayTake(tenant) && held.add(tenant);

@@ -1,14 +1,21 @@
 package io.tallyhouse.ingest;
 
 import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.FairSlots;
+import io.tallyhouse.runtime.Patience;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.runtime.scheduler.WorkLine;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
 /**
@@ -29,6 +36,7 @@ final class Encoders implements AutoCloseable {
     private static final int MAX_PAUSED = 4;
 
     private static final int BYTES_BETWEEN_LOOKS = 1 << 20;
+    private static final long MS_BETWEEN_LOOKS = 250;
 
     private final Scheduler scheduler;
     private final Ticker clock;
@@ -40,6 +48,7 @@ final class Encoders implements AutoCloseable {
     /** Counts the memory of one task's rows. */
     final class Allowance {
         private final int tenant;
+        private final Patience patience = Patience.current();
         private FairSlots places;
         private long usedBytes;
         private long postBytes;
@@ -58,6 +67,9 @@ final class Encoders implements AutoCloseable {
         }
 
         void giveWayIfOverdue() {
+            if (!patience.mayGoOn().getAsBoolean()) {
+                throw stopping();
+            }
             if (hasKeptOthersWaiting(LONGEST_HOLD)) {
                 throw Failure.UNAVAILABLE.because(
                         "the post took over %d s while others waited for its memory; send fewer rows at once"
@@ -105,6 +117,20 @@ final class Encoders implements AutoCloseable {
             }
         }
 
+        private void awaitPlace() {
+            CompletableFuture<Void> place = places.take(tenant);
+            while (!place.isDone()) {
+                try {
+                    Uninterruptibles.getUninterruptibly(place, MS_BETWEEN_LOOKS, TimeUnit.MILLISECONDS);
+                } catch (TimeoutException | ExecutionException notYet) {
+                    if (!patience.mayWait().getAsBoolean() && places.withdraw(tenant, place)) {
+                        throw waitedInVain();
+                    }
+                }
+            }
+            heldSinceNanos = clock.read();
+        }
+
         private boolean hasKeptOthersWaiting(Duration hold) {
             return places == large && clock.read() - heldSinceNanos > hold.toNanos() && large.isAwaitedByOther(tenant);
         }
@@ -140,12 +166,19 @@ final class Encoders implements AutoCloseable {
         closed = true;
     }
 
+    static RequestException waitedInVain() {
+        return Failure.UNAVAILABLE.because("this node could not begin the post in time, since others were ahead of it");
+    }
+
+    private static RequestException stopping() {
+        return Failure.UNAVAILABLE.because("this node is stopping");
+    }
+
     private <T> T run(Allowance allowance, Function<Allowance, T> task) {
-        allowance.places.take(allowance.tenant).join();
-        allowance.heldSinceNanos = clock.read();
+        allowance.awaitPlace();
         try {
             if (closed) {
-                throw Failure.UNAVAILABLE.because("this node is stopping");
+                throw stopping();
             }
             return Futures.await(
                     scheduler.proceed(new WorkLine(allowance.tenant, "encoding"), () -> task.apply(allowance)));

@@ -47,6 +47,7 @@ public final class FileIngest implements FileSink, AutoCloseable {
         }
     }
 
+    private final HeldLayouts layouts = new HeldLayouts();
     private final Catalog catalog;
     private final ObjectStore store;
     private final PostedFiles posted;
@@ -121,7 +122,7 @@ public final class FileIngest implements FileSink, AutoCloseable {
             if (tiny.isPresent()) {
                 return store(layout, List.of(tiny.get())).thenCompose(files -> commit(layout, files));
             }
-            return steps.begin(() -> store(layout, posted.prepare(table.id(), layout, parquet, trustFooter)))
+            return steps.begin(() -> store(layout, prepare(layout)))
                     .thenComposeAsync(files -> commit(layout, files), steps.resuming());
         }
 
@@ -132,6 +133,11 @@ public final class FileIngest implements FileSink, AutoCloseable {
             CommitResult first = catalog.commits().firstAnswerOrRefuse(table, keys, refusal);
             rows = posted.rows(table.id(), parquet);
             return first;
+        }
+
+        private List<NewObject> prepare(TableLayout layout) {
+            return layouts.holding(
+                    table.id().tenant(), layout, () -> posted.prepare(table.id(), layout, parquet, trustFooter));
         }
 
         private CompletableFuture<Stored> store(TableLayout layout, List<NewObject> files) {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 
@@ -41,6 +42,7 @@ public final class Ingest implements EventSink, AutoCloseable {
     /** A copy shares the answer of a post that still waits. In the lane, each copy would spoil a batch of its own. */
     private final Map<PostId, WaitingPost> unanswered = new ConcurrentHashMap<>();
 
+    private final HeldLayouts layouts = new HeldLayouts();
     private final Catalog catalog;
     private final ObjectStore store;
     private final WritableTables writable;
@@ -96,6 +98,7 @@ public final class Ingest implements EventSink, AutoCloseable {
             lanes.add(table, post);
             return post;
         });
+        first.patience = post.patience;
         try {
             return Futures.await(first.answer);
         } finally {
@@ -156,13 +159,15 @@ public final class Ingest implements EventSink, AutoCloseable {
             TableLayout layout =
                     catalog.tables().layout(id, rememberedVersion.orElseGet(() -> writable.allowWrites(table)));
             Definition definition = layout.definition();
-            Columns columns = new Columns(
+            Supplier<Columns> columns = () -> new Columns(
                     layout.schema(),
                     definition.getLastColumnId(),
                     List.copyOf(layout.specs().values()),
                     Suppliers.memoize(() -> EventDefinitions.formerIds(definition)));
-            EventBatch batch =
-                    encoders.run(id.tenant(), memory -> EventBatch.write(store, id, layout, columns, posts, memory));
+            Supplier<EventBatch> encode = () -> encoders.run(
+                    id.tenant(), memory -> EventBatch.write(store, id, layout, columns.get(), posts, memory));
+            EventBatch batch = layouts.holding(
+                    id.tenant(), layout, () -> WaitingPost.patienceOfAny(posts).call(encode));
             return rememberedVersion.isPresent() ? batch.requiring(definition.getVersion()) : batch;
         } catch (RequestException failed) {
             // What has expired is the definition that the batch began with.

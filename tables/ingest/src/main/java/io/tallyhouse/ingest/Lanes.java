@@ -44,14 +44,20 @@ final class Lanes {
         List<WaitingPost> posts = new ArrayList<>();
         while (takeArrivals(table, posts)) {
             long nextNanos = System.nanoTime() + interval.toNanos();
-            List<WaitingPost> batch = List.copyOf(posts.subList(0, Math.min(posts.size(), MAX_BATCH_POSTS)));
+            int waited = posts.size();
+            List<WaitingPost> batch = List.copyOf(posts.subList(0, Math.min(waited, MAX_BATCH_POSTS)));
             try {
                 lander.accept(table, batch);
             } catch (RuntimeException | Error failure) {
                 batch.forEach(post -> post.answer.completeExceptionally(failure));
             }
+            posts.addAll(requireNonNull(arrivals.put(table, new ArrayList<>())));
+            posts.stream()
+                    .filter(post -> !post.patience.mayWait().getAsBoolean())
+                    .forEach(post -> post.answer.completeExceptionally(Encoders.waitedInVain()));
+            boolean hadRoom = posts.stream().limit(waited).allMatch(post -> post.answer.isDone());
             posts.removeIf(post -> post.answer.isDone());
-            if (posts.isEmpty()) {
+            if (hadRoom) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(nextNanos - System.nanoTime()));
             }
         }

@@ -11,7 +11,9 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.AttachedFiles;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.events.Receipt;
+import io.tallyhouse.runtime.Patience;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -21,6 +23,9 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.AutoClose;
@@ -45,6 +50,38 @@ class BatchingTest {
                 .containsExactly(new Receipt(2, 1), new Receipt(2, 1), new Receipt(2, 2));
         assertThat(table.dataFiles()).hasSize(2);
         assertThat(table.ids()).isEqualTo(StockTable.range(0, 5));
+    }
+
+    @Test
+    void aWaitingPostWhoseClientHasLeftIsDroppedUnlessItWasSentAgain() {
+        Patience left = new Patience(() -> false, () -> true);
+        List<CompletableFuture<Receipt>> answers = new CopyOnWriteArrayList<>();
+        sender.calls.once("before commit", () -> {
+            answers.add(queue(() -> left.call(() -> sender.sendWithKey(table, "a", "{'id':1}"))));
+            answers.add(queue(() -> left.call(() -> sender.sendWithKey(table, "b", "{'id':2}"))));
+            answers.add(queue(() -> sender.sendWithKey(table, "b", "{'id':2}")));
+        });
+
+        sender.send(table, "{'id':0}");
+
+        assertThatThrownBy(answers.getFirst()::join).hasMessageContaining("could not begin the post in time");
+        assertThat(answers.getLast().join()).isEqualTo(new Receipt(2, 1));
+        assertThat(table.ids()).containsExactly(0L, 2L);
+    }
+
+    @Test
+    void waitingPostsPayOnceForEachLayoutThatTheyKeep() {
+        Schema wide = new Schema(IntStream.rangeClosed(1, 10_000)
+                .mapToObj(id -> NestedField.optional(id, "c" + id, Types.LongType.get()))
+                .toList());
+        Supplier<TableLayout> another = () -> new TableLayout(table.layout().definition(), wide, Map.of(), Map.of());
+        TableLayout same = another.get();
+        HeldLayouts held = new HeldLayouts();
+
+        assertThatThrownBy(() -> holdAtOnce(held, 100, another))
+                .hasMessageContaining("too many of this tenant's tables");
+        assertThat(holdAtOnce(held, 100, () -> same)).isEqualTo(100);
+        assertThat(holdAtOnce(held, 20, another)).isEqualTo(20);
     }
 
     @Test
@@ -257,14 +294,22 @@ class BatchingTest {
         }
         sender.calls.once(
                 "before commit",
-                () -> posts.forEach(post -> answers.add(CompletableFuture.supplyAsync(
-                        () -> sender.sendWithKey(table, post.getKey(), post.getValue()), task -> {
-                            Thread request = Thread.ofVirtual().start(task);
-                            while (request.getState() != Thread.State.WAITING) {
-                                Thread.yield();
-                            }
-                        }))));
+                () -> posts.forEach(
+                        post -> answers.add(queue(() -> sender.sendWithKey(table, post.getKey(), post.getValue())))));
         sender.send(table, "{'id':0}");
         return answers;
+    }
+
+    private static CompletableFuture<Receipt> queue(Supplier<Receipt> post) {
+        return CompletableFuture.supplyAsync(post, task -> {
+            Thread request = Thread.ofVirtual().start(task);
+            while (request.getState() != Thread.State.WAITING) {
+                Thread.yield();
+            }
+        });
+    }
+
+    private static int holdAtOnce(HeldLayouts held, int posts, Supplier<TableLayout> layouts) {
+        return posts == 0 ? 0 : held.holding(1, layouts.get(), () -> 1 + holdAtOnce(held, posts - 1, layouts));
     }
 }

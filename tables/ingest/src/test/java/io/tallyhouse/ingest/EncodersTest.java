@@ -8,6 +8,7 @@ import com.google.common.base.Ticker;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.FairSlots;
+import io.tallyhouse.runtime.Patience;
 import io.tallyhouse.runtime.scheduler.Payer;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.time.Duration;
@@ -60,6 +61,37 @@ class EncodersTest {
                 .isInstanceOfSatisfying(
                         RequestException.class,
                         refusal -> assertThat(refusal.failure()).isEqualTo(Failure.UNAVAILABLE));
+    }
+
+    @Test
+    void aTaskThatMayWaitNoLongerIsRefusedAndKeepsNoPlace() {
+        CompletableFuture<Integer> began = new CompletableFuture<>();
+        CompletableFuture<Integer> release = new CompletableFuture<>();
+        try (Encoders encoders = new Encoders(1, new Scheduler())) {
+            var _ = start(encoders, 1, _ -> began.complete(0) ? release.join() : 0);
+            began.join();
+
+            assertThat(CompletableFuture.supplyAsync(
+                            () -> new Patience(() -> false, () -> true).call(() -> encoders.run(1, _ -> 7)),
+                            Thread::startVirtualThread))
+                    .failsWithin(Duration.ofSeconds(20))
+                    .withThrowableThat()
+                    .withMessageContaining("could not begin the post in time");
+            release.complete(0);
+            assertThat(start(encoders, 2, _ -> 7)).succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    @Test
+    void aRunningTaskIsRefusedBeforeAStopCutsItOff() {
+        try (Encoders encoders = new Encoders(1, new Scheduler())) {
+            assertThatThrownBy(() -> new Patience(() -> false, () -> false)
+                            .call(() -> encoders.run(1, memory -> {
+                                memory.use(2 << 20);
+                                return 7;
+                            })))
+                    .hasMessageContaining("this node is stopping");
+        }
     }
 
     @Test

@@ -56,11 +56,18 @@ final class Answers {
             reply.accept(response);
         };
         if (exchange.pass().isLong()) {
-            var _ = exchange.pass().submit(() -> answer(exchange)).whenCompleteAsync(ending(exchange, done), network);
+            var _ = exchange.pass()
+                    .submit(() -> exchange.patience().call(() -> answer(exchange)))
+                    .whenCompleteAsync(ending(exchange, done), network);
         } else if (exchange.route().handler() instanceof Handler.NonBlocking handler && needsNoThread(exchange)) {
             Steps steps = new Steps(onBehalf(exchange, threads), onBehalf(exchange, network));
             var _ = exchange.pass()
-                    .inTurn(network, () -> onBehalf(exchange, () -> handler.start(exchange.request(), steps)))
+                    .inTurn(
+                            network,
+                            () -> onBehalf(exchange, () -> {
+                                exchange.requireClient();
+                                return handler.start(exchange.request(), steps);
+                            }))
                     .whenCompleteAsync(ending(exchange, done), network);
         } else {
             var _ = exchange.pass().turn().thenRun(() -> onThread(exchange, network, done));
@@ -90,6 +97,7 @@ final class Answers {
 
     private Response answer(HttpExchange exchange) {
         try {
+            exchange.requireClient();
             exchange.confirmCaller();
             exchange.requireRoomForReply();
             return ScopedValue.where(Response.PROGRESS, exchange::draftReply)
@@ -107,7 +115,10 @@ final class Answers {
     }
 
     private static <T> T onBehalf(HttpExchange exchange, Supplier<T> work) {
-        return exchange.client().isEmpty() ? work.get() : new Payer(exchange.caller(), false).call(work);
+        return exchange.client().isEmpty()
+                ? work.get()
+                : new Payer(exchange.caller(), false)
+                        .call(() -> exchange.patience().call(work));
     }
 
     private static Response failure(HttpExchange exchange, Throwable problem) {

@@ -15,6 +15,7 @@ import io.tallyhouse.http.ServerExchange;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.Permit;
+import io.tallyhouse.runtime.Patience;
 import io.tallyhouse.runtime.SharedBudget;
 import java.time.Duration;
 import java.util.Arrays;
@@ -35,6 +36,11 @@ final class HttpExchange {
     private static final int MOST_DRAFT_WAITS = 1000;
     private static final Duration DRAFT_WAIT = Duration.ofMillis(20);
 
+    /** A client that sends and closes at once, with no interest in the reply, is served unless there is a backlog. */
+    private static final long WAIT_WITHOUT_CLIENT_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(60).toNanos();
+
     private final long startNanos = System.nanoTime();
     private final ServerExchange wire;
     private final HttpRequest head;
@@ -45,6 +51,7 @@ final class HttpExchange {
     private final long maxBodyBytes;
     private final SharedBudget budget;
     private final Body body = new Body();
+    private volatile long enteredNanos;
     private long holdNanos;
     private long chargedBytes;
     private long draftBytes;
@@ -102,12 +109,31 @@ final class HttpExchange {
 
     /** Charges the whole request. The operator and health checks never wait. */
     void enter(Admission admission) {
+        enteredNanos = System.nanoTime();
         if (client != null) {
             pass = admission.admit(client.tenant().id(), route.work(), body.size());
         } else if (route.work() == Work.SIGN_IN) {
             pass = admission.admitStranger(
                     Objects.hash(Arrays.hashCode(body.bytes()), head.headers().get(HttpHeaderNames.AUTHORIZATION)));
         }
+    }
+
+    /** Any thread may consult it. */
+    Patience patience() {
+        return new Patience(
+                () -> !isAbandoned() && !wire.isAboutToClose() && System.nanoTime() - enteredNanos < LONGEST_WAIT_NANOS,
+                () -> !wire.isAboutToClose());
+    }
+
+    /** Otherwise a backlog would be spent on requests that have already been sent again. */
+    void requireClient() {
+        if (isAbandoned()) {
+            throw Failure.UNAVAILABLE.because("the client left before the request's turn came");
+        }
+    }
+
+    private boolean isAbandoned() {
+        return wire.hasClientLeft() && System.nanoTime() - enteredNanos > WAIT_WITHOUT_CLIENT_NANOS;
     }
 
     int bodyBytes() {
