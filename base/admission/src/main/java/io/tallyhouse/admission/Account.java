@@ -3,6 +3,7 @@ package io.tallyhouse.admission;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhouse.admission.proto.TenantReport;
+import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -28,6 +29,10 @@ final class Account {
     private static final double REJECTIONS_PER_SECOND = 50;
     private static final long LONGEST_HOLD_NANOS = 2_000_000_000;
 
+    private static final Duration DDL_AT_ONCE = Duration.ofMillis(500);
+    /** Clients give up after 30 s. */
+    private static final long LONGEST_DDL_DELAY_NANOS = 20_000_000_000L;
+
     /**
      * @param configured those that the operator has given in the settings
      * @param isHeldBack whether a tenant has long been waiting in one of this node's queues
@@ -51,6 +56,7 @@ final class Account {
     private final ActiveTenants active;
     private final Map<Limit, Meter> meters = new EnumMap<>(Limit.class);
     private final Bucket rejections;
+    private final Bucket ddlPace;
     private final Map<String, Connections> connectionsElsewhere = new HashMap<>();
     private Map<Limit, Long> overrides = Map.of();
     private long overridesVersion;
@@ -66,6 +72,7 @@ final class Account {
         this.defaults = defaults;
         this.active = active;
         this.rejections = new Bucket(Duration.ofSeconds(1), nowNanos);
+        this.ddlPace = new Bucket(DDL_AT_ONCE, nowNanos);
         Limit.RATES.forEach(limit -> meters.put(limit, new Meter(limit, nowNanos)));
     }
 
@@ -98,11 +105,7 @@ final class Account {
     synchronized void check(Limit limit, long nowNanos) {
         long waitNanos = waitNanos(limit, nowNanos);
         if (waitNanos > 0) {
-            String reason = slowdownOf(limit) > 1 ? ", lowered until its expiry and collection catch up" : "";
-            throw OverLimit.refusal(
-                    "this tenant is over its limit '" + limit.key() + "' of " + allowed(limit) / slowdownOf(limit)
-                            + " a second" + reason,
-                    waitNanos);
+            throw overLimit(limit, waitNanos);
         }
     }
 
@@ -115,6 +118,22 @@ final class Account {
         meter(limit).unreported += cost;
         hasNews = true;
         pay(limit, cost, nowNanos);
+    }
+
+    /**
+     * How long to put DDL off, so that it comes at its limit's rate while others are active. Most of its cost falls on
+     * the shards that apply their commits, so it delays them long before any queue of this node holds its tenant back.
+     */
+    synchronized long paceDdlNanos(long cost, long nowNanos) {
+        if (!active.anyBut(tenant, nowNanos)) {
+            return 0;
+        }
+        long delayNanos = ddlPace.waitNanos(nowNanos);
+        if (delayNanos > LONGEST_DDL_DELAY_NANOS) {
+            throw overLimit(Limit.DDL, delayNanos - LONGEST_DDL_DELAY_NANOS);
+        }
+        ddlPace.spend((double) cost / ddlPerSecond(), nowNanos);
+        return delayNanos;
     }
 
     /** Spaces out the replies to commits that were rejected. That slows a writer in a loop, and no commit that lands. */
@@ -174,6 +193,9 @@ final class Account {
         for (int index = 0; index < Math.min(report.getSpentCount(), Limit.RATES.size()); index++) {
             if (report.getSpent(index) > 0) {
                 pay(Limit.RATES.get(index), report.getSpent(index), nowNanos);
+                if (Limit.RATES.get(index) == Limit.DDL && active.anyBut(tenant, nowNanos)) {
+                    ddlPace.spend((double) report.getSpent(index) / ddlPerSecond(), nowNanos);
+                }
             }
         }
     }
@@ -188,6 +210,19 @@ final class Account {
         Limit.RATES.forEach(limit -> amounts.put(limit, meter(limit).used));
         amounts.put(Limit.CONNECTIONS, connections(nowNanos));
         return new TenantUsage(amounts, refused, slowdown);
+    }
+
+    /** A limit that the operator has lowered refuses instead, once its burst is spent. */
+    private long ddlPerSecond() {
+        return Math.max(allowed(Limit.DDL), Limit.DDL.defaultValue());
+    }
+
+    private RequestException overLimit(Limit limit, long waitNanos) {
+        String reason = slowdownOf(limit) > 1 ? ", lowered until its expiry and collection catch up" : "";
+        return OverLimit.refusal(
+                "this tenant is over its limit '" + limit.key() + "' of " + allowed(limit) / slowdownOf(limit)
+                        + " a second" + reason,
+                waitNanos);
     }
 
     private boolean isUrgent() {

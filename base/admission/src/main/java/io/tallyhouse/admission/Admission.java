@@ -90,8 +90,9 @@ public final class Admission {
             // A post ends in a commit, and its tenant needs the same protection as one that sends its own.
             account.checkAndSpend(Limit.COMMITS, 1, nowNanos);
         }
+        long delayNanos = work == Work.DDL ? account.paceDdlNanos(work.cost(requestBytes), nowNanos) : 0;
         account.checkAndSpend(work.limit(), work.cost(requestBytes), nowNanos);
-        return new ChargedPass(shared, tenant, account, work, length);
+        return new ChargedPass(shared, tenant, account, work, length, delayNanos);
     }
 
     /** @param fingerprint the same for a request that is sent again */
@@ -100,7 +101,7 @@ public final class Admission {
             return Pass.FREE;
         }
         int group = -1 - Math.floorMod(fingerprint, STRANGER_GROUPS);
-        return new ChargedPass(shared, group, null, Work.SIGN_IN, Work.Length.LONG);
+        return new ChargedPass(shared, group, null, Work.SIGN_IN, Work.Length.LONG, 0);
     }
 
     /** Charges a stranger who has proved to be a tenant. Any earlier, and others could use up that tenant's limit. */

@@ -60,6 +60,10 @@ public enum Limit {
         return Duration.ofSeconds(this == COMMITS || this == LARGE_COMMITS || this == READS ? 2 : 10);
     }
 
+    long defaultValue() {
+        return defaultValue;
+    }
+
     Setting<Long> setting() {
         return Setting.bytes("limit." + key(), defaultValue, description);
     }

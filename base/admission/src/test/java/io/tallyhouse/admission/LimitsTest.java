@@ -20,6 +20,24 @@ class LimitsTest {
     private final TestAdmission peer = TestAdmission.with(Map.of(), node.nanos());
 
     @Test
+    void aFloodOfDdlIsSpacedOutBesideAnotherTenantAndRefusedOnlyWhenFarAhead() {
+        TestAdmission shared = TestAdmission.with(Map.of());
+        assertThat(shared.run(1, Work.DDL, 0, 5000)).as("alone").isEqualTo(5000);
+        shared.run(2, Work.COMMIT, 0, 1);
+        assertThat(shared.run(1, Work.DDL, 0, 100)).isEqualTo(100);
+
+        long sentNanos = System.nanoTime();
+        long beganNanos = shared.admission()
+                .admit(1, Work.DDL, 0)
+                .submit(System::nanoTime)
+                .join();
+
+        assertThat(Duration.ofNanos(beganNanos - sentNanos)).isGreaterThan(Duration.ofMillis(450));
+        assertThat(shared.run(1, Work.DDL, 0, 5000)).isBetween(1900, 2000);
+        assertThat(shared.run(2, Work.DDL, 0, 100)).isEqualTo(100);
+    }
+
+    @Test
     void aLimitAllowsABurstAndThenItsRate() {
         node.set(TENANT, Limit.COMMITS, 100);
 
@@ -50,17 +68,17 @@ class LimitsTest {
     void aDefaultBindsOnlyATenantThatIsHeldBackBesideAnother() {
         peer.run(OTHER, Work.READ, 0, 1);
         peer.reportTo(node, Map.of());
-        assertThat(node.run(TENANT, Work.DDL, 0, 50_000)).isEqualTo(50_000);
+        assertThat(node.run(TENANT, Work.RESTORE, 0, 50_000)).isEqualTo(50_000);
 
         node.advanceMs(200);
         CompletableFuture<Void> shard = new CompletableFuture<>();
         for (int create = 0; create < 1000; create++) {
-            var _ = node.admission().admit(TENANT, Work.DDL, 0).submit(shard::join);
+            var _ = node.admission().admit(TENANT, Work.RESTORE, 0).submit(shard::join);
         }
         node.advanceMs(1100);
         assertThatThrownBy(() ->
-                        IntStream.range(0, 200).forEach(_ -> node.admission().admit(TENANT, Work.DDL, 0)))
-                .hasMessageContaining("'ddl' of 100");
+                        IntStream.range(0, 200).forEach(_ -> node.admission().admit(TENANT, Work.RESTORE, 0)))
+                .hasMessageContaining("'large-commits' of 4000");
         shard.complete(null);
     }
 
