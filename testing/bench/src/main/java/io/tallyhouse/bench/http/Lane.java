@@ -57,7 +57,8 @@ final class Lane {
             Bootstrap dialler,
             Supplier<Optional<SslHandler>> encryption,
             int maxConnections,
-            Duration longestQueueing) {
+            Duration longestQueueing,
+            Duration longestSilence) {
         this.longestQueueingNanos = longestQueueing.toNanos();
         this.thread = thread;
         this.maxConnections = maxConnections;
@@ -67,7 +68,7 @@ final class Lane {
                 encryption.get().ifPresent(channel.pipeline()::addLast);
                 channel.pipeline()
                         .addLast(
-                                new IdleStateHandler(0, 0, (int) Driver.PATIENCE.toSeconds()),
+                                new IdleStateHandler(0, 0, (int) longestSilence.toSeconds()),
                                 new HttpResponseDecoder(),
                                 new HttpObjectAggregator(MAX_REPLY_BYTES),
                                 new Connection(channel));

@@ -9,6 +9,10 @@ import io.tallyhouse.bench.load.Ledger;
 import io.tallyhouse.bench.load.Plan;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
@@ -29,6 +33,8 @@ final class Engines {
     private final Leaders nodes;
     private final Sightings sightings = new Sightings();
     private final long[] answeredNanos;
+    /** A table has one engine. If its slow append overlapped its next, one of them would rightly lose. */
+    private final Map<Integer, Lock> tables = new ConcurrentHashMap<>();
 
     Engines(Fleet fleet, Plan plan, Ledger ledger, Leaders nodes) {
         this.fleet = fleet;
@@ -39,9 +45,12 @@ final class Engines {
     }
 
     void run(Errand errand, int index, boolean inBurst) {
+        Lock table = tables.computeIfAbsent(plan.commit(index).table(), _ -> new ReentrantLock(true));
+        table.lock();
         try {
             append(errand, index, inBurst ? RequestKind.ENGINE_LOAD_IN_A_BURST : RequestKind.ENGINE_LOAD);
         } finally {
+            table.unlock();
             boolean landed = ledger.snapshotId(index) > 0;
             errand.recordWhole(RequestKind.ENGINE_WHOLE_APPEND, landed);
             errand.recordWhole(inBurst ? RequestKind.APPEND_IN_A_BURST : RequestKind.APPEND_OUTSIDE_A_BURST, landed);
