@@ -43,6 +43,7 @@ public final class FairSlots {
     }
 
     /** Leaves the queue. Returns false if it is too late, because the place has been given. */
+    @SuppressWarnings("UndefinedEquals") // A place is equal only to itself.
     public synchronized boolean withdraw(int tenant, CompletableFuture<Void> place) {
         waiting.computeIfPresent(tenant, (_, tasks) -> tasks.remove(place) && tasks.isEmpty() ? null : tasks);
         return !place.isDone();
