@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,6 +16,9 @@ import java.util.function.DoubleSupplier;
 /** Keeps what has been synced of a store's packs and redo log, so that a test can take the rest away. */
 final class SyncedImage implements Syncer {
     private static final int SECTOR_BYTES = 512;
+
+    /** Marks a file whose sync has failed. Linux then takes its pages for clean, until they are written again. */
+    private static final FileTime FORGOTTEN = FileTime.fromMillis(1_000);
 
     private final Random random;
     private final Map<Path, byte[]> synced = new HashMap<>();
@@ -29,9 +33,12 @@ final class SyncedImage implements Syncer {
     public synchronized void sync(Path path, FileChannel file) throws IOException {
         syncs++;
         if (syncsLeft-- <= 0) {
+            Files.setLastModifiedTime(path, FORGOTTEN);
             throw new IOException("the test's disk fails");
         }
-        synced.put(path, Files.readAllBytes(path));
+        if (!Files.getLastModifiedTime(path).equals(FORGOTTEN)) {
+            synced.put(path, Files.readAllBytes(path));
+        }
     }
 
     synchronized int syncs() {

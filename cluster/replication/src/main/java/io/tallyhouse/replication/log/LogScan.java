@@ -15,6 +15,7 @@ final class LogScan {
         long end = segments.start();
         ByteBuffer segment = ByteBuffer.allocate(0);
         int offset = 0;
+        ByteBuffer lastFrame = segment;
         for (long start : segments.starts()) {
             if (start != end) {
                 throw new DamagedException("the log is unreadable from position %d to %d".formatted(end, start));
@@ -27,6 +28,7 @@ final class LogScan {
                         at += LogFrame.RECORD_HEADER_BYTES + segment.getInt(at)) {
                     visitor.accept(LogFrame.recordAt(segment, at), start + at);
                 }
+                lastFrame = segment.slice(offset, size);
             }
             end = start + offset;
         }
@@ -36,6 +38,8 @@ final class LogScan {
                 throw new DamagedException("the log is unreadable from position %d to %d".formatted(end, end + later));
             }
         }
+        // If its sync failed, the kernel still shows it, but no later sync would write it.
+        segments.store(end - lastFrame.limit(), lastFrame);
         return end;
     }
 }

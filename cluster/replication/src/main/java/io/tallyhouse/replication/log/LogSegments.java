@@ -106,9 +106,14 @@ final class LogSegments implements Closeable {
             begin(position);
         }
         triedPosition = position;
-        Map.Entry<Long, FileChannel> last = files.lastEntry();
-        Disk.write(last.getValue(), frame, position - last.getKey());
-        last.getValue().force(false);
+        store(position, frame);
+    }
+
+    /** Writes and syncs a frame in the segment that already has its position. */
+    void store(long position, ByteBuffer frame) throws IOException {
+        Map.Entry<Long, FileChannel> segment = requireNonNull(files.floorEntry(position));
+        Disk.write(segment.getValue(), frame, position - segment.getKey());
+        segment.getValue().force(false);
     }
 
     ByteBuffer read(long position, int length) throws IOException {

@@ -2,6 +2,7 @@ package io.tallyhouse.replication.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -246,6 +247,25 @@ class SharedLogTest {
         assertThat(writer.isFailing()).isFalse();
         assertThat(attempts.subList(0, attempts.size() - 1)).hasSize(4).containsOnly(attempts.getFirst());
         assertThat(attempts.getLast().getLong(0)).isEqualTo(attempts.getFirst().limit());
+    }
+
+    @Test
+    void aStartWritesTheLastFrameAgainSinceItMayBeOnlyInTheKernelsCache(@TempDir Path other) throws IOException {
+        try (LogSegments segments = new LogSegments(other, 4096)) {
+            LogWriter writer = new LogWriter(
+                    0,
+                    (position, frame) -> segments.writeAndSync(position, frame.seal(position, 1)),
+                    Runnable::run,
+                    System::nanoTime);
+            writer.append(List.of(LogRecord.newBuilder().setRunId(1).build()));
+            writer.sync();
+            Path file = Disk.list(other).getFirst();
+
+            // The cache lets go of the page once the start has read it.
+            long end = LogScan.scan(segments, 1, (_, _) -> assertDoesNotThrow(() -> Files.write(file, new byte[4096])));
+
+            assertThat(LogScan.scan(segments, 1, (_, _) -> {})).isPositive().isEqualTo(end);
+        }
     }
 
     /** The more that follows the entry, the further its file has come through reuse. */

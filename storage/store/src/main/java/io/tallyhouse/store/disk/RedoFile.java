@@ -71,14 +71,22 @@ final class RedoFile implements Closeable {
         record.putInt(0, checksum(record, length))
                 .put(ZEROS, 0, padded - record.position())
                 .put(ZEROS, 0, growth);
-        int total = record.position();
-        for (int done = 0; done < total; ) {
+        store(at.offset(), record.flip());
+        return new Position(at.offset() + padded, id);
+    }
+
+    /** For a record whose sync may have failed. The kernel still shows it then, but no later sync would write it. */
+    void writeAgain(Position from, Position to) throws IOException {
+        store(from.offset(), read(from.offset(), Math.toIntExact(Math.min(to.offset(), size) - from.offset())));
+    }
+
+    private void store(long offset, ByteBuffer bytes) throws IOException {
+        for (int done = 0; done < bytes.limit(); ) {
             // In pieces, since the JDK would keep a native copy as large as the largest record.
-            done += file.write(record.slice(done, Math.min(total - done, scratch.capacity())), at.offset() + done);
+            done += file.write(bytes.slice(done, Math.min(bytes.limit() - done, scratch.capacity())), offset + done);
         }
         sync();
-        size = Math.max(size, at.offset() + total);
-        return new Position(at.offset() + padded, id);
+        size = Math.max(size, offset + bytes.limit());
     }
 
     /** Empty unless a whole record follows. */

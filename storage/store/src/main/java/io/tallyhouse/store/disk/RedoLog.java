@@ -89,7 +89,7 @@ public final class RedoLog implements Closeable {
             // A process may have died between a write and its sync.
             file.sync();
         }
-        while (true) {
+        for (Position last = open.end; ; ) {
             Lap next = open.next();
             // The other file first: a record here that follows the same one is of a batch that failed.
             if (ended == null && hasBegun(next)) {
@@ -97,8 +97,10 @@ public final class RedoLog implements Closeable {
             }
             Optional<Found> found = files.get(open.file).read(open.end);
             if (found.isEmpty()) {
+                files.get(open.file).writeAgain(last, open.end);
                 return;
             }
+            last = open.end;
             Redo redo = found.get().redo();
             packs.rewrite(redo.getExtentsList());
             apply(
