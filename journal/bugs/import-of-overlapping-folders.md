@@ -10,3 +10,13 @@
 Two overlapping imports that run at the same time still do not see each other.
 
 **Test.** `CommandOutcomesIT#anImportWhoseReplyWasLostIsNotMadeTwice`.
+
+## Imports that run at once, or on other machines
+
+An import now logs its attempt, and only then reads the other logs again, so of two on one machine at least one gives way. Both may, and then nothing is added.
+Its snapshot's summary also has the ids of up to 16 of its files, which any machine checks before it uploads and before it commits. A summary has no room for all of them.
+
+So another machine still adds rows twice if that snapshot has expired, if it sees the files under other paths, if it imports a small part of a large source, or if both commit in the same instant.
+A complete cure needs a record of every imported file in the catalog, which would grow without end.
+
+`CommandOutcomesIT#anImportGivesWayToAnOverlappingOneThatOvertookIt` and a new line in the test above failed before. Each import now lists the table's snapshots twice.

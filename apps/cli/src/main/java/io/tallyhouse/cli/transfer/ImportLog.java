@@ -41,6 +41,7 @@ final class ImportLog implements AutoCloseable {
             List<String> files,
             @Nullable Long headBefore) {}
 
+    private final UUID table;
     private final Path path;
     private final RandomAccessFile file;
     private final Map<String, List<String>> uploaded = new HashMap<>();
@@ -49,6 +50,7 @@ final class ImportLog implements AutoCloseable {
     private @Nullable Attempt inDoubt;
 
     ImportLog(Path directory, UUID table, String source) throws IOException {
+        this.table = table;
         path = Files.createDirectories(directory).resolve(table + "-" + digest(source) + ".jsonl");
         file = new RandomAccessFile(path.toFile(), "rwd");
         try (FileChannel folder = FileChannel.open(directory)) {
@@ -57,13 +59,6 @@ final class ImportLog implements AutoCloseable {
             byte[] content = new byte[Math.toIntExact(file.length())];
             file.readFully(content);
             file.setLength(wholeLinesLength(content));
-            try (DirectoryStream<Path> logs = Files.newDirectoryStream(directory, table + "-*.jsonl")) {
-                for (Path other : logs) {
-                    if (!other.equals(path)) {
-                        recallOtherSource(other);
-                    }
-                }
-            }
             recallAll(content);
         } catch (IOException | RuntimeException problem) {
             file.close();
@@ -129,11 +124,25 @@ final class ImportLog implements AutoCloseable {
         recall(line);
     }
 
-    private void recallOtherSource(Path log) throws IOException {
-        recallAll(Files.readAllBytes(log));
-        inDoubt().ifPresent(attempt -> inDoubtElsewhere.addAll(attempt.pieces()));
-        inDoubt = null;
+    /** Reads what the table's imports from other sources have done until now. */
+    synchronized void recallOtherSources() {
+        Attempt own = inDoubt;
+        Map<String, List<String>> ownUploads = Map.copyOf(uploaded);
+        try (DirectoryStream<Path> logs =
+                Files.newDirectoryStream(path.toAbsolutePath().getParent(), table + "-*.jsonl")) {
+            for (Path other : logs) {
+                if (!other.getFileName().equals(path.getFileName())) {
+                    inDoubt = null;
+                    recallAll(Files.readAllBytes(other));
+                    inDoubt().ifPresent(attempt -> inDoubtElsewhere.addAll(attempt.pieces()));
+                }
+            }
+        } catch (IOException problem) {
+            throw new UncheckedIOException("cannot read the other imports' progress: " + problem.getMessage(), problem);
+        }
+        inDoubt = own;
         uploaded.clear();
+        uploaded.putAll(ownUploads);
     }
 
     private void recallAll(byte[] content) throws IOException {

@@ -3,6 +3,7 @@ package io.tallyhouse.cli.transfer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
@@ -19,7 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.expressions.Expressions;
@@ -31,6 +34,11 @@ final class ImportRun {
     private static final long MAX_COMMIT_CHARS = 16 << 20;
 
     private static final int MAX_FILES = 20_000;
+
+    /** The key in a snapshot's summary with some of its pieces' ids, for imports that lack this machine's logs. */
+    private static final String IMPORTED = "imported-files";
+
+    private static final int SAMPLED_PIECES = 16;
 
     private final ImportSource source;
     private final Table table;
@@ -76,6 +84,9 @@ final class ImportRun {
             return totals(table.head().snapshotId(), 0);
         }
         log.addAttempt(attempt);
+        if (!again) {
+            requireStillNew();
+        }
         try {
             return commit(attempt);
         } catch (RequestException failed) {
@@ -129,7 +140,18 @@ final class ImportRun {
         return Optional.empty();
     }
 
+    /** Each import shows its attempt before it looks at the others, so of two that run at once, one at least gives way. */
+    private void requireStillNew() {
+        try {
+            requireNew();
+        } catch (RuntimeException overtaken) {
+            log.addFailure();
+            throw overtaken;
+        }
+    }
+
     private void requireNew() {
+        log.recallOtherSources();
         checkArgument(
                 pieces.stream().noneMatch(log::isInDoubtElsewhere),
                 "an unfinished import from another source may have added some of these files; finish that one first, or give --again");
@@ -141,6 +163,14 @@ final class ImportRun {
                     "%d of the %d files were already imported, in snapshot %d; to add all the files a second time, give --again"
                             .formatted(snapshots.size(), pieces.size(), Collections.max(snapshots)));
         }
+        Set<String> ids = Set.copyOf(pieces);
+        table.snapshots()
+                .forEach(snapshot -> checkArgument(
+                        Splitter.on(' ')
+                                .splitToStream(snapshot.summary().getOrDefault(IMPORTED, ""))
+                                .noneMatch(ids::contains),
+                        "some of the files were already imported, in snapshot %s; to add all the files a second time, give --again",
+                        snapshot.snapshotId()));
     }
 
     private ImportLog.Attempt upload() {
@@ -212,7 +242,9 @@ final class ImportRun {
 
     private Map<String, Number> commit(ImportLog.Attempt attempt) {
         List<DataFile> files = FileTexts.parse(attempt.files(), table.spec(attempt.specId()));
-        long snapshotId = table.commit(Commit.append(files).withKey(attempt.key()));
+        String sample = attempt.pieces().stream().sorted().limit(SAMPLED_PIECES).collect(Collectors.joining(" "));
+        long snapshotId = table.commit(
+                Commit.append(files).withSummary(Map.of(IMPORTED, sample)).withKey(attempt.key()));
         UnfinishedException.guard("the rows were imported", () -> log.addSuccess(snapshotId));
         return totals(
                 snapshotId, files.stream().mapToLong(DataFile::recordCount).sum());

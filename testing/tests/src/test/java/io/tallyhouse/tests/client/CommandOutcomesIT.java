@@ -65,15 +65,7 @@ class CommandOutcomesIT {
 
     @Test
     void anImportWhoseReplyWasLostIsNotMadeTwice() {
-        table.append(Clicks.rows(1, 2));
-        CommandRun.of(
-                        "export app.t --to",
-                        files.resolve("out"),
-                        "--dir",
-                        CLUSTER.directory(),
-                        "--credentials",
-                        files.resolve("tenant.json"))
-                .lines();
+        exportTwoRows();
         Object[] places = {files.resolve("out"), "--progress-dir", files.resolve("progress")};
 
         relay.at("/commits", relay::cutAndLoseReply);
@@ -86,10 +78,32 @@ class CommandOutcomesIT {
                 .isOne();
         run("import app.t", places).failsWith(1, "1 of the 1 files were already imported, in snapshot 2");
         run("import app.t", inside).failsWith(1, "already imported");
+        run("import app.t", places[0], places[1], files.resolve("elsewhere")).failsWith(1, "already imported");
         assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L, 1L, 2L);
 
         run("import app.t --again", places).lines();
         assertThat(Clicks.readIds(table)).hasSize(6);
+    }
+
+    @Test
+    void anImportGivesWayToAnOverlappingOneThatOvertookIt() {
+        exportTwoRows();
+        Path progress = files.resolve("progress");
+        relay.at(
+                "/credentials",
+                () -> CommandRun.of(
+                        "import app.t",
+                        files.resolve("out/part-00000.parquet"),
+                        "--progress-dir",
+                        progress,
+                        "--dir",
+                        CLUSTER.directory(),
+                        "--credentials",
+                        files.resolve("tenant.json")));
+
+        run("import app.t", files.resolve("out"), "--progress-dir", progress).failsWith(1, "already imported");
+
+        assertThat(Clicks.readIds(table)).hasSize(4);
     }
 
     @Test
@@ -167,6 +181,18 @@ class CommandOutcomesIT {
 
         launch("read app.t >/dev/full").failsWith(1, "cannot write to standard output");
         launch("token >/dev/full").failsWith(1, "cannot write to standard output");
+    }
+
+    private void exportTwoRows() {
+        table.append(Clicks.rows(1, 2));
+        CommandRun.of(
+                        "export app.t --to",
+                        files.resolve("out"),
+                        "--dir",
+                        CLUSTER.directory(),
+                        "--credentials",
+                        files.resolve("tenant.json"))
+                .lines();
     }
 
     private CommandRun run(String words, Object... more) {
