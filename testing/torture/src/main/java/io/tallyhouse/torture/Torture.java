@@ -1,7 +1,6 @@
 package io.tallyhouse.torture;
 
 import com.google.common.base.Throwables;
-import com.google.common.io.MoreFiles;
 import io.tallyhouse.bench.faults.Network;
 import io.tallyhouse.cli.local.ClusterFile;
 import io.tallyhouse.cli.local.LocalCluster;
@@ -18,7 +17,6 @@ import io.tallyhouse.torture.fault.Progress;
 import io.tallyhouse.torture.history.History;
 import io.tallyhouse.torture.history.HistoryEvent.Answered;
 import io.tallyhouse.torture.history.HistoryEvent.BucketCut;
-import io.tallyhouse.torture.history.HistoryEvent.DisksFull;
 import io.tallyhouse.torture.history.HistoryEvent.Sent;
 import io.tallyhouse.torture.history.HistoryEvent.Struck;
 import io.tallyhouse.torture.history.HistoryEvent.Unexpected;
@@ -26,7 +24,6 @@ import io.tallyhouse.torture.history.Span;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -79,6 +76,7 @@ record Torture(
     /** Leaves the nodes' logs in the directory, and returns the record. */
     History run() throws IOException, InterruptedException {
         History history = new History();
+        LoggedErrors errors = new LoggedErrors(directory, history);
         try (BucketOutages outages = new BucketOutages(history, seed)) {
             Map<String, String> settings = new HashMap<>(SETTINGS);
             if (bucket.isPresent()) {
@@ -86,13 +84,13 @@ record Torture(
             }
             settings.putAll(overrides);
             LOG.debug("Starting a run with {}", settings);
-            run(settings, outages, history);
+            run(settings, outages, history, errors);
         }
-        noteLoggedErrors(directory, history);
+        errors.noteNew();
         return history;
     }
 
-    private void run(Map<String, String> settings, BucketOutages outages, History history)
+    private void run(Map<String, String> settings, BucketOutages outages, History history, LoggedErrors errors)
             throws IOException, InterruptedException {
         BackupDrill drill = new BackupDrill(directory.resolve("backups"), history, length);
         try (LocalCluster cluster = LocalCluster.startTemporary(directory, 3, settings, jvmOptions());
@@ -102,7 +100,7 @@ record Torture(
                 nemesis.takeOver();
                 rounds.startNext(out);
                 bucket.ifPresent(_ -> outages.start());
-                strike(nemesis, rounds, drill, history);
+                strike(nemesis, rounds, drill, history, errors);
                 outages.stop();
                 nemesis.awaitRecovery();
                 rounds.finish();
@@ -156,7 +154,7 @@ record Torture(
         }
         // No fault excuses an error there.
         History unstruck = history.another();
-        noteLoggedErrors(restored, unstruck);
+        new LoggedErrors(restored, unstruck).noteNew();
         unstruck.all(Unexpected.class).forEach(error -> history.unexpected("the restored " + error.detail()));
     }
 
@@ -170,7 +168,7 @@ record Torture(
                 commits);
     }
 
-    private void strike(Nemesis nemesis, LoadRounds rounds, BackupDrill drill, History history)
+    private void strike(Nemesis nemesis, LoadRounds rounds, BackupDrill drill, History history, LoggedErrors errors)
             throws IOException, InterruptedException {
         long endUs = history.nowUs() + TimeUnit.MICROSECONDS.convert(length);
         long latestUs = endUs + TimeUnit.MICROSECONDS.convert(OVERTIME);
@@ -183,6 +181,7 @@ record Torture(
             report(fault, history.all(Sent.class).count(), out);
             awaitAcknowledgement(history, fault.span());
             nemesis.recordMetrics();
+            errors.noteNew();
         }
     }
 
@@ -213,22 +212,6 @@ record Torture(
                                 .count()
                         < 50) {
             Thread.sleep(200);
-        }
-    }
-
-    /** Clients see a bug only as a 500, which a fault could also cause. */
-    static void noteLoggedErrors(Path directory, History history) throws IOException {
-        boolean disksWereFull = history.all(DisksFull.class).findAny().isPresent();
-        try (DirectoryStream<Path> logs = Files.newDirectoryStream(directory, "node*.log")) {
-            for (Path log : logs) {
-                String blow = Fault.DAMAGED_FILES + " " + MoreFiles.getNameWithoutExtension(log);
-                boolean wasDamaged = history.all(Struck.class)
-                        .anyMatch(struck -> struck.fault().equals(blow));
-                Files.readAllLines(log).stream()
-                        .filter(line -> line.contains(" ERROR ") && !(wasDamaged && line.contains("damaged")))
-                        .filter(line -> !(disksWereFull && line.contains("No space left")))
-                        .forEach(line -> history.unexpected(log.getFileName() + " has " + line));
-            }
         }
     }
 }

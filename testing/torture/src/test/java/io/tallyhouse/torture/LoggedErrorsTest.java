@@ -3,16 +3,36 @@ package io.tallyhouse.torture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.torture.history.History;
+import io.tallyhouse.torture.history.HistoryEvent.DisksFull;
 import io.tallyhouse.torture.history.HistoryEvent.Struck;
 import io.tallyhouse.torture.history.HistoryEvent.Unexpected;
+import io.tallyhouse.torture.history.Span;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LoggedErrorsTest {
+    @Test
+    void aFaultExcusesNoErrorThatComesLongAfterIt(@TempDir Path directory) throws IOException {
+        History history = new History();
+        Span longAgo = new Span(-LoggedErrors.GRACE_US, -LoggedErrors.GRACE_US);
+        history.add(new Struck(longAgo, "DAMAGED_FILES node1"));
+        history.add(new DisksFull(longAgo));
+        LoggedErrors errors = new LoggedErrors(directory, history);
+        Path log = Files.write(directory.resolve("node1.log"), List.of("1 ERROR damaged", "2 ERROR No space left"));
+        errors.noteNew();
+
+        Files.write(log, List.of("3 ERROR damaged", "4 ERROR No space left"), StandardOpenOption.APPEND);
+        errors.noteNew();
+
+        assertThat(history.all(Unexpected.class).map(Unexpected::detail))
+                .containsExactly("node1.log has 3 ERROR damaged", "node1.log has 4 ERROR No space left");
+    }
+
     @Test
     void damageIsForgivenOnlyWhereTheRunHasCausedIt(@TempDir Path directory) throws IOException {
         History history = new History();
@@ -21,7 +41,7 @@ class LoggedErrorsTest {
         Files.write(directory.resolve("node1.log"), List.of("1 ERROR the rows are damaged", "2 ERROR a bug"));
         Files.write(directory.resolve("node2.log"), List.of("3 ERROR the rows are damaged", "4 ERROR No space left"));
 
-        Torture.noteLoggedErrors(directory, history);
+        new LoggedErrors(directory, history).noteNew();
 
         assertThat(history.all(Unexpected.class).map(Unexpected::detail))
                 .containsExactlyInAnyOrder(
