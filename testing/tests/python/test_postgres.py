@@ -162,7 +162,7 @@ def test_grants_hold_in_sql_in_iceberg_and_in_storage(url: str, tenant: Tenant, 
     collector.call("POST", f"namespaces/{NAMESPACE}/tables/{table.name}/files", data=parquet(rows(2)))
     modeller = tenant.narrowed(f"read:{table.identifier}", f"read:{NAMESPACE}.absent", "write:marts")
 
-    assert psql(url_of(modeller), f"CREATE TABLE marts.copy AS FROM {table.identifier}") == ["CREATE TABLE"]
+    assert psql(url_of(modeller), f"CREATE TABLE marts.copy AS FROM {table.identifier.upper()}") == ["CREATE TABLE"]
     assert psql(url_of(modeller), "BEGIN; DELETE FROM marts.copy WHERE id = 1; COMMIT")[1] == "DELETE 1"
     listed = psql(url_of(modeller), "SELECT DISTINCT table_name FROM information_schema.columns ORDER BY 1")
     assert listed == ["copy", table.name, "leak"]
@@ -302,13 +302,15 @@ def test_to_sql_works_with_its_defaults_and_a_rollback_tells_the_first_error(url
 def test_a_name_never_means_another_table_to_a_narrowed_reader(url: str, tenant: Tenant) -> None:
     own = f'"{tenant.name}"'
     script = f"""
-        CREATE SCHEMA sales; CREATE SCHEMA "Sales"; CREATE SCHEMA {own}; CREATE SCHEMA {own}.sales;
-        CREATE TABLE sales.orders AS SELECT 1 AS n;"""
+        CREATE SCHEMA {own}; CREATE SCHEMA {own}.sales; CREATE SCHEMA sales; CREATE SCHEMA "Sales";
+        CREATE TABLE sales.orders AS SELECT 1 AS n; CREATE VIEW sales.v AS FROM SALES.ORDERS;
+        CREATE TABLE sales."Orders" (n INT); CREATE VIEW sales."orderS" AS SELECT 2 AS n;"""
     psql(url, script)
-    with psycopg.connect(url_of(tenant.narrowed("read:sales.orders")), autocommit=True) as db:
-        assert db.execute("FROM sales.orders").fetchall() == [(1,)]
-        for name in ("Sales.orders", "sales.Orders", f"{own}.sales.orders"):
-            with pytest.raises(psycopg.Error, match=r"no grant|no table"):
+    with psycopg.connect(url_of(tenant.narrowed("read:sales.orders", "read:sales.v")), autocommit=True) as db:
+        for name in ("sales.orders", "SALES.ORDERS", "sales.V"):
+            assert db.execute(f"FROM {name}".encode()).fetchall() == [(1,)]
+        for name in ("Sales.orders", "sales.Orders", "sales.orderS", f"{own}.sales.orders"):
+            with pytest.raises(psycopg.Error, match=r"no grant|could be a nested"):
                 db.execute(f"FROM {name}".encode())
 
 

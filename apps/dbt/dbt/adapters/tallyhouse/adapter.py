@@ -25,14 +25,6 @@ class TallyhouseRelation(BaseRelation):
     include_policy: Policy = field(default_factory=lambda: Policy(database=False))
     require_alias: bool = False
 
-    @classmethod
-    def create_from(cls, quoting: Any, relation_config: Any, **kwargs: Any) -> Any:
-        """A credential with grants must spell a name as it is stored. Only a source's spelling is not ours to know."""
-        relation = super().create_from(quoting, relation_config, **kwargs)
-        if relation_config.resource_type == "source":
-            return relation
-        return relation.replace_path(schema=relation.stored("schema"), identifier=relation.stored("identifier"))
-
     def stored(self, part: str) -> str:
         """The schema or identifier as the catalog has it, which is in lower case unless it is quoted."""
         name = self.path.get_part(ComponentName(part)) or ""

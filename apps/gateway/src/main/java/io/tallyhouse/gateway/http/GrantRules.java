@@ -51,20 +51,20 @@ final class GrantRules {
         Grants grants = client.grants();
         String call = route.toString()
                 .replace(Routes.TABLE, "T")
+                .replace(Routes.VIEW, "V")
                 .replace(Routes.NAMESPACE, "N")
                 .replace(Routes.PREFIX, "P");
         String template = route.template();
+        if (settlesAName(call, request)) {
+            return client;
+        }
         if (template.startsWith(Routes.TABLE) || template.startsWith(Routes.VIEW)) {
             checkRelation(grants, route, call, request.tableName());
             return client.on(request.tableName());
         }
         if (NAMESPACE_LOOK_UPS.contains(call)) {
             List<String> namespace = request.namespace();
-            // Whether this one exists settles what SQL's names mean, which must be the same for all.
-            boolean isOpen = call.equals("HEAD N")
-                    && namespace.size() == 1
-                    && namespace.getFirst().equalsIgnoreCase(request.tenant().name());
-            if (!isOpen && !grants.shows(namespace)) {
+            if (!grants.shows(namespace)) {
                 throw Failure.NO_SUCH_NAMESPACE.because("Namespace does not exist: " + String.join(".", namespace));
             }
         } else if (!CHECKED_BY_HANDLERS.contains(call)) {
@@ -74,6 +74,21 @@ final class GrantRules {
             grants.require(Privilege.WRITE, request.namespace());
         }
         return client;
+    }
+
+    /** Whether it asks if something exists that would change what a name means in SQL, which must be the same for all. */
+    private static boolean settlesAName(String call, Request request) {
+        Grants grants = request.client().grants();
+        return switch (call) {
+            case "HEAD T", "HEAD V" -> grants.readsInAnyCase(Grants.path(request.tableName()));
+            case "HEAD N" ->
+                grants.showsInAnyCase(request.namespace())
+                        || (request.namespace().size() == 1
+                                && request.namespace()
+                                        .getFirst()
+                                        .equalsIgnoreCase(request.tenant().name()));
+            default -> false;
+        };
     }
 
     /** To a read, what has no grant does not exist. SQL and engines try several spellings of a name, and go on after a 404. */

@@ -100,6 +100,15 @@ public record Grants(List<Entry> entries) {
         return covers(namespace) || !namedIn(namespace).isEmpty();
     }
 
+    /** Whether {@link #shows} would hold if letter case made no difference. */
+    public boolean showsInAnyCase(List<String> path) {
+        return folded().shows(folded(path));
+    }
+
+    public boolean readsInAnyCase(List<String> path) {
+        return folded().allows(Privilege.READ, folded(path));
+    }
+
     /** The names in a namespace that have a grant, or lead to one. */
     public NavigableSet<String> namedIn(List<String> namespace) {
         return entries.stream()
@@ -111,6 +120,16 @@ public record Grants(List<Entry> entries) {
 
     private Stream<Entry> covering(List<String> path) {
         return entries.stream().filter(grant -> startsWith(path, grant.path()));
+    }
+
+    private Grants folded() {
+        return new Grants(entries.stream()
+                .map(grant -> new Entry(grant.privilege(), folded(grant.path())))
+                .toList());
+    }
+
+    private static List<String> folded(List<String> path) {
+        return path.stream().map(part -> part.toLowerCase(Locale.ROOT)).toList();
     }
 
     private static boolean startsWith(List<String> path, List<String> start) {

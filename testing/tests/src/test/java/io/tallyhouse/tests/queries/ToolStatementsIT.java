@@ -210,14 +210,18 @@ class ToolStatementsIT {
         assertThat(rows(query + " UNION ALL FROM marts.t")).containsExactly("[2]", "[2]");
         assertThatThrownBy(() -> other.rows(query)).hasMessageContaining("there is no table");
         sql.tenant().createNamespace(Namespace.of(sql.tenant().name()));
-        assertThatThrownBy(() -> rows(query)).hasMessageContaining("there is no table");
+        for (String either : List.of(query, "DROP SCHEMA IF EXISTS %s.marts CASCADE", "CREATE SCHEMA %s.MARTS")) {
+            assertThatThrownBy(() -> rows(either.formatted(own))).hasMessageContaining("could be a nested");
+        }
         runAll(
-                "DROP SCHEMA IF EXISTS %s.marts CASCADE".formatted(own),
-                "CREATE TABLE %s.%1$s.u AS SELECT 4 AS n".formatted(own));
+                "CREATE TABLE %s.%1$s.u AS SELECT 4 AS n".formatted(own),
+                "CREATE SCHEMA %s.alone".formatted(own),
+                "DROP SCHEMA %s.%1$s.alone".formatted(own));
         assertThat(rows("FROM %s.u".formatted(own))).containsExactly("[4]");
         sql.tenant().createNamespace(Namespace.of(sql.tenant().name(), "marts"));
-        runAll("CREATE TABLE %s.marts.t AS SELECT 3 AS n".formatted(own));
-        assertThat(rows(query + " UNION ALL FROM marts.t")).containsExactlyInAnyOrder("[3]", "[2]");
+        runAll("CREATE TABLE %s.%1$s.marts.t AS SELECT 3 AS n".formatted(own));
+        assertThat(rows("FROM %s.%1$s.marts.t UNION ALL FROM marts.t".formatted(own)))
+                .containsExactlyInAnyOrder("[3]", "[2]");
     }
 
     @Test

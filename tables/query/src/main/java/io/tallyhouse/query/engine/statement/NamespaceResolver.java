@@ -3,9 +3,11 @@ package io.tallyhouse.query.engine.statement;
 import com.google.common.collect.ObjectArrays;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Resend;
+import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.Grants;
+import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.query.engine.syntax.Name;
 import java.util.Arrays;
 import java.util.List;
@@ -41,32 +43,34 @@ final class NamespaceResolver {
     Namespace spelled(Name name) {
         Namespace written = of(name.written());
         Namespace folded = of(name.folded());
-        if (written.equals(folded)) {
-            return written;
+        if (written.equals(folded) || !isKnown(written)) {
+            return folded;
         }
-        requireVisible(grants.shows(List.of(written.levels())), name);
-        return isKnown(written) ? written : folded;
+        if (!grants.shows(List.of(written.levels()))) {
+            throw hidden(name);
+        }
+        return written;
     }
 
     /** A table's or view's, in the order to try them. */
     List<TableIdentifier> spellings(Name name, Namespace home) {
         List<TableIdentifier> spellings = name.spellings(home, this::spelled);
         TableIdentifier first = spellings.getFirst();
-        requireVisible(
-                spellings.size() == 1
-                        || grants.covers(
-                                List.of(ObjectArrays.concat(first.namespace().levels(), first.name()))),
-                name);
+        if (spellings.size() > 1
+                && !grants.allows(
+                        Privilege.READ,
+                        List.of(ObjectArrays.concat(first.namespace().levels(), first.name())))
+                && (exists(tenant.route(first)) || exists(ViewStatements.route(tenant, first)))) {
+            throw hidden(name);
+        }
         return spellings;
     }
 
-    /** What is hidden looks absent, so the name could mean one thing to this credential and another to the rest. */
-    private static void requireVisible(boolean isVisible, Name name) {
-        if (!isVisible) {
-            throw Failure.FORBIDDEN.because(
-                    "the credential has no grant on %s as it is written; if you mean %s, write that"
-                            .formatted(name, String.join(".", name.folded())));
-        }
+    /** A read takes what is hidden for absent, and would go on to a meaning that the name has for nobody else. */
+    private static RequestException hidden(Name name) {
+        return Failure.FORBIDDEN.because(
+                "the credential has no grant on %s as it is written; if you mean %s, write that"
+                        .formatted(name, String.join(".", name.folded())));
     }
 
     Namespace of(List<String> parts) {
@@ -76,29 +80,35 @@ final class NamespaceResolver {
                         : Name.namespace(parts));
     }
 
-    /** Tools begin a name with its database, which is the tenant. A namespace of the tenant's name takes all such names but its own. */
+    /**
+     * Tools begin a name with its database, which is the tenant. A namespace of the tenant's name takes only those names that
+     * would otherwise mean nothing, so no statement that works passes to another target when it is created or dropped.
+     */
     private Namespace withoutTenant(Namespace full) {
         if (full.length() < 2 || !full.level(0).equalsIgnoreCase(tenantName)) {
             return full;
         }
         Namespace rest = Namespace.of(Arrays.copyOfRange(full.levels(), 1, full.length()));
-        if (!rest.level(0).equalsIgnoreCase(tenantName)) {
-            return isKnown(Namespace.of(full.level(0))) || isKnown(Namespace.of(tenantName)) ? full : rest;
+        boolean isNested =
+                !rest.level(0).equalsIgnoreCase(tenantName) && (isKnown(full.level(0)) || isKnown(tenantName));
+        if (isNested ? isKnown(rest.level(0)) : isKnown(full)) {
+            throw Failure.INVALID.because(
+                    "%s could be a nested namespace or %s; write %s.%1$s or %2$s".formatted(full, rest, tenantName));
         }
-        if (isKnown(full)) {
-            throw Failure.INVALID.because("%s could be a nested namespace or %s; for the nested one, write %s.%1$s"
-                    .formatted(full, rest, tenantName));
-        }
-        return rest;
+        return isNested ? full : rest;
+    }
+
+    private boolean isKnown(String level) {
+        return isKnown(Namespace.of(level));
     }
 
     private boolean isKnown(Namespace namespace) {
-        return existing.computeIfAbsent(namespace, this::exists);
+        return existing.computeIfAbsent(namespace, _ -> exists(tenant.route(namespace)));
     }
 
-    private boolean exists(Namespace namespace) {
+    private boolean exists(RoutePath route) {
         try {
-            tenant.rest().send("HEAD", tenant.route(namespace), null, Resend.FREELY);
+            tenant.rest().send("HEAD", route, null, Resend.FREELY);
             return true;
         } catch (RequestException refused) {
             if (refused.failure().httpStatus() != Failure.NOT_FOUND.httpStatus()) {
@@ -123,7 +133,7 @@ final class NamespaceResolver {
 
     private boolean existsIfLegal(Namespace namespace) {
         try {
-            return !namespace.isEmpty() && exists(namespace);
+            return !namespace.isEmpty() && exists(tenant.route(namespace));
         } catch (RequestException refused) {
             if (refused.failure() != Failure.INVALID) {
                 throw refused;
