@@ -1706,7 +1706,11 @@ components:
         error:
           type: object
           required: [message, type, code]
-          properties: {message: {type: string}, type: {type: string}, code: {type: integer}}
+          properties:
+            message: {type: string}
+            type: {type: string}
+            code: {type: integer}
+            transaction: {type: string, description: 'The token to go on with, if the statement had begun to read'}
     ListedPins:
       type: object
       required: [pins]

@@ -45,7 +45,10 @@ public record QueryStatus(
     /** The pages that can be read before the query has ended. */
     public record Stream(String id, int pages) {}
 
-    public record Problem(String message, String type, int code) {}
+    /** @param transaction if not null, the token to go on with, which records what the statement read */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Problem(
+            String message, String type, int code, @Nullable String transaction) {}
 
     int earlyPages() {
         return stream == null ? 0 : stream.pages();

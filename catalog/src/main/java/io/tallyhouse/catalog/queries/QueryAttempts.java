@@ -43,7 +43,9 @@ final class QueryAttempts {
             edits.read()
                     .find(held.getId())
                     .filter(row -> QueryStates.isHeld(row, held.getAttempt()))
-                    .ifPresent(query -> requeue(query.toBuilder(), edits));
+                    .map(Query::toBuilder)
+                    .ifPresent(query ->
+                            requeue(held.getHasFailed() ? query.setFailedAtMs(now.wallTimeMs()) : query, edits));
         }
         edits.read().due(Kind.TIMER, MAX_TIMERS).forEach(query -> fireTimer(query, beat.getMaxLostLeases(), edits));
         edits.read()
@@ -58,6 +60,7 @@ final class QueryAttempts {
                 .setState(Query.State.RUNNING)
                 .setAttempt(query.getAttempt() + 1)
                 .setWorker(worker)
+                .clearFailedAtMs()
                 .setStartedAtMs(query.getAttempt() == 0 ? now.wallTimeMs() : query.getStartedAtMs())
                 .setClaimedMs(now.logTimeMs());
         if (claimed.getAttempt() >= FAILING_FROM_ATTEMPT && !query.hasFailingSinceMs()) {

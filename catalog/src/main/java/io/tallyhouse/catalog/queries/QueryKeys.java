@@ -22,7 +22,7 @@ final class QueryKeys {
         REQUEST_KEY(0xE2),
         /** As {@link #QUERY}, for those that have not ended. */
         OPEN(0xE3),
-        /** Tenant, reruns before the others, time of submission, id. */
+        /** Tenant, interrupted ones before the others, time of submission or of the last failure, id. */
         QUEUE(0xE4),
         /** Time, id: a lease or deadline that ends, or a row to forget. */
         TIMER(0xE5),
@@ -97,8 +97,9 @@ final class QueryKeys {
             keys.add(Kind.OPEN.of(id));
         }
         if (query.getState() == Query.State.QUEUED) {
-            long place = query.getAttempt() > 0 ? 0 : 1;
-            keys.add(withId(Kind.QUEUE.of(id.getTenant(), place, query.getSubmittedAtMs()), id));
+            long place = query.getAttempt() > 0 && !query.hasFailedAtMs() ? 0 : 1;
+            long sinceMs = query.hasFailedAtMs() ? query.getFailedAtMs() : query.getSubmittedAtMs();
+            keys.add(withId(Kind.QUEUE.of(id.getTenant(), place, sinceMs), id));
         }
         if (query.getState() == Query.State.QUEUED && query.getAttempt() == 0 && query.hasQueuedBefore()) {
             keys.add(withId(Kind.UNTRIED.of(query.getQueuedBefore(), query.getSubmittedAtMs()), id));

@@ -58,7 +58,9 @@ public final class QueryStates {
     static Query.Builder erased(Query query) {
         Query.Builder erased = query.toBuilder();
         if (query.hasProblem()) {
-            erased.getProblemBuilder().setMessage("the error's text has expired");
+            erased.getProblemBuilder()
+                    .setMessage("the error's text has expired")
+                    .clearTransaction();
         }
         if (query.hasResult()) {
             erased.getResultBuilder().clearInlinePage().clearTransaction();

@@ -63,6 +63,10 @@ final class QueryJson {
                             "code",
                             failure == Failure.UNAVAILABLE ? HttpURLConnection.HTTP_UNAVAILABLE : failure.httpStatus());
         }
+        if (withText && !query.getProblem().getTransaction().isEmpty()) {
+            json.withObjectProperty("error")
+                    .put("transaction", query.getProblem().getTransaction());
+        }
         return json;
     }
 

@@ -73,6 +73,11 @@ final class TransactionBlock {
         Optional.ofNullable(result.transaction()).ifPresent(handle::advanceTo);
     }
 
+    /** An error can tell of the rows too, and the block may go on from a savepoint. */
+    void advance(QueryStatus.Problem error) {
+        Optional.ofNullable(error.transaction()).ifPresent(handle::advanceTo);
+    }
+
     /** Whether rows have been changed, and wait for COMMIT. */
     boolean holdsWrites() {
         return handle.writes().isPresent();

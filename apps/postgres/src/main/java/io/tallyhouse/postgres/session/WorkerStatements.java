@@ -18,6 +18,7 @@ import io.tallyhouse.query.engine.write.StatementCommits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -153,7 +154,14 @@ record WorkerStatements(
 
     private QueryStatus.Result await(Query query) {
         Stopwatch running = Stopwatch.createStarted();
-        return reportingACancel(query, running, () -> query.await(CANCEL_CHECK, _ -> cancelIfDue(query, running)));
+        try {
+            return reportingACancel(query, running, () -> query.await(CANCEL_CHECK, _ -> cancelIfDue(query, running)));
+        } catch (RequestException failed) {
+            if (failed.failure() == Failure.INVALID && transaction.isOpen()) {
+                Optional.ofNullable(query.status().error()).ifPresent(transaction::advance);
+            }
+            throw failed;
+        }
     }
 
     private void cancelIfDue(Query query, Stopwatch running) {

@@ -24,6 +24,14 @@ public interface Attempt {
     /** The write has landed. Only its result is left to give, which may still fail. */
     void landed(StatementOutcome outcome);
 
+    /** The statement is about to fail with an error that may tell of its rows. The token records that it read them. */
+    default void failingAfterReads(String transaction) {}
+
+    /** Whether little would be lost if the statement gave up its slot now, and did not wait for data that is out of reach. */
+    default boolean isCheapToRerun() {
+        return false;
+    }
+
     /** The statement has its process, so the time from now on is its own. The supplier gives the CPU time that it has had. */
     default void started(Supplier<Duration> cpu) {}
 

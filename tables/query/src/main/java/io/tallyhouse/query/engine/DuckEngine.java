@@ -105,7 +105,7 @@ public final class DuckEngine implements SqlEngine {
 
     private StatementOutcome inSandbox(Statement statement, Attempt attempt, Execution.Work work) {
         Sandbox sandbox = sandboxes.borrow(statement.audience());
-        try (Scans scans = new Scans(sandbox, cache, statement.audience(), prunes);
+        try (Scans scans = new Scans(sandbox, cache, statement.audience(), prunes, attempt::isCheapToRerun);
                 Watch _ = new Watch(sandbox, scans, maxTime, attempt::progress)) {
             attempt.started(sandbox::statementCpu);
             sandbox.useClock(attempt.clock());

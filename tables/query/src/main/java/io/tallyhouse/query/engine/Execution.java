@@ -130,6 +130,9 @@ final class Execution {
                 mayStartOver &= !transaction.hasUsedTarget(target.uuid());
                 if (failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN) {
                     sources.renewInBackground();
+                } else if (failure.failure() == Failure.INVALID && sources.mayHaveBeenRead()) {
+                    transaction.failed();
+                    attempt.failingAfterReads(sources.handOver(scans, statement.id()));
                 }
                 throw failure;
             }

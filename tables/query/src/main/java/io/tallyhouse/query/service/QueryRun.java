@@ -52,6 +52,8 @@ final class QueryRun {
     /** How long a write that has landed keeps its slot for the sake of the page that repeats its count. */
     private static final Duration COUNT_PATIENCE = Duration.ofMinutes(1);
 
+    private static final Duration CHEAP_WORK = Duration.ofSeconds(5);
+
     private static final int MAX_MESSAGE_CHARS = 4000;
 
     /** It must fit one command, and one reply together with the statement. */
@@ -77,7 +79,8 @@ final class QueryRun {
     private volatile Optional<Landing> landing = Optional.empty();
     private long saves;
     private Backlog backlogAtEnd = Backlog.getDefaultInstance();
-    private boolean handsOn;
+    private volatile boolean handsOn;
+    private String transactionAfterFailure = "";
 
     QueryRun(QueryRecord claimed, Workshop workshop, BooleanSupplier isOnTrial) {
         this.isOnTrial = isOnTrial;
@@ -94,6 +97,7 @@ final class QueryRun {
                 .setId(query.getId())
                 .setAttempt(query.getAttempt())
                 .setProgress(progress)
+                .setHasFailed(handsOn)
                 .build();
     }
 
@@ -201,7 +205,8 @@ final class QueryRun {
                         .setResult(result(landing.get().outcome(), Result.newBuilder())));
             }
             if (!Workshop.mayPass(failure) || (committing ? isLongOverdue() : wasTriedEnough())) {
-                return Optional.of(QueryCommand.End.newBuilder().setProblem(problem(failure)));
+                return Optional.of(QueryCommand.End.newBuilder()
+                        .setProblem(problem(failure).toBuilder().setTransaction(transactionAfterFailure)));
             } else if (landing.isEmpty()) {
                 LOG.info("query {} is handed on: {}", query.getId().getUuid(), failure.getMessage());
                 return Optional.empty();
@@ -322,9 +327,9 @@ final class QueryRun {
     }
 
     private final class Try implements Attempt {
-        private final OutputStream results;
+        private final PageWriter results;
 
-        Try(OutputStream results) {
+        Try(PageWriter results) {
             this.results = results;
         }
 
@@ -357,6 +362,17 @@ final class QueryRun {
             if (startedNanos.isEmpty()) {
                 startedNanos = OptionalLong.of(System.nanoTime());
             }
+        }
+
+        @Override
+        public void failingAfterReads(String transaction) {
+            transactionAfterFailure = transaction;
+        }
+
+        /** A query whose pages have been read cannot be rerun at all. */
+        @Override
+        public boolean isCheapToRerun() {
+            return !hasComputedFor(CHEAP_WORK) && results.storedRun().isEmpty();
         }
 
         @Override

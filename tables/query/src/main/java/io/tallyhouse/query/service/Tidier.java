@@ -78,7 +78,10 @@ final class Tidier implements AutoCloseable {
             return;
         }
         if (!checkpoint.isEmpty()) {
-            release(query, Checkpoints.withoutPinsOf(query.getResult().getTransaction(), checkpoint));
+            String transaction = query.hasProblem()
+                    ? query.getProblem().getTransaction()
+                    : query.getResult().getTransaction();
+            release(query, Checkpoints.withoutPinsOf(transaction, checkpoint));
         }
         // An attempt that fails erases its own pages, but not if its worker dies or cannot reach the store.
         if (query.getAttempt() > (query.hasResult() ? 1 : 0)) {

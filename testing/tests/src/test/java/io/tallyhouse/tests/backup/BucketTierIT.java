@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Pin;
+import io.tallyhouse.client.Queries;
+import io.tallyhouse.client.Query;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
@@ -20,6 +22,7 @@ import io.tallyhouse.tests.client.CommandRun;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -57,6 +60,7 @@ class BucketTierIT {
 
         BUCKET.stop();
         CommandRun heldUp = CommandRun.of("check --wait-seconds 1 --dir", SOURCE.directory());
+        assertThatWaitingReadsLetAWritePass(tenant);
         BUCKET.start();
         heldUp.failsWith(4, "the check could not finish: the bucket");
         assertThat(heldUp.err()).containsOnlyOnce("The check is waiting: the bucket");
@@ -76,6 +80,19 @@ class BucketTierIT {
         assertThat(Clicks.readIds(TARGET.client().tenant(credentials).table(name("clicks"))))
                 .hasSize(10_000);
         assertSound(TARGET);
+    }
+
+    private static void assertThatWaitingReadsLetAWritePass(Tenant tenant) {
+        Queries queries = tenant.queries().in(name("clicks").namespace().toString());
+        List<Query> reads = IntStream.range(0, 6)
+                .mapToObj(_ -> queries.submit("SELECT max(name) FROM clicks"))
+                .toList();
+
+        Query write = queries.submit("CREATE VIEW one AS SELECT 1 AS n");
+
+        await().atMost(Duration.ofMinutes(2)).until(() -> write.status().state(), "finished"::equals);
+        assertThat(reads).noneMatch(read -> read.status().hasEnded());
+        reads.forEach(Query::cancel);
     }
 
     private static String awaitOnlyCopy(TestCluster cluster, List<String> besides) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions, through PostgreSQL's stock JDBC driver. */
 class PostgresTransactionsIT {
@@ -310,6 +311,21 @@ class PostgresTransactionsIT {
             sql.queries().run("INSERT INTO t VALUES (2)");
 
             assertThat(ids(connection)).containsExactly("1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "INSERT INTO t ", "CREATE TABLE u AS "})
+    void whatAFailedStatementReadIsCheckedToo(String start) throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 'free' AS id");
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; SAVEPOINT s");
+            assertThatThrownBy(() -> statement.execute(start + "SELECT id::INTEGER AS n FROM t"))
+                    .hasMessageContaining("free");
+            sql.queries().run("UPDATE t SET id = 'taken'");
+
+            assertState("40001", () -> statement.execute("ROLLBACK TO s; INSERT INTO t VALUES ('mine'); COMMIT"));
         }
     }
 

@@ -89,6 +89,19 @@ class QueriesIT {
     }
 
     @Test
+    void aCommitDoesNotFailForAZoneThatItHasNoUseFor() {
+        sql.queries().run("CREATE TABLE t (id INTEGER)");
+        var insert = sql.queries().inTransaction("new").run("INSERT INTO t VALUES (1)");
+
+        sql.queries()
+                .inTransaction(insert.await().transaction())
+                .inTimeZone("Europe/Nowhere")
+                .run("COMMIT");
+
+        assertThat(sql.rows("FROM t")).containsExactly("[1]");
+    }
+
+    @Test
     void aSecondCommitGetsTheAnswerOfTheFirst() {
         sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
         var update = sql.queries().inTransaction("new").run("UPDATE t SET id = id + 1");

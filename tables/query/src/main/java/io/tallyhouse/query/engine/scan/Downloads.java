@@ -16,6 +16,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -34,8 +35,10 @@ final class Downloads {
 
     private final Semaphore memory = new Semaphore(RANGES_AT_ONCE, true);
     private final Counter fetchedBytes;
+    private final BooleanSupplier isCheapToRerun;
 
-    Downloads(Counter fetchedBytes) {
+    Downloads(Counter fetchedBytes, BooleanSupplier isCheapToRerun) {
+        this.isCheapToRerun = isCheapToRerun;
         this.fetchedBytes = fetchedBytes;
     }
 
@@ -72,20 +75,22 @@ final class Downloads {
     void fetch(TableFile file, long offset, int maxLength, Storage storage, Sink sink)
             throws IOException, InterruptedException {
         int length = (int) Math.min(maxLength, file.sizeBytes() - offset);
-        OutageRetries.run(() -> {
-            memory.acquire();
-            try {
-                byte[] range = storage.read(file.location(), offset, length);
-                if (range.length != length) {
-                    throw Failure.UNAVAILABLE.because("the store gave only part of " + file.location());
-                }
-                fetchedBytes.increment(length);
-                sink.accept(range);
-                return length;
-            } finally {
-                memory.release();
-            }
-        });
+        OutageRetries.run(
+                () -> {
+                    memory.acquire();
+                    try {
+                        byte[] range = storage.read(file.location(), offset, length);
+                        if (range.length != length) {
+                            throw Failure.UNAVAILABLE.because("the store gave only part of " + file.location());
+                        }
+                        fetchedBytes.increment(length);
+                        sink.accept(range);
+                        return length;
+                    } finally {
+                        memory.release();
+                    }
+                },
+                isCheapToRerun);
     }
 
     private void download(CachedFile cached, TableFile file, Storage storage) throws IOException {

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -167,11 +168,11 @@ final class Inputs implements AutoCloseable {
     private long filesRead;
     private long bytesRead;
 
-    Inputs(FileCache cache, Audience audience, Sandbox sandbox) {
+    Inputs(FileCache cache, Audience audience, Sandbox sandbox, BooleanSupplier isCheapToRerun) {
         this.audience = audience;
         this.cache = cache;
         this.sandbox = sandbox;
-        this.downloads = new Downloads(cache.fetchedBytes());
+        this.downloads = new Downloads(cache.fetchedBytes(), isCheapToRerun);
         this.shareBytes = cache.capacityBytes() / 2;
     }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
@@ -55,9 +56,9 @@ public final class Scans implements AutoCloseable {
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
     private final AtomicInteger listableFiles = new AtomicInteger(3 * MAX_HELD_FILES);
 
-    public Scans(Sandbox sandbox, FileCache cache, Audience audience, boolean prunes) {
+    public Scans(Sandbox sandbox, FileCache cache, Audience audience, boolean prunes, BooleanSupplier isCheapToRerun) {
         this.sandbox = sandbox;
-        this.inputs = new Inputs(cache, audience, sandbox);
+        this.inputs = new Inputs(cache, audience, sandbox, isCheapToRerun);
         this.streams = new StreamedScans(sandbox, inputs, listedFiles, scans::get, cache.capacityBytes() / 8);
         this.faults = new FaultyTypes(sandbox);
         this.prunes = prunes;

@@ -51,6 +51,7 @@ public final class Sources implements AutoCloseable {
     private final Set<String> extended = ConcurrentHashMap.newKeySet();
     private final AtomicLong definitionChars = new AtomicLong();
     private volatile Map<String, Source> saved;
+    private volatile boolean mayHaveBeenRead;
 
     /** Those that may be in the checkpoint, even if the saving seemed to fail. */
     private volatile List<String> offeredPinIds;
@@ -148,6 +149,10 @@ public final class Sources implements AutoCloseable {
         save(Map.copyOf(Maps.transformValues(transaction.pins(), Sources::pin)));
     }
 
+    public boolean mayHaveBeenRead() {
+        return mayHaveBeenRead;
+    }
+
     SqlTransaction transaction() {
         return transaction;
     }
@@ -174,6 +179,7 @@ public final class Sources implements AutoCloseable {
 
     /** Call it before any row is read. The pins of the transaction's earlier statements are not this one's to release. */
     void save() {
+        mayHaveBeenRead = true;
         Map<String, Source> all = new HashMap<>(saved);
         found.forEach((key, each) -> all.put(key, each.source()));
         all.keySet().removeAll(transaction.pins().keySet());

@@ -25,13 +25,14 @@ public final class Statements {
 
     public static StatementPlan plan(StatementContext session) {
         SqlTokens tokens = SqlTokens.of(session.statement().sql());
+        // A transaction ends only once, so that must not fail for a setting that it does not use.
+        if (tokens.peek("COMMIT", "ROLLBACK") && !session.statement().describeOnly()) {
+            return endTransaction(session, tokens);
+        }
         session.sandbox().useTimeZone(TimeZones.canonical(session.statement().timeZone()));
         String with = withClause(tokens);
         if (!isWrite(tokens)) {
             return new StatementPlan.Query(query(session, tokens));
-        }
-        if (tokens.peek("COMMIT", "ROLLBACK") && !session.statement().describeOnly()) {
-            return endTransaction(session, tokens);
         }
         if (session.statement().readOnly()) {
             throw Failure.FORBIDDEN.because("these credentials can only read");

@@ -106,6 +106,12 @@ public final class SqlTransaction {
         unnamedUuids.clear();
     }
 
+    /** Only what the statement read is kept. */
+    public void failed() {
+        changedNothing();
+        after.clear().mergeFrom(before).clearCommitsByItself();
+    }
+
     /** No statement follows this one. */
     public void end() {
         isOpen = false;

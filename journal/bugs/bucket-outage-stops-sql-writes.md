@@ -1,0 +1,13 @@
+# Reads that waited for the bucket kept a tenant's writes queued
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With the bucket down and a dozen queries that needed it, an `INSERT` that did not was still queued after 200 s.
+
+**Cause.** Each read kept its slot through ten tries, and then went back to the head of its tenant's queue, twenty times over.
+
+**Fix.** A statement that has computed for under five seconds, and has stored no page, gives its slot up after the first failed try. One that is handed back for a failure goes to the end of the queue. A long statement still waits in its slot, since its rerun could cost hours.
+
+**Cost.** A short query uses its 20 attempts up sooner, so it outlasts a shorter outage, though still at least the five minutes that the manual states. The worker's beat and the query's row each have a new field, which old logs lack, so those replay as before.
+
+**Test.** `BucketTierIT#pinsSqlBackupsCollectionAndCheckReachThem`. Before the fix, its write was still queued after two minutes.
