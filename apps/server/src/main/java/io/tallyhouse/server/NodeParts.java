@@ -48,6 +48,7 @@ record NodeParts(
             "store.objects",
             "store.object.bytes",
             "store.bucket.bytes",
+            "store.bucket.owned",
             "store.bucket.backlog.bytes",
             "store.bucket.backlog.age.seconds",
             "store.recovering",

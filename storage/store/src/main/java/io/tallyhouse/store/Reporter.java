@@ -77,6 +77,7 @@ public final class Reporter {
                 .putAllFounders(state.getFoundersMap())
                 .setCursor(state.getCursorsOrDefault(caller, 0))
                 .setUnsureThrough(state.getUnsureThrough())
+                .setGeneration(state.getGeneration())
                 .addAllAwaited(state.getAwaitedList())
                 .addAllAbsent(absent)
                 .setWaiting(recovery.waiting().isPresent())

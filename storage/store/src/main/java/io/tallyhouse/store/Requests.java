@@ -63,6 +63,8 @@ record Requests(
 
     CompletableFuture<Response> answer(String from, Request request) {
         long epoch = request.getEpoch();
+        // Before the votes, since the disk may give some up on entering the next.
+        long generation = disk.index().state().getGeneration();
         Consumer<List<String>> admit = keys -> {
             requireHeld(keys, request);
             recovery.requireCaughtUp();
@@ -71,21 +73,25 @@ record Requests(
             case LOOKUP -> {
                 List<String> keys = request.getLookup().getKeysList();
                 yield guarded(() -> admit.accept(keys), () -> acceptor.votes(keys, Response.newBuilder()))
-                        .thenApply(this::withPacts);
+                        .thenApply(votes -> qualified(votes, generation));
             }
             case PREPARE ->
                 guarded(
                                 () -> admit.accept(request.getPrepare().getKeysList()),
                                 () -> acceptor.prepare(request.getPrepare()))
-                        .thenApply(promises -> withPacts(promises.toBuilder()
-                                .putAllFences(acknowledgements.fences())
-                                .build()));
-            case ACCEPT -> acceptInTurn(from, request.getAccept(), admit);
+                        .thenApply(promises -> qualified(
+                                promises.toBuilder()
+                                        .putAllFences(acknowledgements.fences())
+                                        .build(),
+                                generation));
+            case ACCEPT ->
+                acceptInTurn(from, request.getAccept(), admit).thenApply(grants -> qualified(grants, generation));
             case OFFER -> relay(request);
             case SCAN ->
                 inPlacement(epoch, _ -> {
                     recovery.requireCaughtUp();
-                    return indexThreads.run(request.getSerializedSize(), () -> scan(request.getScan()));
+                    return indexThreads.run(
+                            request.getSerializedSize(), () -> qualified(scan(request.getScan()), generation));
                 });
             case READ ->
                 fileThreads.run(
@@ -160,7 +166,7 @@ record Requests(
         });
         BiPredicate<String, Pact> binding =
                 (key, pact) -> coordinator.placement().holders(key).areBoundBy(pact);
-        return acceptor.accept(accept, admitted, binding).thenApply(this::withPacts);
+        return acceptor.accept(accept, admitted, binding);
     }
 
     /** A node that would have to wait for its disk declines, since the other two need not wait for it. */
@@ -177,12 +183,15 @@ record Requests(
                 .build());
     }
 
-    /** Read after the votes, so each of those either is in the feed before a pact or is answered with it. */
-    private Response withPacts(Response response) {
+    /** Pacts are read after the votes, so each of those either is in the feed before a pact or is answered with it. */
+    private Response qualified(Response response, long generation) {
         List<Pact> halves = disk.index().state().getPactsList();
-        return halves.isEmpty()
+        return halves.isEmpty() && generation == 0
                 ? response
-                : response.toBuilder().addAllPacts(halves).build();
+                : response.toBuilder()
+                        .addAllPacts(halves)
+                        .setGeneration(generation)
+                        .build();
     }
 
     /** Checks afterwards too, since the rows of a group that has left meanwhile may have been dropped. */
@@ -210,7 +219,7 @@ record Requests(
         List<Map.Entry<String, Row>> rows = disk.index().rows(scan.getPrefix(), scan.getAfter(), scan.getLimit());
         Response.Builder page = Response.newBuilder().setMore(rows.size() == scan.getLimit());
         rows.forEach(row -> page.addKeys(row.getKey()).addVotes(row.getValue().getVote()));
-        return page.addAllPacts(disk.index().state().getPactsList()).build();
+        return page.build();
     }
 
     private Response read(Read read) {

@@ -100,6 +100,40 @@ class LastCopyTest extends ThreeNodeTest {
         assertThat(readOwnCopy("a", undeleted)).isEqualTo(bytes(2, SMALL));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneWhoseClockWasAhead(boolean rebooted) throws IOException {
+        StoredObject replaced = cluster.put("a", "replaced", bytes(3, SMALL));
+        StoredObject undeleted = cluster.put("a", "undeleted", bytes(2, SMALL));
+        cluster.awaitRepaired();
+        cluster.keepNobodyOut();
+        cluster.stop("c");
+        cluster.clockErrors.put("a", Duration.ofHours(1));
+        deleteAll("a", List.of(replaced, undeleted));
+        cluster.put("a", "replaced", bytes(4, SMALL));
+        StoredObject last = cluster.put("a", "k", bytes(1, SMALL));
+        List.of("a", "b").forEach(cluster::stop);
+        cluster.clockErrors.clear();
+        cluster.wipe("b");
+        rebuildOn("b", "c");
+        assertThat(cluster.via("b").list("", "", 10)).containsExactly(replaced, undeleted);
+
+        if (rebooted) {
+            cluster.powerOff("a");
+        }
+        // It must not count even before it has learned of the rebuild.
+        cluster.refuse((to, request) -> !to.equals("a") && request.hasRollCall());
+        cluster.start("a");
+        assertThat(cluster.via("a").stat("undeleted")).contains(undeleted);
+        cluster.heal();
+
+        assertComesBackToB(last, 2);
+        assertThat(cluster.via("b").list("", "", 10)).containsExactly(last, replaced, undeleted);
+        assertThat(readOwnCopy("a", undeleted)).isEqualTo(bytes(2, SMALL));
+        cluster.stop("c");
+        assertThat(cluster.read("a", replaced)).isEqualTo(bytes(3, SMALL));
+    }
+
     /** A ran on an empty disk meanwhile, so its partners' cursors have passed all that its own disk has. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -20,7 +20,12 @@ import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.DiskMark;
 import io.tallyhouse.runtime.Setting;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.store.agreement.Coordinator;
+import io.tallyhouse.store.agreement.Placement;
 import io.tallyhouse.store.disk.Formats;
+import io.tallyhouse.store.disk.StoreDisk;
+import io.tallyhouse.store.disk.Syncer;
+import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Request;
 import io.tallyhouse.transport.InProcessNetwork;
 import io.tallyhouse.transport.Service;
@@ -46,6 +51,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -195,6 +201,17 @@ public final class StoreCluster implements AutoCloseable {
     public void powerOff(String node) throws IOException {
         stop(node);
         Files.deleteIfExists(DiskMark.fileFor(directory(node)));
+    }
+
+    /** Of a stopped node's disk. */
+    public void changeState(String node, Consumer<DiskState.Builder> change) throws IOException {
+        Settings given = new Settings(settings);
+        Coordinator coordinator = Coordinator.create(
+                network.join(node), Placement.following(new TestMap(map)), given, InstantSource.system());
+        try (StoreDisk disk = StoreDisk.open(directory(node), true, coordinator, given, Syncer.REAL)) {
+            disk.writer().commit(batch -> change.accept(batch.state()));
+        }
+        network.leave(node);
     }
 
     /** Copies a stopped node's directory. */

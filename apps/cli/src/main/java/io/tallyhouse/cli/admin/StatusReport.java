@@ -23,6 +23,9 @@ public record StatusReport(ClusterStatus status) {
     private static final long USUAL_REPAIR_SECONDS = 15;
 
     private static final String REPAIR_AGE = "store.repair.backlog.age.seconds";
+    private static final String NO_OWNER =
+            "This cluster does not own the bucket's files, so it moves and deletes nothing"
+                    + " there. Unless it is a trial copy, look for store.bucket.take-over in a node's log.";
     private static final Duration POLL = Duration.ofMillis(500);
 
     private static final List<String> NODE_HEADINGS = List.of(
@@ -94,8 +97,17 @@ public record StatusReport(ClusterStatus status) {
                                 .count(),
                         status.movingPlacementGroups(),
                         status.settled() ? "settled" : "not settled"));
+        if (total("store.bucket.bytes") > 0 && total("store.bucket.owned") == 0) {
+            lines.addAll(List.of("", NO_OWNER));
+        }
         status.stopped().forEach(explanation -> lines.addAll(List.of("", explanation)));
         return lines;
+    }
+
+    private double total(String figure) {
+        return status.nodes().stream()
+                .mapToDouble(node -> node.figures().getOrDefault(figure, 0.0))
+                .sum();
     }
 
     private Stream<Shard> groups() {

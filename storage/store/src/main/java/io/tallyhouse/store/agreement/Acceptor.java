@@ -97,7 +97,9 @@ public final class Acceptor {
             promise(keys, ballot);
             response.setFloor(floor);
         }
-        response.setClock(ballots.next()).setUnsureThrough(disk.index().state().getUnsureThrough());
+        DiskState state = disk.index().state();
+        response.setClock(ballots.next())
+                .setUnsureThrough(Math.max(state.getUnsureThrough(), state.getMissedThrough()));
         boolean diskIsBehind = !canPromiseAtOnce(ballot) || keys.stream().anyMatch(unsyncedKeys::contains);
         CompletableFuture<Response> votes =
                 diskIsBehind ? disk.writer().flush().thenCompose(_ -> votes(keys, response)) : votes(keys, response);

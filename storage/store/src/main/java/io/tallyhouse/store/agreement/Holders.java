@@ -29,9 +29,9 @@ public record Holders(List<String> members, List<String> target, List<String> al
         return isQuorum(counted(answers)::containsKey);
     }
 
-    /** Leaves out the answer of a node that one of the others keeps out of this group. */
+    /** Leaves out the answer of a node that one of the others keeps out of this group, or that has missed its rebuild. */
     public Map<String, Response> counted(Map<String, Response> answers) {
-        Map<String, Response> counted = answers;
+        Map<String, Response> counted = ofLatestGeneration(answers);
         for (Map.Entry<String, Response> answer : answers.entrySet()) {
             for (Pact pact : answer.getValue().getPactsList()) {
                 if (all.contains(answer.getKey()) && areBoundBy(pact)) {
@@ -40,6 +40,17 @@ public record Holders(List<String> members, List<String> target, List<String> al
             }
         }
         return counted;
+    }
+
+    private Map<String, Response> ofLatestGeneration(Map<String, Response> answers) {
+        long highest = 0;
+        for (String node : all) {
+            highest = Math.max(
+                    highest,
+                    answers.getOrDefault(node, Response.getDefaultInstance()).getGeneration());
+        }
+        long latest = highest;
+        return latest == 0 ? answers : Maps.filterValues(answers, answer -> answer.getGeneration() == latest);
     }
 
     /** For a pact of one of these nodes. */

@@ -55,6 +55,7 @@ final class MergedCalls implements PaxosRound.Caller {
         Response.Builder part = Response.newBuilder()
                 .addAllGranted(whole.getGrantedList().subList(first, end))
                 .addAllPacts(whole.getPactsList())
+                .setGeneration(whole.getGeneration())
                 .setFloor(whole.getFloor())
                 .putAllFences(whole.getFencesMap())
                 .setDeletedBy(whole.getDeletedBy())

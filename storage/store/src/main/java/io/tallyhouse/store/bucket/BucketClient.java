@@ -168,6 +168,16 @@ public final class BucketClient implements Closeable {
                         .toList());
     }
 
+    boolean hasCopies() {
+        return call(() ->
+                reads
+                        .listObjectsV2Paginator(
+                                request -> request.bucket(address.bucket()).prefix(keyOf("")))
+                        .contents()
+                        .stream()
+                        .anyMatch(object -> nameOf(object.key()).isPresent()));
+    }
+
     /** A mark is empty, so that whatever has a size in the bucket is data. Its text lies where a copy's key does. */
     void writeMark(String name, String text) {
         call(() -> reads.putObject(

@@ -2,14 +2,17 @@ package io.tallyhouse.store.bucket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.store.StoreSettings;
+import io.tallyhouse.store.agreement.Coordinator;
 import io.tallyhouse.store.agreement.Holders;
 import io.tallyhouse.store.format.BucketTitle;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Report;
+import io.tallyhouse.store.repair.PartnerPoller;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +36,8 @@ public final class BucketOwnership {
     private static final Duration RENEWAL = Duration.ofSeconds(10);
 
     private static final String MARKS = "owners/";
+    /** In a mark that a takeover has overwritten, this is followed by the node that took over, and its run. */
+    private static final String DEPOSED_BY = "deposed-by-";
 
     private record Mark(String directory, long count) {
         static Mark parse(String text) {
@@ -95,9 +101,11 @@ public final class BucketOwnership {
     private void readMark() {
         mark = duties.bucket().readMark(markName()).map(Mark::parse);
         BucketTitle found = judge(duties.disk().index().state());
+        boolean byOwnCluster = mark.filter(this::isByOwnCluster).isPresent();
+        displaced &= !byOwnCluster;
         if (!isOwner()) {
             title = found;
-        } else if (found == BucketTitle.UNPROVEN) {
+        } else if (found == BucketTitle.UNPROVEN && !byOwnCluster) {
             // Its partners may not have noticed yet, so it must not take their word again.
             displaced = true;
             title = found;
@@ -106,8 +114,27 @@ public final class BucketOwnership {
         readDueNanos = System.nanoTime() + RENEWAL.toNanos();
     }
 
+    /** Several nodes may be given their codes at once, and overwrite each other's marks. */
+    private boolean isByOwnCluster(Mark found) {
+        Coordinator coordinator = duties.coordinator();
+        Set<String> deposers = Sets.filter(
+                coordinator.placement().nodes(), node -> found.directory().equals(DEPOSED_BY + node));
+        return coordinator
+                .peers()
+                .askAll(deposers, PartnerPoller.question())
+                .awaitUntil(
+                        answers -> answers.values().stream()
+                                .anyMatch(answer -> answer.getReport().getRun() == found.count()),
+                        coordinator.timeout().toNanos());
+    }
+
+    /** Release 0.4.0 recorded no identity, so any of its directories may be one. */
+    private boolean mayBeCopy() {
+        return !duties.disk().index().state().getOwningDirectory().equals(directory);
+    }
+
     private BucketTitle judge(DiskState state) {
-        boolean copied = !state.getOwningDirectory().equals(directory);
+        boolean copied = mayBeCopy();
         if (mark.isEmpty()) {
             return copied && new BucketCheck(duties.bucket(), false).isInUse()
                     ? BucketTitle.UNPROVEN
@@ -145,18 +172,19 @@ public final class BucketOwnership {
                         && becomeFirstOwner());
     }
 
-    /** Release 0.4.0 left files but no marks. Only one of its disks can claim those, and even that may be a copy. */
+    /** Release 0.4.0 neither leaves marks nor heeds them, so its files may be there, or may yet arrive. */
     private boolean becomeFirstOwner() {
-        boolean inUse = new BucketCheck(duties.bucket(), false).isInUse();
-        if (!duties.bucket().marksUnder(MARKS).isEmpty()
-                || (inUse && !duties.disk().index().state().getPredatesMarks())) {
-            placeIsTaken = true;
-            return false;
-        }
-        if (inUse) {
+        placeIsTaken = !duties.bucket().marksUnder(MARKS).isEmpty()
+                || (new BucketCheck(duties.bucket(), false).isInUse() && !wasEmptied());
+        if (!placeIsTaken && mayBeCopy()) {
             doubtUnknownCopies();
         }
-        return true;
+        return !placeIsTaken;
+    }
+
+    private boolean wasEmptied() {
+        return duties.disk().index().state().getBucketMarks() > 0
+                && !duties.bucket().hasCopies();
     }
 
     /** Other directories may know of files that these do not. */
@@ -167,14 +195,15 @@ public final class BucketOwnership {
     /** The code follows from the mark, so it works once, and not at all while another cluster keeps raising that. */
     private boolean takeOverIfTold() {
         String code = Hashing.farmHashFingerprint64()
-                .hashString(directory + mark.map(Mark::text).orElse(""), UTF_8)
+                .hashString(place() + directory + mark.map(Mark::text).orElse(""), UTF_8)
                 .toString();
         if (code.equals(givenCode)) {
             doubtUnknownCopies();
+            Mark deposed = new Mark(DEPOSED_BY + self, duties.poller().run());
             // The former owner may have nodes that this cluster has not.
             duties.bucket().marksUnder(MARKS).stream()
                     .filter(name -> !name.equals(markName()))
-                    .forEach(name -> duties.bucket().writeMark(name, new Mark("deposed-by-" + code, 0).text()));
+                    .forEach(name -> duties.bucket().writeMark(name, deposed.text()));
             LOG.warn("This cluster takes over {}, on an operator's word", place());
             return true;
         }
@@ -185,7 +214,7 @@ public final class BucketOwnership {
         if (!onlyAwaitsPartners && isSettled && !code.equals(loggedCode)) {
             loggedCode = code;
             LOG.warn(
-                    "This node's directory is not the one that last used {}. Unless its partners' are, the cluster"
+                    "This node cannot prove that its directory last used {}. Unless its partners can, the cluster"
                             + " moves and deletes nothing there. If no other cluster needs those files, restart"
                             + " node {} with {}={}",
                     place(),

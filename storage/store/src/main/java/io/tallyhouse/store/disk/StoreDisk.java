@@ -76,7 +76,6 @@ public record StoreDisk(
             Closer resources)
             throws IOException {
         checkFormat(DurableFiles.createDirectories(directory));
-        boolean wasRefreshed = DirectoryOrigin.wasRefreshed(directory);
         Path packDirectory = directory.resolve("packs");
         IndexDatabase database = resources.register(openIndex(directory, packDirectory));
         Overlay overlay = new Overlay(database);
@@ -138,7 +137,7 @@ public record StoreDisk(
             check.deriveTheRest(writer);
         }
         packs.missing().forEach(pack -> distrustAll(pack, index, writer));
-        String identity = DirectoryOrigin.establish(directory, found, wasRefreshed, writer);
+        String identity = DirectoryOrigin.establish(directory, isNew, writer);
         return new StoreDisk(identity, index, log, packs, files, space, health, writer, resources);
     }
 

@@ -17,6 +17,8 @@ public record FeedReader(StoreDisk disk, Peers peers, Holdings holdings, String 
 
     /** Returns the last page. {@code catchUp} must leave this node with each entry's vote or a later one. */
     Response readThrough(Placement placement, long sequence, Consumer<List<FeedEntry>> catchUp) {
+        // A new generation starts the cursors afresh.
+        long generation = disk.index().state().getGeneration();
         long cursor = disk.index().cursorInto(partner);
         for (int pages = 1; ; pages++) {
             Feed.Builder feed = Feed.newBuilder().setAfter(cursor).setThrough(sequence);
@@ -31,11 +33,13 @@ public record FeedReader(StoreDisk disk, Peers peers, Holdings holdings, String 
             cursor = reached;
             if ((!page.getMore() || pages % PAGES_PER_SAVE == 0)
                     && reached > disk.index().cursorInto(partner)) {
-                holdings.commit(
-                        placement,
-                        batch -> batch.state()
+                holdings.commit(placement, batch -> {
+                    if (batch.state().getGeneration() == generation) {
+                        batch.state()
                                 .putCursors(
-                                        partner, Math.max(reached, batch.state().getCursorsOrDefault(partner, 0))));
+                                        partner, Math.max(reached, batch.state().getCursorsOrDefault(partner, 0)));
+                    }
+                });
             }
             if (!page.getMore()) {
                 return page;

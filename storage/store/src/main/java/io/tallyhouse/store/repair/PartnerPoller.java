@@ -86,7 +86,7 @@ public final class PartnerPoller {
     }
 
     /** A question that claims nothing about the node that asks it. */
-    static Request question() {
+    public static Request question() {
         return Request.newBuilder().setRollCall(Standing.DOUBTED).build();
     }
 

@@ -71,7 +71,9 @@ record PurgedRows(
     /** A write that the partners may have lost looks just like a deleted one. A new vote puts it past their cursors. */
     private void forgetUnlessLost(Map.Entry<String, Row> row, IndexBatch batch) {
         Vote vote = row.getValue().getVote();
-        if ((vote.getHeld() || vote.getWrite().getInBucket()) && vote.getBallot() < unsureThrough) {
+        if ((vote.getHeld() || vote.getWrite().getInBucket())
+                && unsureThrough != 0
+                && vote.getBallot() < Math.max(unsureThrough, batch.state().getMissedThrough())) {
             batch.vote(
                     vote.getBallot() + 1,
                     Proposal.newBuilder()

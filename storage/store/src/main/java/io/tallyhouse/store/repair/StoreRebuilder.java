@@ -24,7 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** An operator's way on when groups are stopped: each recovering node copies from all that answer. */
 public record StoreRebuilder(Coordinator coordinator) {
-    /** Each restart moves a node's ballots two seconds ahead of its clock, and the order must outrank an unheard node's. */
+    /** A receipt must count as older than the rebuild even if the node that timed it was a little ahead. */
     private static final long UNHEARD_LEAD = 10 * BallotClock.SECOND;
 
     public Optional<RebuildPlan> plan() {

@@ -107,11 +107,14 @@ public final class StoreRecovery {
 
     /** Returns if there are too few witnesses, and throws if one fails; the next call goes on from there. */
     public synchronized void catchUp() {
+        Map<String, Report> reports = poller.reports();
+        if (ordered == null) {
+            new MissedRebuild(disk, coordinator, holdings, acceptor).giveWayIfShownBy(reports);
+        }
         if (isCaughtUp()) {
             return;
         }
         Placement placement = holdings.aligned();
-        Map<String, Report> reports = poller.reports();
         reports.forEach(this::examine);
         DiskState state = disk.index().state();
         StoreBootstrap founding = new StoreBootstrap(peers.self(), state, placement, reports);
@@ -158,8 +161,9 @@ public final class StoreRecovery {
 
     /** Takes the operator's word that the copies which are left will do. */
     public void rebuild(Rebuild order) {
+        coordinator.ballots().observe(order.getBallot());
+        var _ = disk.writer().submit(0, false, batch -> MissedRebuild.enter(order.getBallot(), batch.state()));
         if (!isCaughtUp()) {
-            coordinator.ballots().observe(order.getBallot());
             ordered = order;
             LOG.warn("The store goes on from the copies that are left, on an operator's word");
         }
@@ -178,7 +182,11 @@ public final class StoreRecovery {
     private void recoverFrom(Placement placement, Witnesses witnesses, @Nullable Rebuild rebuild) {
         Map<String, Report> copied = witnesses.copied();
         Map<String, Report> intact = Maps.filterValues(copied, report -> report.getStanding() != Standing.LOST);
-        if (!identity.admitsAll(copied, Standing.CURRENT)) {
+        long generation = disk.index().state().getGeneration();
+        // A witness that has missed a rebuild gives way to it first.
+        if (!identity.admitsAll(copied, Standing.CURRENT)
+                || (rebuild == null
+                        && copied.values().stream().anyMatch(report -> report.getGeneration() < generation))) {
             return;
         }
         long missedWord = wordMissedBy(disk.index().state(), copied);
@@ -216,6 +224,7 @@ public final class StoreRecovery {
             state.clearPacts().addAllPacts(absences);
             inheritWord(state, copied);
             if (rebuild != null) {
+                MissedRebuild.enter(rebuild.getBallot(), state);
                 beUnsure(state);
             }
         });

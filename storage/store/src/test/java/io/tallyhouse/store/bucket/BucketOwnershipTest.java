@@ -8,8 +8,10 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.StoreSettings;
+import io.tallyhouse.store.agreement.Placement;
 import io.tallyhouse.store.bucket.LoopbackBucket.Blob;
 import io.tallyhouse.store.disk.Surroundings;
+import io.tallyhouse.store.format.DiskState;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies of a cluster's directories read its files in the bucket, and change none until an operator says so. */
@@ -69,16 +72,18 @@ class BucketOwnershipTest extends BucketCase {
         staysSo(() -> assertThat(bucket.copies()).hasSize(2).containsAnyElementsOf(live));
     }
 
-    @Test
-    void aCopyOfTheBlocksThatStartsFirstIsKnownByItsSecretAndAddresses() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"b, here", "a, beside"})
+    void aCopyOfTheBlocksThatStartsFirstIsKnownByItsSecretOrAddresses(String secret, String address)
+            throws IOException {
         cluster.startAll();
         restartWith("a", "here");
         StoredObject shared = put("shared", JUST_LARGE);
         awaitMoved(1);
-        restartWith("a", "moved");
+        restartWith("a", "here");
         awaitOwners();
 
-        restartWith("b", "beside");
+        restartWith(secret, address);
         store().deleteAll(List.of(shared.version()));
 
         staysSo(() -> assertThat(bucket.copies()).hasSize(1));
@@ -98,6 +103,53 @@ class BucketOwnershipTest extends BucketCase {
         bucket.put("cold/ours/owners/elsewhere", former);
         takeOver("a");
         assertThat(bucket.get("cold/ours/owners/elsewhere")).isNotEqualTo(former);
+    }
+
+    @Test
+    void aTakeoverDeposesNoNodeOfItsOwnCluster() throws IOException {
+        bucket.put("cold/ours/owners/elsewhere", new Blob(ByteString.EMPTY, Map.of()));
+        cluster.startAll();
+        takeOver("a");
+
+        // As if a's write had arrived only after b had taken over with its own code.
+        Blob deposing = bucket.get("cold/ours/owners/elsewhere");
+        bucket.put("cold/ours/owners/b", deposing);
+        eventually(() -> assertThat(bucket.get("cold/ours/owners/b")).isNotEqualTo(deposing));
+        awaitOwners();
+    }
+
+    @Test
+    void theOwnerGoesOnWithABucketThatWasEmptied() {
+        cluster.startAll();
+        put("lost", JUST_LARGE);
+        awaitMoved(1);
+        cluster.holders.forEach(cluster::stop);
+        bucket.copies().forEach(bucket::delete);
+        cluster.holders.forEach(node -> bucket.delete("cold/ours/owners/" + node));
+
+        cluster.holders.forEach(cluster::start);
+        put("later", JUST_LARGE);
+        awaitMoved(1);
+    }
+
+    /** That release heeds no marks, so it may begin to move files after its copy has claimed the place. */
+    @Test
+    void aCopyOfRelease040ThatFindsThePlaceUnusedSweepsNothingUnknown() throws IOException {
+        set(StoreSettings.ERASE, 1);
+        cluster.settings.remove(StoreSettings.BUCKET.key());
+        cluster.startAll();
+        for (String node : cluster.holders) {
+            cluster.stop(node);
+            cluster.changeState(node, DiskState.Builder::clearOwningDirectory);
+        }
+        set(StoreSettings.BUCKET, "s3://bucket/cold");
+        cluster.holders.forEach(cluster::start);
+        awaitOwners();
+
+        CopyName originals = new CopyName(new Placement(cluster.map()).groupOf("k"), 1, 1);
+        bucket.put("cold/ours/" + originals, new Blob(ByteString.copyFromUtf8("rows"), Map.of("key", "aw==")));
+        eventually(() -> assertThat(total("store.bucket.strays.kept")).isPositive());
+        staysSo(() -> assertThat(bucket.copies()).hasSize(1));
     }
 
     @Test
@@ -136,8 +188,9 @@ class BucketOwnershipTest extends BucketCase {
     }
 
     /** The archive has the directories of four holders, and the bucket to which they had moved one object of zeros. */
-    @Test
-    void whatRelease040MovedIsReadAndItsCopiedDirectoriesOwnNothing() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatRelease040MovedIsReadAndItsCopiedDirectoriesOwnNothing(boolean blockByBlock) throws IOException {
         try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/released-buckets/0.4.0.zip"));
                 Stream<Path> files = Files.walk(archive.getPath(""))) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
@@ -150,6 +203,13 @@ class BucketOwnershipTest extends BucketCase {
                     Files.createDirectories(target.getParent());
                     Files.copy(file, target);
                 }
+            }
+        }
+        if (blockByBlock) {
+            // In such a copy, as in the original, the files are older than what they tell of.
+            for (String node : cluster.holders) {
+                cluster.changeState(
+                        node, state -> state.clearOwningDirectory().setLogErasedAtMs(System.currentTimeMillis()));
             }
         }
         cluster.startAll();
