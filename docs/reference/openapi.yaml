@@ -2197,7 +2197,7 @@ components:
         shards: {type: array, items: {$ref: '#/components/schemas/Group'}}
     Node:
       type: object
-      required: [id, url, s3-url, zone, state, roles, reachable, silent-seconds, awaited, placement-groups, queries, figures]
+      required: [id, url, s3-url, zone, state, roles, reachable, silent-seconds, awaited, last-copies, placement-groups, queries, figures]
       additionalProperties: false
       properties:
         id: {type: string}
@@ -2209,6 +2209,7 @@ components:
         reachable: {type: boolean}
         silent-seconds: {type: integer}
         awaited: {type: boolean, description: 'It is silent, and is not rebuilt on other nodes, because it is held or its whole zone is silent'}
+        last-copies: {type: boolean, description: 'It is silent, and may have files that a rebuild or a vouch went on without'}
         placement-groups: {type: integer}
         queries: {type: integer}
         figures:

@@ -6,8 +6,8 @@
 
 **Cause.** The kept report, which lets an interrupted restore finish, was given to any later run.
 
-**Fix.** Only a run with the same choice of `--resume` gets it, and is told that nothing is restored again. That run still exits with 0, so the known issues list it.
+**Fix.** At first only a run with the same choice of `--resume` got the report, but that run still exited with 0 however much had been written. Now it does so only if every tenant has been suspended ever since the restore, which their audit logs show. Otherwise it finishes the restore's last steps, and fails with a message that has the report's two times.
 
-**Cost.** None.
+**Cost.** A restore with `--resume` that dies at its very end cannot be made to exit with 0.
 
-**Test.** Only the tester's script.
+**Test.** `RestoreFaultsIT#aSecondRunIsNoSuccessIfTenantsHaveBeenLetInSinceTheFirst` failed without the fix.

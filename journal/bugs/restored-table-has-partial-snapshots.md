@@ -6,8 +6,10 @@
 
 **Cause.** A partial restore commits 500 files at a time.
 
-**Fix.** None yet. We expired all snapshots but the last, and undid that: a second tester showed that a new Spark stream then read only the last batch, 20 rows of 520, with no error. One staged commit of all the files is left to try.
+**Fix.** We first expired all snapshots but the last, and undid that: a second tester showed that a new Spark stream then read only the last batch, 20 rows of 520, with no error. Now the command stores each batch's entries as an object, and a node stages them one after another for a single commit. One request with all the entries would not fit a node's heap for a large table.
 
-**Cost.** None.
+**What remains.** Staged parts last ten minutes, so a commit takes at most 250,000 data files, and a larger table still gets several snapshots.
 
-**Test.** `PartialRestoreIT#aCopyOfManyFilesHasNoSnapshotWithOnlySomeOfThem` is expected to fail.
+**Cost.** One short-lived object for every 500 files. No table of more than 520 files was tried.
+
+**Test.** `PartialRestoreIT#aCopyOfManyFilesHasNoSnapshotWithOnlySomeOfThem` was an expected failure before.

@@ -34,6 +34,7 @@ public final class ClusterRestore {
     private static final int SHARDS_AT_ONCE = 8;
     private static final int ROW_BYTES_PER_STEP = 512 << 10;
     private static final int TENANTS_PER_STEP = 50;
+    private static final Duration TIME_PER_TENANT = Duration.ofMillis(20);
     private static final Duration REVIEW_POLL = Duration.ofMillis(200);
 
     private final ClusterSteps cluster;
@@ -54,7 +55,7 @@ public final class ClusterRestore {
             long objects,
             long bytes) {}
 
-    private record Filled(long id, Result result) {}
+    private record Filled(long id, Result result, boolean mayHaveChanged) {}
 
     public ClusterRestore(ClusterSteps cluster, Repository repository, Backup backup, CopyProgress progress) {
         this.cluster = cluster;
@@ -79,6 +80,14 @@ public final class ClusterRestore {
         while (!cluster.take(step(filled.id()).setAskIfReviewed(true)).getReviewed()) {
             Uninterruptibles.sleepUninterruptibly(REVIEW_POLL);
         }
+        if (filled.mayHaveChanged()) {
+            throw Failure.INVALID.because(
+                    ("%s. An earlier run restored this backup here, but its tenants were let in, so the data may have changed since. Its moment was %s, and its access-as-of %s")
+                            .formatted(
+                                    NOT_EMPTY,
+                                    filled.result().moment(),
+                                    filled.result().accessAsOf()));
+        }
         reporting.accept(filled.result());
         cluster.take(step(filled.id()).setForgetReport(true));
     }
@@ -89,10 +98,15 @@ public final class ClusterRestore {
         if (target.getUnreportedSource().equals(source)) {
             Result earlier = RestJson.as(
                     Result.class, RestJson.read(target.getReportBytes().toByteArray()));
-            if (earlier.suspended() == suspend) {
-                progress.say(
-                        "An earlier run restored this backup here. This is its report, and nothing is restored again");
-                return new Filled(target.getRestoreId(), earlier);
+            if (suspend || !earlier.suspended()) {
+                progress.say("An earlier run restored this backup here, so nothing is restored again");
+                StepRequest.Builder question = step(target.getRestoreId()).setAskIfOpened(true);
+                return new Filled(
+                        target.getRestoreId(),
+                        earlier,
+                        !earlier.suspended()
+                                || cluster.takeAllowing(question, TIME_PER_TENANT.multipliedBy(earlier.tenants()))
+                                        .getOpened());
             }
         }
         if (target.getHasHadTenants()) {
@@ -125,7 +139,8 @@ public final class ClusterRestore {
                         tenants.stream().filter(tenant -> !tenant.getDeleted()).count(),
                         suspend,
                         BackupSummary.objects(manifest),
-                        manifest.getObjectBytes()));
+                        manifest.getObjectBytes()),
+                false);
     }
 
     /** Objects go first, so a shard that has its rows needs nothing more from a later run. */

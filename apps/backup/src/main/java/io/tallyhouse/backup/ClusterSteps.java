@@ -35,10 +35,13 @@ public record ClusterSteps(Admin admin) {
 
     /** @param movedBytes what the node must read or write for it */
     StepReply take(StepRequest.Builder step, long movedBytes) {
+        return takeAllowing(step, Exchange.timeToMove(movedBytes));
+    }
+
+    StepReply takeAllowing(StepRequest.Builder step, Duration work) {
         byte[] request = step.build().toByteArray();
         try {
-            return parse(OutageRetries.run(
-                    () -> admin.backupStep(request, USUAL_STEP.plus(Exchange.timeToMove(movedBytes)))));
+            return parse(OutageRetries.run(() -> admin.backupStep(request, USUAL_STEP.plus(work))));
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         } catch (InterruptedException interrupted) {

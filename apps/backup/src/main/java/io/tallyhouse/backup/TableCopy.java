@@ -1,5 +1,6 @@
 package io.tallyhouse.backup;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.repository.ShardPacks;
@@ -27,13 +28,15 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectVersion;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -51,7 +54,11 @@ import org.apache.iceberg.util.UUIDUtil;
  */
 record TableCopy(
         ClusterSteps cluster, SavedTenant saved, NewTableStep owner, CopyProgress progress, Consumer<String> leftOut) {
-    private static final int FILES_PER_COMMIT = 500;
+    private static final int FILES_PER_BATCH = 500;
+    private static final Duration TIME_PER_BATCH = Duration.ofSeconds(1);
+    /** A shard keeps the parts of a commit for ten minutes. */
+    private static final int BATCHES_PER_COMMIT = 500;
+
     private static final int ATTACHED_PER_STEP = ObjectParts.PART_BYTES / AttachedFiles.MAX_FILE_BYTES;
 
     void createNamespace(List<String> levels, Map<String, String> properties) {
@@ -80,8 +87,7 @@ record TableCopy(
                 () -> files(source.id()).filter(file -> !unusable.contains(file.getPath()));
         unusable.forEach(path -> leftOut.accept(TablePaths.key(source.id(), path)));
         sendDataFiles(source.id(), usable, copy, packs, contents);
-        commitFiles(
-                usable, copy, new SavedDeletes(source.id(), layout, contents), commit -> take(step.setCommit(commit)));
+        commitFiles(usable, copy, new SavedDeletes(source.id(), layout, contents), step);
         take(step.setCommit(Commit.newBuilder()
                 .setDefinitionVersion(1)
                 .setDefinitionChange(DefinitionChange.newBuilder()
@@ -138,7 +144,7 @@ record TableCopy(
         }
         DeleteIndex<FileEntry> lostDeletes = new DeleteIndex<>(entry -> entry);
         files(source)
-                .gather(Gatherers.windowFixed(FILES_PER_COMMIT))
+                .gather(Gatherers.windowFixed(FILES_PER_BATCH))
                 .flatMap(some -> contents.lostAmong(some, saved.lost()))
                 .forEach(file -> {
                     paths.add(file.getPath());
@@ -179,17 +185,26 @@ record TableCopy(
 
     /** A listing gives every delete file before any data file. */
     private void commitFiles(
-            Supplier<Stream<FileEntry>> files, TableId copy, SavedDeletes deletes, Consumer<Commit> committing) {
+            Supplier<Stream<FileEntry>> files, TableId copy, SavedDeletes deletes, NewTableStep.Builder step) {
         try (deletes) {
-            AtomicLong head = new AtomicLong();
             files.get().takeWhile(file -> file.getKind() != FileKind.DATA).forEach(deletes::add);
-            files.get()
-                    .filter(file -> file.getKind() == FileKind.DATA)
-                    .gather(Gatherers.windowFixed(FILES_PER_COMMIT))
-                    .forEach(some -> committing.accept(Commit.newBuilder()
-                            .setBaseSnapshotId(head.getAndIncrement())
-                            .addSnapshots(adding(some, copy, deletes))
-                            .build()));
+            Iterator<List<FileEntry>> batches = Iterators.partition(
+                    files.get().filter(file -> file.getKind() == FileKind.DATA).iterator(), FILES_PER_BATCH);
+            for (long head = 0; batches.hasNext(); head++) {
+                NewTableStep.Builder commit = step.clone();
+                SnapshotDraft.Builder snapshot =
+                        commit.getCommitBuilder().setBaseSnapshotId(head).addSnapshotsBuilder();
+                Iterators.limit(batches, BATCHES_PER_COMMIT).forEachRemaining(some -> {
+                    SnapshotDraft batch = adding(some, copy, deletes);
+                    String path = "data/restoring-" + UUID.randomUUID();
+                    new ObjectReturn(cluster, progress).sendNew(TablePaths.key(copy, path), batch.toByteString());
+                    commit.addBatches(path);
+                    if (batch.getOperation() != Operation.APPEND) {
+                        snapshot.setOperation(batch.getOperation());
+                    }
+                });
+                take(commit);
+            }
         }
     }
 
@@ -215,7 +230,7 @@ record TableCopy(
         Function<ByteString, FilePage> read = token -> tables().files(
                         TableRef.byId(table),
                         FileScan.newBuilder()
-                                .setLimit(FILES_PER_COMMIT)
+                                .setLimit(FILES_PER_BATCH)
                                 .setPageToken(token)
                                 .build());
         return Stream.iterate(
@@ -232,9 +247,9 @@ record TableCopy(
     }
 
     private StepReply take(NewTableStep.Builder step) {
-        return cluster.take(StepRequest.newBuilder()
-                .setNewTable(step.setKey(
-                        RequestKey.newBuilder().setKey(UUIDUtil.generateUuidV7().toString()))));
+        step.setKey(RequestKey.newBuilder().setKey(UUIDUtil.generateUuidV7().toString()));
+        return cluster.takeAllowing(
+                StepRequest.newBuilder().setNewTable(step), TIME_PER_BATCH.multipliedBy(step.getBatchesCount()));
     }
 
     private static TableId made(StepReply reply) {

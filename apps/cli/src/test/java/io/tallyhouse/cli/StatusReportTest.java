@@ -82,7 +82,8 @@ class StatusReportTest {
 
     private static StatusReport of(String state, Map<String, Double> figures) {
         URI url = URI.create("http://127.0.0.1:8100");
-        var node = new ClusterStatus.Node("a", url, url, null, state, true, 0, false, List.of("store"), 1, 0, figures);
+        var node = new ClusterStatus.Node(
+                "a", url, url, null, state, true, 0, false, false, List.of("store"), 1, 0, figures);
         var root = new ClusterStatus.Shard(0, "a", List.of("a"), List.of(), List.of(), true, Map.of(), 0);
         return new StatusReport(new ClusterStatus(true, 0, List.of(node), root, List.of(), List.of()));
     }

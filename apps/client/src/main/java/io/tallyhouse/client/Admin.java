@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -25,6 +26,7 @@ public final class Admin {
     private static final RoutePath ADMIN = RoutePath.ROOT.to("admin", "v1");
     private static final RoutePath TENANTS = ADMIN.to("tenants");
     private static final RoutePath NODES = ADMIN.to("nodes");
+    private static final Duration REBUILD_PATIENCE = Duration.ofSeconds(20);
     private static final Duration REBUILD_TIME = Duration.ofMinutes(2);
     private static final Duration AUDIT_PAGE_TIME = Duration.ofMinutes(1);
     /** A page reads at least one whole file. */
@@ -211,15 +213,25 @@ public final class Admin {
 
     /** Changes nothing. It is empty if no part is stopped. */
     public List<PartRebuild> planRebuild() {
-        return parts(rest.allowing(REBUILD_TIME).get(ADMIN.to("rebuild")));
+        return parts(forRebuild(Failure.UNAVAILABLE).get(ADMIN.to("rebuild")));
     }
 
     /** Carries out a plan, which can lose acknowledged writes. Returns the parts that were still stopped. */
     public List<PartRebuild> rebuild(List<PartRebuild> plan) {
         Map<String, Long> lastWrites =
                 plan.stream().collect(Collectors.toMap(PartRebuild::part, PartRebuild::lastWriteMs));
-        return parts(rest.allowing(REBUILD_TIME)
+        return parts(forRebuild(Failure.UNKNOWN)
                 .send("POST", ADMIN.to("rebuild"), Map.of("confirmed-last-write-ms", lastWrites), Resend.REPEATABLE));
+    }
+
+    /** A rebuild may take long, but that is no reason to keep the cause of a lasting failure from the operator. */
+    private Rest forRebuild(Failure outcome) {
+        return rest.allowing(REBUILD_TIME).watchedBy((refusal, since) -> {
+            if (since.compareTo(REBUILD_PATIENCE) > 0
+                    && Set.of(Failure.UNKNOWN, Failure.UNAVAILABLE).contains(refusal.failure())) {
+                throw outcome.because(String.valueOf(refusal.getMessage()), refusal);
+            }
+        });
     }
 
     private static List<PartRebuild> parts(JsonNode reply) {

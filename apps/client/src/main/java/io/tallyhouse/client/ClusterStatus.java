@@ -23,6 +23,7 @@ public record ClusterStatus(
     /**
      * @param state one of active, held, draining, drained and leaving
      * @param awaited it is silent, and is not rebuilt on other nodes, because it is held or its whole zone is silent
+     * @param lastCopies it is silent, and may have files that a rebuild or a vouch went on without
      * @param figures sizes and backlogs, by the names of their metrics; none while the node is silent
      */
     public record Node(
@@ -34,6 +35,7 @@ public record ClusterStatus(
             boolean reachable,
             long silentSeconds,
             boolean awaited,
+            boolean lastCopies,
             List<String> roles,
             int placementGroups,
             int queries,

@@ -40,7 +40,7 @@ final class OneNodeCluster implements Cluster {
                 1,
                 true,
                 List.of(new ClusterReport.NodeStatus(
-                        NODE, true, false, Duration.ZERO, false, 1, 0, Map.of("store.objects", 2.0))),
+                        NODE, true, false, Duration.ZERO, false, false, 1, 0, Map.of("store.objects", 2.0))),
                 new ClusterReport.GroupStatus(0, Optional.empty(), replicas, List.of(), false, Map.of(), 0),
                 List.of(new ClusterReport.GroupStatus(
                         1, Optional.of(NODE.id()), replicas, List.of(), true, Map.of("other", 3L), 5)),

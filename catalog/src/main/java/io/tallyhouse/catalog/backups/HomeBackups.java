@@ -5,6 +5,8 @@ import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.catalog.home.HomeShards;
 import io.tallyhouse.catalog.home.proto.Account;
+import io.tallyhouse.catalog.home.proto.AuditEntry;
+import io.tallyhouse.catalog.home.proto.AuditListing;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
@@ -13,6 +15,7 @@ import io.tallyhouse.catalog.home.proto.Listing;
 import io.tallyhouse.catalog.home.proto.TenantAccess;
 import io.tallyhouse.catalog.names.Page;
 import io.tallyhouse.catalog.tenants.Actor;
+import io.tallyhouse.catalog.tenants.KeyringRows;
 import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.replication.Groups;
 import java.security.SecureRandom;
@@ -74,6 +77,25 @@ public final class HomeBackups {
                     .build());
         }
         return page;
+    }
+
+    /** By its audit log, since it may have been resumed and suspended again. */
+    public boolean isSuspendedSinceItsRestore(TenantAccess tenant) {
+        AuditListing.Builder listing =
+                AuditListing.newBuilder().setLog(AuditEntry.Log.ADMIN).setLimit(Page.MAX_ITEMS);
+        boolean unresumed = false;
+        HomeReply page;
+        do {
+            page = shards.query(
+                    tenant.getKeyring().getHomeShard(),
+                    HomeQuery.newBuilder().setTenant(tenant.getTenant()).setAudit(listing));
+            for (AuditEntry entry : page.getAuditEntriesList()) {
+                unresumed = entry.getAction().equals(KeyringRows.RESTORE)
+                        || (unresumed && !entry.getAction().equals(KeyringRows.RESUME));
+                listing.setAfter(entry.getSequence());
+            }
+        } while (page.getMore());
+        return unresumed && tenant.getKeyring().getSuspension().getSuspended();
     }
 
     /** It has the tenant's retention and limits. */

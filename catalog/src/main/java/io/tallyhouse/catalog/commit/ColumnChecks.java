@@ -124,8 +124,7 @@ final class ColumnChecks {
             ObjectStore store,
             Supplier<TableLayout> layout) {
         List<FileEntry> entries = files.stream().map(Addition.Builder::getFile).toList();
-        if (commit.getFromBackup()
-                || entries.stream().noneMatch(file -> Footers.hasTableColumns(file) || isAvroOrOrc(file))) {
+        if (entries.stream().noneMatch(file -> Footers.hasTableColumns(file) || isAvroOrOrc(file))) {
             return;
         }
         // This may wait for the table's shard, so it must not hold a place.

@@ -40,6 +40,7 @@ final class CommitPlan {
     private final Map<String, Removal> removals = new LinkedHashMap<>();
     private final Map<String, Reference> references = new LinkedHashMap<>();
     private final CommitHeader.Builder header = CommitHeader.newBuilder();
+    private int passedThrough;
 
     CommitPlan(Commit commit) {
         this.commit = commit;
@@ -85,6 +86,13 @@ final class CommitPlan {
     /** The files to look for in the store, which the caller completes with what it finds. */
     List<Addition.Builder> uncheckedFiles() {
         return List.copyOf(unchecked.values());
+    }
+
+    /** Further files of a single snapshot that has none of its own. Only the header takes note of them. */
+    List<Addition.Builder> passThrough(List<FileEntry> files) {
+        List<Addition.Builder> added = new ArrayList<>();
+        files.forEach(file -> added.add(addition(0, passedThrough++, file)));
+        return added;
     }
 
     CommitHeader header(long checkedAtIndex) {
@@ -152,23 +160,28 @@ final class CommitPlan {
         }
         for (int ordinal = 0; ordinal < draft.getAddCount(); ordinal++) {
             FileEntry file = draft.getAdd(ordinal);
-            Addition.Builder addition = Addition.newBuilder().setStep(step).setFile(file);
-            addition.getFileBuilder().setOrdinal(ordinal).setDataSequenceNumber(sequenceNumber(draft, file));
-            if (additions.put(file.getPath(), addition) != null) {
+            if (additions.put(file.getPath(), addition(step, ordinal, file)) != null) {
                 throw Failure.INVALID.because("file '%s' is added twice".formatted(file.getPath()));
-            }
-            if (!header.getAddedSpecsList().contains(file.getSpecId())) {
-                header.addAddedSpecs(file.getSpecId());
-            }
-            if (file.getKind() == FileKind.DATA
-                    && !header.getAddedDataSpecsList().contains(file.getSpecId())) {
-                header.addAddedDataSpecs(file.getSpecId());
             }
         }
         // An engine that rewrites delete files under a strict base may carry along ones that no longer apply.
         if (!(commit.hasBaseSnapshotId() && draft.getOperation() == Operation.REPLACE)) {
             draft.getAddList().forEach(this::planReference);
         }
+    }
+
+    private Addition.Builder addition(int step, int ordinal, FileEntry file) {
+        Addition.Builder addition = Addition.newBuilder().setStep(step).setFile(file);
+        addition.getFileBuilder()
+                .setOrdinal(ordinal)
+                .setDataSequenceNumber(sequenceNumber(commit.getSnapshots(step), file));
+        if (!header.getAddedSpecsList().contains(file.getSpecId())) {
+            header.addAddedSpecs(file.getSpecId());
+        }
+        if (file.getKind() == FileKind.DATA && !header.getAddedDataSpecsList().contains(file.getSpecId())) {
+            header.addAddedDataSpecs(file.getSpecId());
+        }
+        return addition;
     }
 
     private void planReference(FileEntry deletes) {

@@ -19,6 +19,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.Commits;
+import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.Rendering;
@@ -150,6 +151,38 @@ public final class Committer implements Commits {
                         ? steps.begin(() -> land(table, Attachments.storeAll(table.id(), commit, store.store()), steps))
                         : CompletableFuture.completedFuture(reply))
                 .thenApply(reply -> resultOf(reply).orElseThrow());
+    }
+
+    @Override
+    public CommitResult commitFromBackup(TableId table, Commit withoutFiles, Iterable<List<FileEntry>> batches) {
+        return firstAnswer(table, withoutFiles.getKeysList())
+                .orElseGet(() -> Steps.await(steps -> withRechecks(
+                                steps,
+                                checkedAtIndex -> shards.submit(
+                                        command(target(table))
+                                                .setLand(stageBatches(table, withoutFiles, batches, checkedAtIndex)),
+                                        steps)))
+                        .getResult());
+    }
+
+    private TableCommand.Land stageBatches(
+            TableId table, Commit withoutFiles, Iterable<List<FileEntry>> batches, long checkedAtIndex) {
+        CommitPlan plan = new CommitPlan(withoutFiles);
+        StagedCommit stage = new StagedCommit(shards, table, random);
+        CommitParts parts = new CommitParts(CommitParts.CHANGES, stage::add);
+        for (List<FileEntry> batch : batches) {
+            List<FileChanges.Addition.Builder> files = plan.passThrough(batch);
+            if (checkedAtIndex != 0) {
+                rechecks.requireUnknown(table, files);
+            }
+            var _ = store.completeFiles(table, files);
+            files.forEach(file -> parts.add(file.build()));
+        }
+        TableCommand.Land.Builder land = TableCommand.Land.newBuilder().setHeader(plan.header(checkedAtIndex));
+        land.getHeaderBuilder()
+                .setNamesCheckedVersion(
+                        columns.presentLayout(table).definition().getVersion());
+        return stage.finish(land, parts.last());
     }
 
     private CompletableFuture<TableReply> land(TableRef table, Commit commit, Steps steps) {

@@ -28,6 +28,8 @@ import java.util.stream.Stream;
 
 /** A tenant's credentials and its suspension. They share one row, so one read answers for all of its tokens. */
 public final class KeyringRows {
+    public static final String RESTORE = "restore-from-backup";
+    public static final String RESUME = "resume";
     static final int MAX_CREDENTIALS = 100;
 
     private KeyringRows() {}
@@ -121,7 +123,7 @@ public final class KeyringRows {
             save(
                     command,
                     keyring.setSuspension(offered),
-                    AuditRows.admin(offered.getSuspended() ? "suspend" : "resume", ""),
+                    AuditRows.admin(offered.getSuspended() ? "suspend" : RESUME, ""),
                     position,
                     rows);
         }
@@ -140,7 +142,7 @@ public final class KeyringRows {
         save(
                 command,
                 keyring,
-                AuditRows.admin("restore-from-backup", "").setDetail(suspension.getSuspended() ? "suspended" : ""),
+                AuditRows.admin(RESTORE, "").setDetail(suspension.getSuspended() ? "suspended" : ""),
                 position,
                 rows);
         return HomeReply.getDefaultInstance();

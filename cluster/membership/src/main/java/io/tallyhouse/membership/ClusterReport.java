@@ -24,6 +24,7 @@ public record ClusterReport(
      * @param drained it is not active, holds nothing and runs no queries
      * @param silence since its last heartbeat
      * @param awaited it is silent, and only an operator can have it rebuilt elsewhere
+     * @param lastCopies it is silent, and may have files that a rebuild or a vouch went on without
      * @param figures its sizes and backlogs; none while it is silent
      */
     public record NodeStatus(
@@ -32,6 +33,7 @@ public record ClusterReport(
             boolean drained,
             Duration silence,
             boolean awaited,
+            boolean lastCopies,
             int placementGroups,
             int queries,
             Map<String, Double> figures) {}

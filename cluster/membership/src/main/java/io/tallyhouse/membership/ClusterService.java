@@ -192,8 +192,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
 
     /** Passes an operator's word for this node's disk to the store and to each replica. */
     public void vouch() {
-        localParts().vouch();
-        reconciler.vouch();
+        reconciler.vouch(localParts()::vouch);
     }
 
     @Override

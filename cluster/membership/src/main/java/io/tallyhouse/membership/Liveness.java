@@ -25,6 +25,7 @@ public final class Liveness {
     private final Map<String, Duration> sinceFit = new HashMap<>();
     private final Map<String, Duration> unexcusedSilences = new HashMap<>();
     private final Map<String, Duration> unableFor = new HashMap<>();
+    private final Map<String, Duration> leavingFor = new HashMap<>();
     private final Map<Integer, Double> commandsPerSecond = new HashMap<>();
     private volatile Set<String> slow = Set.of();
 
@@ -58,11 +59,14 @@ public final class Liveness {
     synchronized void listened(Duration round, List<ClusterNode> nodes) {
         List<String> members = Lists.transform(nodes, ClusterNode::id);
         latest.keySet().retainAll(members);
-        for (Map<String, Duration> times : List.of(silences, sinceFit, unexcusedSilences, unableFor)) {
+        for (Map<String, Duration> times : List.of(silences, sinceFit, unexcusedSilences, unableFor, leavingFor)) {
             times.keySet().retainAll(members);
             members.forEach(node -> times.merge(node, round, Duration::plus));
         }
         for (ClusterNode node : nodes) {
+            if (node.state() != ClusterNode.State.LEAVING) {
+                leavingFor.remove(node.id());
+            }
             if (!isUp(node.id())) {
                 unableFor.remove(node.id());
                 if (isExcused(node, nodes)) {
@@ -111,9 +115,19 @@ public final class Liveness {
                 || (node.isActive() && zone.size() > 1 && zone.stream().noneMatch(other -> isUp(other.id())));
     }
 
+    /** Whether a partner has yet to read the node's disk since a rebuild or a vouch. */
+    synchronized boolean mayHaveLastCopies(String node) {
+        return up().stream()
+                .anyMatch(partner -> of(partner).getAwaitedHoldersList().contains(node));
+    }
+
     /** How long the node has been up with a disk that is full or failing. */
     public synchronized Duration unableFor(String node) {
         return unableFor.getOrDefault(node, Duration.ZERO);
+    }
+
+    public synchronized Duration leavingFor(String node) {
+        return leavingFor.getOrDefault(node, Duration.ZERO);
     }
 
     public synchronized Duration sinceFit(String node) {

@@ -52,6 +52,7 @@ record Survey(Transport transport, Replicas replicas, Liveness liveness, Planner
                 planner.isDrained(topology, node),
                 liveness.silence(node.id()),
                 liveness.isSilent(node.id()) && liveness.isExcused(node, topology.nodes()),
+                liveness.isSilent(node.id()) && liveness.mayHaveLastCopies(node.id()),
                 (int) topology.placementGroups().stream()
                         .filter(group -> group.has(node.id()))
                         .count(),

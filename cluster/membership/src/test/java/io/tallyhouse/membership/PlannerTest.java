@@ -166,6 +166,21 @@ class PlannerTest extends PlannerTestBase {
     }
 
     @Test
+    void soDoesOneThatIsRemovedWhileItStarts() {
+        found(TestMembers.numbered(4, 1));
+        List<Assignment> holders = topology.placementGroups();
+        awaited.add("n2");
+        down.add("n2");
+        rounds(100);
+
+        setState("n2", ClusterNode.State.LEAVING);
+        rounds(50);
+        down.clear();
+        rounds(100);
+        assertThat(topology.placementGroups()).isEqualTo(holders);
+    }
+
+    @Test
     void andOneThatIsBackKeepsThemUntilTheyAreCopied() {
         found(TestMembers.numbered(4, 1));
         List<Assignment> holders = topology.placementGroups();

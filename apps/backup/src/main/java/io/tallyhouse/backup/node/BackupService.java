@@ -35,7 +35,7 @@ public final class BackupService {
         this.cluster = cluster;
         this.checkpoints = new CheckpointSteps(groups, live, clients, store);
         this.log = home.auditLog();
-        this.newTables = new NewTableSteps(live.catalog().commits(), home);
+        this.newTables = new NewTableSteps(live.catalog().commits(), home, store);
         this.objects = new ObjectSteps(store);
         this.restore = new RestoreSteps(groups, live.catalog().shards(), cluster.admin(), home.auditLog());
     }
@@ -79,6 +79,7 @@ public final class BackupService {
             case RESTORE_ACCESS -> restore.restoreAccess(step);
             case SERVE -> restore.serve(id, step.getServe(), step.getContent().toStringUtf8());
             case FORGET_REPORT -> restore.forgetReport(id);
+            case ASK_IF_OPENED -> reply.setOpened(restore.wasOpened());
             case ASK_IF_REVIEWED -> reply.setReviewed(restore.isReviewed());
             case NEW_TABLE ->
                 newTables.take(step.getNewTable()).ifPresent(table -> reply.setTableUuid(table.toString()));

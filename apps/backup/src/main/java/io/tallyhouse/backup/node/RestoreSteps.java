@@ -100,6 +100,13 @@ record RestoreSteps(Groups groups, Supplier<List<Integer>> shards, ClusterAdmin 
         });
     }
 
+    boolean wasOpened() {
+        HomeBackups homes = new HomeBackups(groups);
+        return shards.get().stream()
+                .flatMap(shard -> homes.accessAfter(shard, 0, Integer.MAX_VALUE).stream())
+                .anyMatch(tenant -> !tenant.getDeleted() && !homes.isSuspendedSinceItsRestore(tenant));
+    }
+
     void forgetReport(long id) {
         new GroupImport(groups, HomeShards.REGISTRY, id).forgetReport();
     }

@@ -79,7 +79,12 @@ public final class NodesCommand extends ClientCommand {
 
     @Command(description = "Drain a node, which may be dead, and remove it for good. Its process then ends.")
     void remove(@Parameters(paramLabel = "NODE") String node) throws IOException, InterruptedException {
-        change(admin -> admin.removeNode(node), status -> status.node(node).isEmpty());
+        change(
+                admin -> {
+                    warnOfLastCopies(admin, node);
+                    admin.removeNode(node);
+                },
+                status -> status.node(node).isEmpty());
     }
 
     @Command(
@@ -95,6 +100,7 @@ public final class NodesCommand extends ClientCommand {
         String id;
         try (Tallyhouse house = connection.open()) {
             Consumer<ClusterNode> admit = node -> {
+                replaces.ifPresent(old -> warnOfLastCopies(house.admin(token), old));
                 house.admin(token).addNode(Members.toRequest(node, replaces));
                 urls.add(node.url());
             };
@@ -104,6 +110,15 @@ public final class NodesCommand extends ClientCommand {
         // The node that is replaced may be the only other one that this command knows, and it ends.
         try (Tallyhouse house = connection.open(urls)) {
             waiting.until(house.admin(token), status -> status.node(id).isPresent());
+        }
+    }
+
+    private void warnOfLastCopies(Admin admin, String node) {
+        if (admin.cluster().node(node).filter(ClusterStatus.Node::lastCopies).isPresent()) {
+            spec.commandLine()
+                    .getErr()
+                    .println("Node " + node + " may have the last copies of some files. They are given up unless it"
+                            + " answers within a minute of its removal. `nodes resume` takes that back.");
         }
     }
 

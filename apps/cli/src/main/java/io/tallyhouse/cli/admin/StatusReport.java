@@ -157,6 +157,9 @@ public record StatusReport(ClusterStatus status) {
         List<String> troubles = new ArrayList<>();
         if (!node.reachable() || node.silentSeconds() > SILENT_AFTER_SECONDS) {
             troubles.add("silent for %d s".formatted(node.silentSeconds()));
+            if (node.lastCopies()) {
+                troubles.add("may have last copies");
+            }
             if (node.awaited()) {
                 troubles.add("not rebuilt unless drained");
             }

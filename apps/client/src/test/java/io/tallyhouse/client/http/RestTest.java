@@ -12,6 +12,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpHandler;
+import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.model.Avoidance;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -55,6 +57,15 @@ class RestTest {
         String key = first.requests.getFirst().key();
         assertThat(UUID.fromString(key).version()).isEqualTo(7);
         assertThat(second.requests).extracting(ScriptedNode.Seen::key).containsExactly(key, key);
+    }
+
+    @Test
+    @Timeout(60)
+    void aRebuildThatKeepsFailingSoonTellsWhy() throws IOException {
+        try (Tallyhouse house =
+                Tallyhouse.connect(List.of(node(refuse(Failure.UNKNOWN)).url()))) {
+            assertThatThrownBy(() -> house.admin("token").rebuild(List.of())).hasMessageContaining("the cause");
+        }
     }
 
     @Test

@@ -82,6 +82,7 @@ public record NodeRoutes(NodeView node) implements RouteSet {
                 .put("reachable", status.reachable())
                 .put("silent-seconds", status.silence().toSeconds())
                 .put("awaited", status.awaited())
+                .put("last-copies", status.lastCopies())
                 .put("placement-groups", status.placementGroups())
                 .put("queries", status.queries());
         described.set("roles", Json.tree(roles));

@@ -37,6 +37,12 @@ public interface Commits {
         return Steps.await(steps -> commit(table, commit, steps));
     }
 
+    /**
+     * Lands one snapshot that adds too many files to hold in memory. Their columns are not checked, and a delete file must
+     * be in the batch of its data file.
+     */
+    CommitResult commitFromBackup(TableId table, Commit withoutFiles, Iterable<List<FileEntry>> batches);
+
     /** The first answer to a request with one of these keys. If that was a refusal which was kept, it is thrown. */
     Optional<CommitResult> firstAnswer(TableId table, List<RequestKey> keys);
 

@@ -74,10 +74,12 @@ public record Conditions(Liveness liveness, Duration replaceAfter) {
 
     /**
      * A node deletes the copies of a group that has left it. If those may be the last, the group leaves only a node that
-     * stays away, and that an operator removes.
+     * an operator removes, and that stays away for longer than a start takes.
      */
     boolean mustKeep(ClusterNode node, Assignment placementGroup) {
-        return (node.state() != ClusterNode.State.LEAVING || !stallsMoves(node))
+        return (node.state() != ClusterNode.State.LEAVING
+                        || !stallsMoves(node)
+                        || liveness.leavingFor(node.id()).compareTo(MOVE_PATIENCE) <= 0)
                 && placementGroup.members().contains(node.id())
                 && placementGroup.members().stream()
                         .anyMatch(member ->

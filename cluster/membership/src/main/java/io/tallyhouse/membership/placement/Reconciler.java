@@ -2,7 +2,9 @@ package io.tallyhouse.membership.placement;
 
 import com.google.common.collect.Maps;
 import io.tallyhouse.membership.Assignment;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.Replicas;
 import io.tallyhouse.replication.StateMachine;
 import java.util.HashSet;
@@ -63,13 +65,27 @@ public final class Reconciler {
                 .ifPresent(_ -> retire(group)));
     }
 
-    /** Passes an operator's word for this node's disk to each replica on it; see {@link Replicas#vouch}. */
-    public void vouch() {
+    /**
+     * Passes an operator's word for this node's disk to each replica on it; see {@link Replicas#vouch}.
+     *
+     * @param store passes it to the store, unless a replica refuses it for good
+     */
+    public void vouch(Runnable store) {
         List<CompletableFuture<Void>> words;
         synchronized (this) {
             words = hosted.stream().map(replicas::vouch).toList();
         }
-        Futures.await(CompletableFuture.allOf(words.toArray(CompletableFuture<?>[]::new)));
+        for (CompletableFuture<Void> word : words) {
+            try {
+                Futures.await(word);
+            } catch (RequestException failure) {
+                if (failure.failure() == Failure.CONFLICT) {
+                    throw failure;
+                }
+            }
+        }
+        store.run();
+        words.forEach(Futures::await);
     }
 
     private synchronized void retire(int group) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -35,11 +36,20 @@ public final class Partitioner {
     private final List<Field> fields = new ArrayList<>();
 
     public Partitioner(PartitionSpec spec) {
+        this(spec, _ -> true);
+    }
+
+    /** A field whose column has been dropped stays null. */
+    public static Partitioner byRemainingColumns(PartitionSpec spec) {
+        return new Partitioner(spec, field -> spec.schema().findType(field.sourceId()) != null);
+    }
+
+    private Partitioner(PartitionSpec spec, Predicate<PartitionField> derived) {
         this.size = spec.fields().size();
         for (int position = 0; position < size; position++) {
             PartitionField field = spec.fields().get(position);
             // The column of a void field may have been dropped.
-            if (!field.transform().isVoid()) {
+            if (!field.transform().isVoid() && derived.test(field)) {
                 fields.add(new Field(
                         position,
                         path(spec.schema().asStruct(), field.sourceId()),

@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
-import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -37,7 +36,7 @@ final class EntryAudit {
 
     EntryAudit(TableLayout layout, FileEntry file) {
         schema = layout.schema();
-        belongs = belonging(layout.spec(file.getSpecId()), schema, file.getPartition());
+        belongs = belonging(layout.spec(file.getSpecId()), file.getPartition());
         for (ColumnMetrics column : file.getColumnsList()) {
             Type type = schema.findType(column.getFieldId());
             if (type != null && type.isPrimitiveType()) {
@@ -59,14 +58,9 @@ final class EntryAudit {
         return untrueColumns;
     }
 
-    private static Predicate<StructLike> belonging(PartitionSpec written, Schema schema, ByteString partition) {
-        PartitionSpec spec;
-        try {
-            spec = written.toUnbound().bind(schema);
-        } catch (ValidationException | IllegalArgumentException ofFormerColumns) {
-            return _ -> true;
-        }
-        Partitioner partitioner = new Partitioner(spec);
+    /** Filters still prune by the fields whose columns are left. The others are null on both sides. */
+    private static Predicate<StructLike> belonging(PartitionSpec spec, ByteString partition) {
+        Partitioner partitioner = Partitioner.byRemainingColumns(spec);
         ByteString filedIn = Partitions.encode(spec, Partitions.values(spec, partition));
         return row -> {
             try {

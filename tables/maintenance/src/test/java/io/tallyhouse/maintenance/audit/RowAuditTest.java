@@ -8,8 +8,10 @@ import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.catalog.BoundOrder;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.TablePaths;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -41,6 +43,26 @@ class RowAuditTest {
                 .containsExactlyInAnyOrderElementsOf(Stream.of(0, 3, 6, 9)
                         .map(index -> "MISFILED " + key(files.get(index)))
                         .toList());
+    }
+
+    @Test
+    void evenIfAnotherColumnOfItsSpecHasBeenDropped() {
+        PartitionSpec spec = PartitionSpec.builderFor(StockTable.EVENTS)
+                .withSpecId(1)
+                .identity("id")
+                .identity("region")
+                .build();
+        table.alter(definition -> definition.addSpecIds(1), Definitions.part(spec));
+        List<FileEntry> files = LongStream.of(1, 2)
+                .mapToObj(id -> rowsWithIds(id).toBuilder()
+                        .setSpecId(1)
+                        .setPartition(Partitions.encode(spec, StockTable.record(spec.partitionType(), 1L, "text")))
+                        .build())
+                .toList();
+        table.commit(Operation.APPEND, files, List.of());
+        table.evolve(StockTable.EVENTS.findField("id"));
+
+        assertThat(problems()).containsExactly("MISFILED " + key(files.getLast()));
     }
 
     @Test

@@ -18,7 +18,6 @@ import io.tallyhouse.data.deletes.DeletedPositions;
 import io.tallyhouse.data.parquet.RowWriter;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.tests.client.CommandRun;
@@ -123,10 +122,7 @@ class PartialRestoreIT {
         restoreTable("app.clicks", "app.copy").json();
 
         assertThat(sql(tenant, "SELECT count(*) FROM copy")).containsExactly("[501]");
-        KnownBug.stillFails(
-                "[500]",
-                () -> assertThat(sql(tenant, "SELECT count(*) FROM copy AT (VERSION => 1)"))
-                        .containsExactly("[501]"));
+        assertThat(sql(tenant, "SELECT count(*) FROM copy AT (VERSION => 1)")).containsExactly("[501]");
     }
 
     @Test

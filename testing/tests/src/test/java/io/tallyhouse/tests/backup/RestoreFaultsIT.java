@@ -71,6 +71,17 @@ class RestoreFaultsIT {
         restoreWhole().failsWith(1, "this cluster has tenants");
     }
 
+    @Test
+    void aSecondRunIsNoSuccessIfTenantsHaveBeenLetInSinceTheFirst() {
+        String tenant = source.client().tenant(source.newTenant()).name();
+        CommandRun.of("backup --to", backups, "--dir", source.directory()).json();
+        assertThatThrownBy(this::restoreAndDieBeforeReporting).hasMessage("killed");
+        target.admin().resume(tenant);
+        target.admin().suspend(tenant);
+
+        restoreWhole().failsWith(1, "may have changed since");
+    }
+
     private void restoreAndDieBeforeReporting() {
         Repository place = Repository.open(new DirectoryStorage(backups));
         new ClusterRestore(
