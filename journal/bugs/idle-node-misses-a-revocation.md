@@ -10,6 +10,8 @@
 
 **Cost.** Each such change costs one read from every node, and every node keeps a small file for each tenant whose access has ever been changed.
 
-**Still open.** A node that is down or cut off at that moment misses the message, and it is not sent again.
+**A second fix.** A node that is down or cut off at that moment misses the message. So a node that cannot read a keyring now asks the others what they have saved, and refuses a secret that any of them knows to have ended. Of their suspensions the latest counts. That costs one call to each node every five seconds for each such tenant, and up to a second for the first read. Resending the message would not do, since it only says to read the home shard.
 
-**Test.** `HomeOutageIT#soDoesANodeThatTheTenantHadNeverCalled` failed without the fix.
+**Still open.** A node that reaches nobody who has heard cannot know.
+
+**Test.** `HomeOutageIT#soDoesANodeThatTheTenantHadNeverCalled` failed without the fix. `MissedRevocationIT` and `KeyringLeaseTest#itDoesIfAPeerHasHeard` cover the second, and were not run without it.

@@ -82,7 +82,8 @@ public final class ClusterRestore {
         }
         if (filled.mayHaveChanged()) {
             throw Failure.INVALID.because(
-                    ("%s. An earlier run restored this backup here, but its tenants were let in, so the data may have changed since. Its moment was %s, and its access-as-of %s")
+                    ("%s. An earlier run restored this backup here, but its tenants were let in, so"
+                                    + " the data may have changed since. Its moment was %s, and its access-as-of %s")
                             .formatted(
                                     NOT_EMPTY,
                                     filled.result().moment(),

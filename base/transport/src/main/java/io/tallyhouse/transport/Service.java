@@ -25,7 +25,11 @@ public enum Service {
     /** Readings of wall clocks. */
     CLOCK(20),
     /** What a shard has for workers of SQL to do. */
-    SQL_OFFERS(21);
+    SQL_OFFERS(21),
+    /** Reads of a group that has no leader. */
+    STALE_QUERY(87),
+    /** What a node remembers of a tenant whose home shard is out of reach. */
+    KEYRINGS(88);
 
     /** The one connection to each peer that always has heartbeats. When it ends, so do the others. */
     static final Service WATCHED = CLUSTER;

@@ -23,13 +23,18 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
-/** Reads the attached files of one table, wherever its shard says that they are now. */
-public record AttachedReader(ShardClient shards, TableId table) {
+/**
+ * Reads the attached files of one table, wherever its shard says that they are now.
+ *
+ * @param stale answers from rows of any age while the shard cannot
+ */
+public record AttachedReader(ShardClient shards, Optional<ShardClient> stale, TableId table) {
     /** Their content makes a reply of 8 MiB at most. */
     private static final int FILES_A_QUERY = 128;
 
@@ -45,6 +50,10 @@ public record AttachedReader(ShardClient shards, TableId table) {
 
         /** Called when one of these packs is gone, in case the source can tell the shard where its files went. */
         default void recover(AttachedReader reader, List<PackRow> places) {}
+    }
+
+    public AttachedReader(ShardClient shards, TableId table) {
+        this(shards, Optional.empty(), table);
     }
 
     /** In order; {@code NOT_FOUND} if any has been collected. */
@@ -66,6 +75,25 @@ public record AttachedReader(ShardClient shards, TableId table) {
 
     /** Those of the files that exist, and perhaps others of the same numbers. */
     List<PackRow> locate(List<AttachedName> names, boolean withContent) {
+        try {
+            return askForPlaces(names, withContent);
+        } catch (RequestException failed) {
+            // A file never changes, so old rows that have it are right. Those that lack it prove nothing.
+            return stale.filter(_ -> failed.failure() == Failure.UNAVAILABLE)
+                    .map(replicas -> new AttachedReader(replicas, table).locate(names, withContent))
+                    .filter(places -> namesIn(places).containsAll(names))
+                    .orElseThrow(() -> failed);
+        }
+    }
+
+    private static Set<AttachedName> namesIn(List<PackRow> places) {
+        return places.stream()
+                .flatMap(place -> place.getFilesList().stream())
+                .map(WriteBuffer::name)
+                .collect(Collectors.toSet());
+    }
+
+    private List<PackRow> askForPlaces(List<AttachedName> names, boolean withContent) {
         List<PackRow> found = new ArrayList<>();
         List<Long> numbers =
                 names.stream().map(AttachedName::number).sorted().distinct().toList();
@@ -143,10 +171,7 @@ public record AttachedReader(ShardClient shards, TableId table) {
 
     List<ByteString> read(List<AttachedName> names, List<PackRow> located, PackSource source) {
         for (List<PackRow> places = located; ; ) {
-            Set<AttachedName> known = places.stream()
-                    .flatMap(place -> place.getFilesList().stream())
-                    .map(WriteBuffer::name)
-                    .collect(Collectors.toSet());
+            Set<AttachedName> known = namesIn(places);
             names.stream().filter(name -> !known.contains(name)).findFirst().ifPresent(name -> {
                 throw Failure.NOT_FOUND.because("the store does not have " + key(name));
             });

@@ -36,7 +36,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The store with the tables' attached files in it. A call that concerns none of those never waits for a shard. */
-public record BufferedStore(ShardClient shards, ObjectStore store) implements ObjectStore {
+public record BufferedStore(ShardClient shards, ShardClient stale, ObjectStore store) implements ObjectStore {
     private static final Comparator<StoredObject> KEY_ORDER =
             Comparator.comparing(object -> object.key().getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
 
@@ -67,7 +67,7 @@ public record BufferedStore(ShardClient shards, ObjectStore store) implements Ob
 
     @Override
     public List<Optional<StoredObject>> findAll(List<String> keys) {
-        return divide(keys, key -> key, store::findAll, BufferedStore::describe);
+        return divide(keys, key -> key, store::findAll, (reader, some) -> describe(forReading(reader.table()), some));
     }
 
     @Override
@@ -76,8 +76,7 @@ public record BufferedStore(ShardClient shards, ObjectStore store) implements Ob
         if (name.isEmpty()) {
             return store.findToRead(key);
         }
-        AttachedReader reader =
-                new AttachedReader(shards, TableId.owningKey(key).orElseThrow());
+        AttachedReader reader = forReading(TableId.owningKey(key).orElseThrow());
         List<PackRow> places = reader.locate(name, true);
         return describe(reader, List.of(key), places)
                 .getFirst()
@@ -110,7 +109,11 @@ public record BufferedStore(ShardClient shards, ObjectStore store) implements Ob
 
     @Override
     public List<ByteString> readAll(List<SizedVersion> versions) {
-        return divide(versions, SizedVersion::key, store::readAll, this::readAttached);
+        return divide(
+                versions,
+                SizedVersion::key,
+                store::readAll,
+                (reader, some) -> readAttached(forReading(reader.table()), some));
     }
 
     /** Attached files show only under a prefix that lies within one table's location. */
@@ -144,6 +147,11 @@ public record BufferedStore(ShardClient shards, ObjectStore store) implements Ob
         if (!stored.isEmpty()) {
             store.deleteAll(stored);
         }
+    }
+
+    /** A pinned query goes on while the shard has no leader. */
+    private AttachedReader forReading(TableId table) {
+        return new AttachedReader(shards, Optional.of(stale), table);
     }
 
     /** Sends each item to whoever answers for its key, and returns the answers in the items' order. */

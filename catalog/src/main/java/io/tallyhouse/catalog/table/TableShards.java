@@ -20,6 +20,7 @@ import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.replication.Groups;
+import io.tallyhouse.replication.export.ReadOnlyGroups;
 import io.tallyhouse.runtime.Settings;
 import java.security.SecureRandom;
 import java.util.List;
@@ -46,7 +47,8 @@ public final class TableShards {
         this.packer = new BufferPacker(shards, store, new SecureRandom(), new LongAdder());
         this.upkeep = new ShardUpkeep(
                 shards, packer, settings.get(TableSettings.STEP_ROWS), settings.get(TableSettings.PIN_MAX));
-        this.files = new BufferedStore(shards, store);
+        this.files = new BufferedStore(
+                shards, new ShardClient(new ReadOnlyGroups(groups::queryStale), shardCount, settings), store);
         Tables tables = new ShardTables(shards);
         Pins pins = new ShardPins(shards, settings.get(TableSettings.PIN_MAX), settings.get(TableSettings.HOLD));
         Commits commits = new Committer(shards, new StoreChecks(files), tables, pins, new SecureRandom(), othersCommit);

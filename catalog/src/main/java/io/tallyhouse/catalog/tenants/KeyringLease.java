@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.tenants;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.tallyhouse.catalog.home.proto.CredentialRow;
 import io.tallyhouse.catalog.home.proto.Keyring;
@@ -9,12 +10,15 @@ import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +39,8 @@ public final class KeyringLease {
 
     /** For this long after a read has failed, pinned reads do not wait for the next. */
     private static final Duration OUTAGE_TRUST = Duration.ofSeconds(10);
+
+    private static final Duration HEARSAY_TRUST = Duration.ofSeconds(5);
 
     /** @param number counts the reads that were begun */
     @SuppressWarnings("ArrayRecordComponent") // Searched on every request, and never compared.
@@ -86,6 +92,7 @@ public final class KeyringLease {
     }
 
     private final Supplier<Keyring> source;
+    private final Supplier<List<Keyring>> peers;
     private final Consumer<Keyring> remember;
     private final long trustMs;
     private final InstantSource clock;
@@ -101,15 +108,20 @@ public final class KeyringLease {
     /** Empty unless the latest read failed. */
     private volatile OptionalLong failedAtNanos = OptionalLong.empty();
 
+    /** From the peers, since the latest read that succeeded. */
+    private volatile List<Reading> hearsay = List.of();
+
     private CompletableFuture<Reading> reading;
     private long rememberedNumber;
 
     /**
+     * @param peers what other nodes remember, which this one asks for when the source fails
      * @param remembered from before a restart, so it is never trusted, and only stops pinned reads
      * @param remember is given each keyring that shows a change of access, or that a refusal rests on
      */
     public KeyringLease(
             Supplier<Keyring> source,
+            Supplier<List<Keyring>> peers,
             Keyring remembered,
             Consumer<Keyring> remember,
             Duration trust,
@@ -120,6 +132,7 @@ public final class KeyringLease {
         this.remember = remember;
         this.trustMs = trust.toMillis();
         this.source = source;
+        this.peers = Suppliers.memoizeWithExpiration(peers::get, HEARSAY_TRUST);
         this.clock = clock;
         this.nanoTime = nanoTime;
     }
@@ -181,6 +194,20 @@ public final class KeyringLease {
                 }
             }
         }
+        if (isSaidToHaveEnded(serial)) {
+            confirm(serial);
+        }
+    }
+
+    private boolean isSaidToHaveEnded(long serial) {
+        List<Reading> heard = hearsay;
+        return !heard.isEmpty()
+                && (heard.stream().anyMatch(peer -> peer.revokes(serial) || peer.hasRunOut(serial, clock.millis()))
+                        || Stream.concat(Stream.of(last), heard.stream())
+                                .max(Comparator.comparingLong(
+                                        known -> known.keyring().getSuspension().getVersion()))
+                                .orElseThrow()
+                                .suspended());
     }
 
     /** A read that is under way may be from before the change, too. The next is begun now, to spare other secrets' pins. */
@@ -261,9 +288,14 @@ public final class KeyringLease {
                 keep(fresh);
             }
             last = fresh;
+            hearsay = List.of();
             failedAtNanos = OptionalLong.empty();
             return fresh;
         } catch (RequestException failure) {
+            hearsay = Stream.concat(hearsay.stream().map(Reading::keyring), peers.get().stream())
+                    .distinct()
+                    .map(keyring -> new Reading(0, 0, 0, keyring))
+                    .toList();
             failedAtNanos = OptionalLong.of(nanoTime.getAsLong());
             LOG.debug("cannot read a keyring now: {}", failure.getMessage());
             throw Failure.UNAVAILABLE.because(

@@ -12,9 +12,11 @@ import io.tallyhouse.model.access.SecretId;
 import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -37,6 +39,7 @@ public final class TenantPermits implements Permits {
             Caffeine.newBuilder().maximumSize(MAX_CHANGED_TENANTS).build();
 
     private volatile Consumer<TenantAccount> tellPeers = _ -> {};
+    private volatile IntFunction<List<Keyring>> askPeers = _ -> List.of();
 
     public TenantPermits(
             Tenants tenants, KeyringMemory memory, Settings settings, InstantSource clock, LongSupplier nanoTime) {
@@ -104,6 +107,16 @@ public final class TenantPermits implements Permits {
         tellPeers = peers;
     }
 
+    /** They answer with what they {@link #recall}, which a node that missed a change needs in an outage. */
+    public void askInOutages(IntFunction<List<Keyring>> peers) {
+        askPeers = peers;
+    }
+
+    /** It has no hashes of secrets. */
+    public Keyring recall(int tenant) {
+        return memory.recall(tenant);
+    }
+
     /** Does not wait. */
     public void hearOfChange(int tenant, int homeShard) {
         // If the home is already out of reach, this node is as one that missed the message.
@@ -125,6 +138,7 @@ public final class TenantPermits implements Permits {
                 tenant,
                 _ -> new KeyringLease(
                         () -> tenants.keyring(homeShard, tenant),
+                        () -> askPeers.apply(tenant),
                         memory.recall(tenant),
                         news -> memory.keep(
                                 tenant, news.toBuilder().setHomeShard(homeShard).build()),

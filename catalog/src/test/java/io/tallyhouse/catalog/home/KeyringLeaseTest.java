@@ -13,6 +13,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.runtime.Settings;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -31,6 +32,7 @@ class KeyringLeaseTest {
     private final AtomicInteger reads = new AtomicInteger();
     private volatile Supplier<Keyring> home = () -> keyring(OLD);
     private volatile Keyring remembered = Keyring.getDefaultInstance();
+    private volatile List<Keyring> peers = List.of();
     private final KeyringLease lease = start();
 
     private KeyringLease start() {
@@ -39,6 +41,7 @@ class KeyringLeaseTest {
                     reads.incrementAndGet();
                     return home.get();
                 },
+                () -> peers,
                 remembered,
                 news -> remembered = news,
                 Settings.DEFAULTS.get(HomeSettings.ACCESS_LEASE),
@@ -113,6 +116,25 @@ class KeyringLeaseTest {
         KnownBug.stillFails(
                 "Expecting code to raise a throwable",
                 () -> MemoryHome.assertFails(Failure.UNAVAILABLE, () -> restarted.confirmForPin(OLD)));
+    }
+
+    @Test
+    void itDoesIfAPeerHasHeard() {
+        peers = List.of(Keyring.getDefaultInstance(), keyring(OLD), keyring(NEW));
+        KeyringLease restarted = restartInAnOutage();
+
+        IntStream.range(0, 2)
+                .forEach(_ -> MemoryHome.assertFails(Failure.UNAVAILABLE, () -> restarted.confirmForPin(OLD)));
+        restarted.confirmForPin(NEW);
+    }
+
+    @Test
+    void ofThePeersSuspensionsTheLatestCounts() {
+        peers = List.of(withSuspension(true, 1), withSuspension(false, 2));
+        restartInAnOutage().confirmForPin(OLD);
+
+        peers = List.of(withSuspension(true, 3), withSuspension(false, 2));
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> restartInAnOutage().confirmForPin(OLD));
     }
 
     @Test
@@ -261,6 +283,12 @@ class KeyringLeaseTest {
     private void pass(long ms) {
         wallMs.addAndGet(ms);
         monotonicMs.addAndGet(ms);
+    }
+
+    private static Keyring withSuspension(boolean suspended, long version) {
+        return keyring(OLD).toBuilder()
+                .setSuspension(Suspension.newBuilder().setSuspended(suspended).setVersion(version))
+                .build();
     }
 
     private static Keyring keyring(long serial) {

@@ -24,6 +24,11 @@ public interface Groups {
     /** A linearizable read; it fails with {@code UNAVAILABLE} when no leader can confirm that it leads. */
     CompletableFuture<ByteString> query(int group, ByteString query);
 
+    /** Needs no leader, and reads the newest rows that can be reached. Those may be of any age. */
+    default CompletableFuture<ByteString> queryStale(int group, ByteString query) {
+        return query(group, query);
+    }
+
     /** The node last known to lead the group. A hint for routing, never for correctness. */
     Optional<String> leader(int group);
 

@@ -6,6 +6,7 @@ import io.tallyhouse.replication.platform.SystemPlatform;
 import io.tallyhouse.replication.replica.LocalReplicas;
 import io.tallyhouse.replication.route.ReplicaControl;
 import io.tallyhouse.replication.route.Router;
+import io.tallyhouse.replication.route.StaleReads;
 import io.tallyhouse.replication.rows.Databases;
 import io.tallyhouse.replication.rows.RocksTuning;
 import io.tallyhouse.runtime.Settings;
@@ -28,6 +29,7 @@ public final class ReplicationService implements AutoCloseable {
     private final Platform platform;
     private final LocalReplicas local;
     private final Router router;
+    private final StaleReads groups;
     private final ReplicaControl control;
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -35,6 +37,7 @@ public final class ReplicationService implements AutoCloseable {
         this.platform = platform;
         this.local = local;
         this.router = new Router(local, transport, platform);
+        this.groups = new StaleReads(router, local, transport, platform);
         this.control = new ReplicaControl(local, router, transport, platform);
     }
 
@@ -71,6 +74,7 @@ public final class ReplicationService implements AutoCloseable {
                     platform);
             service.local.start();
             service.router.start();
+            service.groups.start();
             return service;
         } catch (IOException problem) {
             platform.close();
@@ -85,7 +89,7 @@ public final class ReplicationService implements AutoCloseable {
     }
 
     public Groups groups() {
-        return router;
+        return groups;
     }
 
     public Replicas replicas() {

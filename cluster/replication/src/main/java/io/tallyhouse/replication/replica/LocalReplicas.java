@@ -23,6 +23,7 @@ import io.tallyhouse.replication.raft.RaftGroup;
 import io.tallyhouse.replication.raft.Rounds;
 import io.tallyhouse.replication.raft.WallClock;
 import io.tallyhouse.replication.rows.Databases;
+import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.CopyRequest;
 import io.tallyhouse.replication.wire.Envelope;
 import io.tallyhouse.replication.wire.Probe;
@@ -44,6 +45,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -158,6 +160,17 @@ public final class LocalReplicas implements AutoCloseable {
                 .map(task)
                 .orElseGet(() -> failedFuture(
                         Failure.UNAVAILABLE.because(transport.self() + " holds no replica of group " + group)));
+    }
+
+    /** The task runs on the group's loop. */
+    public <T> CompletableFuture<T> withRows(int group, BiFunction<RowStore, StateMachine, CompletableFuture<T>> task) {
+        return with(
+                group,
+                replica -> replica.inSession(session -> task.apply(
+                        session.rows()
+                                .orElseThrow(
+                                        () -> Failure.UNAVAILABLE.because("this node has no rows of group " + group)),
+                        session.machine())));
     }
 
     public Set<Integer> led() {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.collect.Lists;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.raft.GroupContext;
 import io.tallyhouse.replication.raft.LogPoints;
 import io.tallyhouse.replication.raft.RaftGroup;
@@ -135,6 +136,10 @@ final class ReplicaSession {
         }
         recordIfMadeUp();
         return standing();
+    }
+
+    StateMachine machine() {
+        return context.machine();
     }
 
     CompletableFuture<Void> vouch() {

@@ -29,7 +29,7 @@ class ShardOutageIT {
             new TestCluster(4).with("cluster.shards", SHARDS).with("access.lease-seconds", 2);
 
     @Test
-    void aPinnedFileInTheWriteBufferNeedsItsTablesShardButNotTheHomeShard() throws Exception {
+    void aPinnedFileInTheWriteBufferNeedsNoLeaderOfItsTablesShardOrTheHomeShard() throws Exception {
         Tenant tenant = cluster.client().tenant(cluster.newTenant());
         Set<String> homes = replicasOf(homeShardOf(tenant));
         Table table = IntStream.range(0, SHARDS)
@@ -54,8 +54,11 @@ class ShardOutageIT {
         assertThat(read.getAsInt()).isEqualTo(200);
 
         both.getLast().kill();
-        assertThat(await().atMost(TestCluster.PATIENCE).until(read::getAsInt, status -> status != 200))
-                .isEqualTo(503);
+        String unknown = file.replaceFirst("[0-9a-f]{8}(?=\\.parquet)", "00000000");
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> S3Call.send(front, keys, "GET", unknown, "").status() == 503);
+        assertThat(read.getAsInt()).isEqualTo(200);
+        assertThat(S3Call.send(front, keys, "HEAD", file, "").status()).isEqualTo(200);
     }
 
     private Set<String> replicasOf(int shard) {

@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhouse.backup.wire.StepRequest;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +21,7 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.util.UUIDUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A value never shows under another column, whatever ids its file has and whatever became of its column's name. */
 class ColumnIdentityIT extends ColumnsTest {
@@ -115,20 +120,27 @@ class ColumnIdentityIT extends ColumnsTest {
     }
 
     @Test
-    void aRestoreMayCommitAFileThatOnlyEarlierReleasesAccepted() {
+    void aRestoreMayCommitAFileThatOnlyEarlierReleasesAccepted(@TempDir Path folder) throws IOException {
         run("CREATE TABLE t (id BIGINT, city VARCHAR)" + UNCOMPACTED);
         DataFile old = upload("1::BIGINT AS id, 'Oslo' AS city", "id: 1");
+        SnapshotDraft.Builder batch = SnapshotDraft.newBuilder();
+        batch.addAddBuilder()
+                .setPath(old.location().substring(table("t").location().length() + 1))
+                .setSizeBytes(old.fileSizeInBytes())
+                .setRecordCount(1);
+        table("t")
+                .storage()
+                .put(
+                        table("t").location() + "/data/batch",
+                        Files.write(folder.resolve("batch"), batch.build().toByteArray()));
         StepRequest.Builder step = StepRequest.newBuilder();
         step.getNewTableBuilder()
                 .setTenant(tenant.name())
                 .setTableUuid(table("t").uuid().toString())
                 .setKey(RequestKey.newBuilder().setKey(UUIDUtil.generateUuidV7().toString()))
+                .addBatches("data/batch")
                 .getCommitBuilder()
-                .addSnapshotsBuilder()
-                .addAddBuilder()
-                .setPath(old.location().substring(table("t").location().length() + 1))
-                .setSizeBytes(old.fileSizeInBytes())
-                .setRecordCount(1);
+                .addSnapshotsBuilder();
 
         CLUSTER.admin().backupStep(step.build().toByteArray(), Duration.ZERO);
 
