@@ -20,3 +20,18 @@ An independent tester (a model), on the operator's tools, brought a backup of 30
 Past 27.5 hours the floor moves by one id a second, and not by a hundred. A hundred a second for any age would use up the 31 bits in 250 days, so only a rate between the two is left to try; it was not tried.
 Whether an old token reaches the new tenant was not tested. Its secrets' serials are drawn at random, which should prevent it.
 `TenantIdsTest#evenIfMoreTenantsThanSecondsCameBetweenTheTwo` is the expected failure.
+
+## A lost tenant's token could fit the next
+
+**Found by** a developer (a model), from the code.
+
+The random serials do keep a lost secret out of the new tenant's keyring. But a node trusts the keyring that it last read for up to 50 s, and keeps it by the tenant's id alone.
+So a node that ran on through the second rebuild honoured the lost tenant's tokens as the new tenant's.
+
+**Fix.** After the registry has gone back to a copy of over 27.5 hours, or to nothing, new tenants get 429 for 50 s. Every such lease has ended by then.
+
+**Cost.** That wait, and one more row in the registry.
+
+**Test.** `TenantIdsTest#aLostTenantsSecretDoesNotFitTheOneThatGetsItsId`. The other tests there now wait too, and the expected failure makes more tenants to match. It was not run on real nodes.
+
+The id itself can still repeat. The wait also does not cover a clock that is behind the copy.

@@ -51,3 +51,19 @@ just as it commits the flagged batch, the floor rises twice.
 **Still open.** A snapshot of the volumes that is rolled back block by block keeps its inodes, and a backup that 0.2.0 made has no record of them. No node can tell the first from a power cut, since every byte that it can read is the same.
 Raising the floor after every power cut would cover it, and would refuse every commit that was prepared before the cut and give all tables long ids. We did not try that.
 `RebuiltShardTest#norAfterABackupThatPassesForAPowerCut` is expected to fail. Two rebuilds from one copy with the clock behind it are as they were.
+
+## Raising the floor after every power cut was tried, and undone
+
+We marked every disk that is not proven current as a copy. A shard then moves its ids whenever all its voters have rebooted, which covers rolled-back volumes. It also broke the ordinary power cut:
+
+| test | how it failed |
+|---|---|
+| `RestartIT#killingStoppingOrRebootingAllNodesUnderLoadLosesNothing` | The snapshot ids no longer counted 1, 2, 3, as the manual says they do. |
+| `QueriesIT#aWriteThatIsOpenAtAPowerCutOfAllNodesLandsOnce` | The write ended with "may or may not have landed". |
+| `SimulationTest` | Many seeds reported a group that was rebuilt unasked. |
+
+Leaving the ledger of queries out would mend only the second. By the code, each reboot of a lone node would also refuse the commits prepared before it, and put off the sweeps for a whole grace period.
+
+A node reads the same bytes in both cases, so whatever it does for a rollback it does for a power cut. Only a record outside the volume could tell them apart. The file beside the configuration cannot be that record,
+since the systemd unit makes it read-only. We answer for power cuts, so we kept them as they were.
+`QueryLedgerTest#norAfterARollbackOfAllVolumes` is now the expected failure for a cancelled SQL write, which had had no test since [the guard was removed](sql-writes-run-again.md).

@@ -28,6 +28,10 @@ public final class Doubts {
     public void requireFreshTenantIds() {
         skipTenantIdsOnce();
         HomeReply skips = askIfSkipsAreShort();
+        if (skips.getLostSecretsLinger()) {
+            throw Failure.UNAVAILABLE.because(
+                    "new tenants must wait for a minute after so old a copy has been brought back");
+        }
         if (skips.getMore() && skips.getReviewWanted() != 0) {
             throw Failure.UNAVAILABLE.because("new tenants must wait until every shard's tenants have been reviewed");
         }

@@ -172,6 +172,7 @@ public final class HomeMachine implements StateMachine {
             case SKIPS_ARE_SHORT ->
                 ReviewRows.wanted(rows).toBuilder()
                         .setMore(RegistryRows.skipsAreShort(position, rows))
+                        .setLostSecretsLinger(RegistryRows.lostSecretsLinger(position, rows))
                         .build();
             case ACCOUNT_AFTER -> AccountRows.after(query.getAccountAfter(), rows);
             case CHORES_DUE -> chores.anyDue(position, rows);

@@ -10,7 +10,7 @@ public final class HomeSettings {
             Setting.bytes("name-cache.bytes", 128 << 20, "Memory for remembering which table has which name.");
 
     /** Leaves a request that was let in at the last moment ten seconds of the minute that is promised. */
-    private static final int LONGEST_LEASE_SECONDS = 50;
+    public static final int LONGEST_LEASE_SECONDS = 50;
 
     public static final Setting<Duration> ACCESS_LEASE = new Setting<>(
             "access.lease-seconds",

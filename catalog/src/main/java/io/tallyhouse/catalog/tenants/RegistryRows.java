@@ -1,9 +1,11 @@
 package io.tallyhouse.catalog.tenants;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.home.ChoreRows;
 import io.tallyhouse.catalog.home.HomeKeys;
 import io.tallyhouse.catalog.home.HomeRows;
+import io.tallyhouse.catalog.home.HomeSettings;
 import io.tallyhouse.catalog.home.proto.Chore;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
@@ -35,6 +37,8 @@ public final class RegistryRows {
     /** Apart from the last id, since a registration in an earlier release's log must get the id that it got then. */
     private static final byte[] FLOOR = HomeKeys.append(HomeKeys.lastTenant(), "floor");
 
+    private static final byte[] UNSURE_AT = HomeKeys.append(HomeKeys.lastTenant(), "unsure");
+
     private RegistryRows() {}
 
     /** Tenant ids are too short for an {@link IdFloor}, but follow the clock for the same reason, at one a second. */
@@ -47,6 +51,16 @@ public final class RegistryRows {
         long then = byClock(position.wallTimeMs() - Math.max(0, gap.toSeconds() - countedSeconds) * 1000);
         putId(FLOOR, Math.max(passedTenant(rows) + now - then, now) + count, rows);
         putId(HomeKeys.lastTenant(), Math.max(lastTenant(rows), now) + count, rows);
+        if (gap.toSeconds() > countedSeconds) {
+            rows.put(UNSURE_AT, Longs.toByteArray(position.logTimeMs()));
+        }
+    }
+
+    /** After a skip that may have fallen short, until no node can have a lease on a lost tenant's keyring. */
+    public static boolean lostSecretsLinger(LogPosition position, Rows rows) {
+        byte[] stored = rows.get(UNSURE_AT);
+        return stored != null
+                && position.logTimeMs() - Longs.fromByteArray(stored) <= HomeSettings.LONGEST_LEASE_SECONDS * 1000L;
     }
 
     /** Nothing bounds the number of reboots, so they skip less once the ids are far ahead of the clock. */

@@ -5,17 +5,47 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.catalog.home.proto.Registration;
+import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.tenants.KeyringMemory;
+import io.tallyhouse.catalog.tenants.TenantPermits;
+import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.access.Permit;
+import io.tallyhouse.runtime.Settings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class TenantIdsTest {
+    /** Until new tenants are taken, once an old copy is back. */
+    private static final Duration WAIT = Duration.ofSeconds(51);
+
+    private record MapMemory(Map<Integer, Keyring> kept) implements KeyringMemory {
+        @Override
+        public Keyring recall(int tenant) {
+            return kept.getOrDefault(tenant, Keyring.getDefaultInstance());
+        }
+
+        @Override
+        public Set<Integer> tenants() {
+            return kept.keySet();
+        }
+
+        @Override
+        public void keep(int tenant, Keyring keyring) {
+            kept.put(tenant, keyring);
+        }
+    }
+
     private final MemoryHome cluster = new MemoryHome(2);
     private final Doubts doubts = new Doubts(cluster.home.review().names().shards());
 
@@ -58,11 +88,11 @@ final class TenantIdsTest {
     @ValueSource(ints = {1, 27, 28, 24 * 100, 24 * 1000})
     void aCopyOfAnyAgeThatIsBroughtBackTwiceIssuesNoIdAgain(int hoursOld) {
         rebuildAfter(Duration.ofDays(2));
-        Runnable bringBack = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
+        Runnable bringBack = saveAndLaterWait();
         cluster.groups.advance(Duration.ofHours(hoursOld));
         bringBack.run();
         int lost = cluster.newTenant("lost").id();
-        cluster.groups.advance(Duration.ofMinutes(1));
+        cluster.groups.advance(Duration.ofMinutes(1).minus(WAIT));
 
         bringBack.run();
 
@@ -72,12 +102,11 @@ final class TenantIdsTest {
     @Test
     void evenIfMoreTenantsThanSecondsCameBetweenTheTwo() {
         rebuildAfter(Duration.ofDays(2));
-        Runnable bringBack = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
+        Runnable bringBack = saveAndLaterWait();
         cluster.groups.advance(Duration.ofHours(30));
         bringBack.run();
-        cluster.newTenant("first");
-        cluster.newTenant("second");
-        int lost = cluster.newTenant("third").id();
+        IntStream.range(0, 60).forEach(each -> cluster.newTenant("quick" + each));
+        int lost = cluster.newTenant("last").id();
         cluster.groups.advance(Duration.ofSeconds(1));
 
         bringBack.run();
@@ -85,6 +114,36 @@ final class TenantIdsTest {
         int next = cluster.newTenant("next").id();
         KnownBug.stillFails(
                 "the next id", () -> assertThat(next).as("the next id").isGreaterThan(lost));
+    }
+
+    /** Tokens and storage keys both rest on a permit. */
+    @Test
+    void aLostTenantsSecretDoesNotFitTheOneThatGetsItsId() {
+        Runnable bringBack = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
+        Tenants tenants = cluster.node(() -> 1).tenants();
+        cluster.groups.advance(Duration.ofHours(30));
+        bringBack.run();
+        cluster.groups.advance(WAIT);
+        for (int each = 0; each < WAIT.toSeconds(); each++) {
+            tenants.create("quick" + each, "secret");
+        }
+        Client lost = tenants.create("lost", "secret");
+        Permit permit = new TenantPermits(
+                        tenants,
+                        new MapMemory(new ConcurrentHashMap<>()),
+                        Settings.DEFAULTS,
+                        cluster.groups.clock(),
+                        () -> 0)
+                .of(lost.secretId());
+        permit.confirm();
+
+        bringBack.run();
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> tenants.create("next", "secret"));
+        cluster.groups.advance(WAIT);
+        Client next = tenants.create("next", "secret");
+
+        assertThat(next.tenant().id()).isEqualTo(lost.tenant().id());
+        MemoryHome.assertFails(Failure.UNAUTHENTICATED, permit::confirm);
     }
 
     @Test
@@ -116,9 +175,17 @@ final class TenantIdsTest {
     }
 
     private void rebuildAfter(Duration gap) {
-        Runnable rebuild = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
+        Runnable rebuild = saveAndLaterWait();
         cluster.groups.advance(gap);
         rebuild.run();
+    }
+
+    private Runnable saveAndLaterWait() {
+        Runnable rebuild = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
+        return () -> {
+            rebuild.run();
+            cluster.groups.advance(WAIT);
+        };
     }
 
     private void reboot(int times) {

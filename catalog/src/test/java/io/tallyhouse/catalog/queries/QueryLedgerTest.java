@@ -20,6 +20,7 @@ import io.tallyhouse.catalog.queries.proto.ResultStream;
 import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.catalog.table.TableMachine;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.replication.Rows;
@@ -209,6 +210,18 @@ class QueryLedgerTest {
             assertMayNotCommit(take(Room.FOR_ANYONE).orElseThrow().getQuery());
         }
         assertMayCommit(submit(1));
+    }
+
+    @Test
+    void norAfterARollbackOfAllVolumes() {
+        QueryId id = submit(1);
+        Runnable rollback = groups.saveBackup(ledger.shard());
+        assertThat(ledger.cancel(id).getQuery().getState()).isEqualTo(Query.State.CANCELLED);
+
+        rollback.run();
+
+        Query again = take(Room.FOR_ANYONE).orElseThrow().getQuery();
+        KnownBug.stillFails("to raise a throwable", () -> assertMayNotCommit(again));
     }
 
     @Test
