@@ -32,3 +32,16 @@ A peer that its file does not name refuses it, and says why, until that peer's f
 
 We rejected these by reasoning, and changed no code. `CopiedNodeTest` has expected failures for both moves, and for both receivers that do not know the caller.
 `ClusterServiceTest#aCopySendsNoClientToTheOriginalOfANodeThatWasNotStarted` is one for the client addresses.
+
+## Removed callers, and receivers that are starting
+
+**Fix.** A node now reads its stored map before it dials anyone, and until then refuses every caller that may be a copy. The map also keeps the last address of each removed node, so its copy is refused like any other.
+
+The first attempt refused every such caller with a removed id. `MembershipIT` failed on it, because a node that was removed while it was dead could no longer learn of that.
+
+**Cost.** One more field in the map.
+
+**Tests.** `CopiedNodeTest#aCopyIsNotHeardByAnOriginalThatHasRemovedItOrIsStillJoining` replaces the two expected failures. `#aRemovedNodeIsHeardFromItsLastAddressOrByOneThatItsFileNames` guards the ordinary removal.
+We did not start a copy on real nodes.
+
+**Still open.** A receiver that knows no address for the caller hears it, as when its disk is empty, or an earlier release removed that node. `#aCopyIsNotHeardByAnOriginalThatNeverKnewItsId` is expected to fail. The moves and the client addresses are as they were.

@@ -1,5 +1,6 @@
 package io.tallyhouse.server;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -43,6 +44,7 @@ import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.membership.ClusterService;
 import io.tallyhouse.membership.DurableFiles;
 import io.tallyhouse.membership.Role;
+import io.tallyhouse.membership.Roster;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.store.ObjectStore;
@@ -76,7 +78,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,7 +131,8 @@ public final class Node implements AutoCloseable {
 
         directory.cluster().ifPresent(transport::setCluster);
         directory.becomeLatest(config.secret());
-        transport.setPeers(peerAddresses(config.members(), _ -> false));
+        Roster atStart = Roster.read(directory.mapFile());
+        transport.setPeers(addressBook(atStart, new Roster(List.of(), atStart.removed())));
         own(new ClockSync(clock, transport, transport::peers));
         ReplicationService replication =
                 own(ReplicationService.start(directory.replicas(), transport, settings, metrics, scheduler));
@@ -142,14 +144,11 @@ public final class Node implements AutoCloseable {
                 replication.replicas(),
                 _ -> new ShardMachine(new TableMachine(), new HomeMachine()),
                 settings));
-        cluster.watch(map -> {
+        cluster.watch(_ -> {
             if (cluster.wasRemoved(id)) {
                 removed.countDown();
             } else {
-                transport.setPeers(new AddressBook(
-                        peerAddresses(config.members(), cluster::wasRemoved),
-                        peerAddresses(map.nodes(), cluster::wasRemoved),
-                        peerAddresses(cluster.mapAtStart().nodes(), cluster::wasRemoved)));
+                transport.setPeers(addressBook(atStart, cluster.roster()));
             }
         });
         if (cluster.wasRemoved(id)) {
@@ -391,9 +390,17 @@ public final class Node implements AutoCloseable {
         Uninterruptibles.sleepUninterruptibly(settings.get(GatewaySettings.BALANCER_NOTICE));
     }
 
-    private static Map<String, String> peerAddresses(List<ClusterNode> nodes, Predicate<String> gone) {
+    private AddressBook addressBook(Roster atStart, Roster now) {
+        return new AddressBook(
+                peerAddresses(config.members(), now.removed().keySet()),
+                peerAddresses(now.nodes(), Set.of()),
+                peerAddresses(atStart.nodes(), Set.of()),
+                Maps.filterValues(now.removed(), address -> !address.isEmpty()));
+    }
+
+    private static Map<String, String> peerAddresses(List<ClusterNode> nodes, Set<String> gone) {
         return nodes.stream()
-                .filter(node -> !gone.test(node.id()))
+                .filter(node -> !gone.contains(node.id()))
                 .collect(Collectors.toMap(ClusterNode::id, ClusterNode::peerAddress));
     }
 

@@ -2,16 +2,23 @@ package io.tallyhouse.transport;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Where nodes listen, as {@code host:port} by id. A copy of a cluster has the original's id, and the original's
  * addresses in its map, so an address that no operator gave this node may lead to the original.
  *
  * @param mapAtStart the addresses in the map that the node's disk had when it started
+ * @param removed the last addresses of the nodes that have left the cluster
  */
-public record AddressBook(Map<String, String> configured, Map<String, String> mapped, Map<String, String> mapAtStart) {
+public record AddressBook(
+        Map<String, String> configured,
+        Map<String, String> mapped,
+        Map<String, String> mapAtStart,
+        Map<String, String> removed) {
     static AddressBook of(Map<String, String> configured) {
-        return new AddressBook(Map.copyOf(configured), Map.of(), Map.of());
+        return new AddressBook(Map.copyOf(configured), Map.of(), Map.of(), Map.of());
     }
 
     /** The configuration wins over the map, so that nodes that have all moved can still find each other. */
@@ -25,11 +32,16 @@ public record AddressBook(Map<String, String> configured, Map<String, String> ma
         return !configured.containsKey(peer) && !movedAlone(self);
     }
 
-    /** Whether the node is known, and at other addresses only. */
+    /** Whether the node is or was a member, but not at this address. A book that is still empty vouches for nobody. */
     boolean contradicts(String node, String address) {
-        return (configured.containsKey(node) || mapped.containsKey(node))
+        String onMap = Stream.of(mapped, removed, mapAtStart)
+                .map(addresses -> addresses.get(node))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        return ((configured.isEmpty() && !address.isEmpty()) || configured.containsKey(node) || onMap != null)
                 && !address.equals(configured.get(node))
-                && !address.equals(mapped.get(node));
+                && !address.equals(onMap);
     }
 
     /** In a copy, no node has stayed where it was. */

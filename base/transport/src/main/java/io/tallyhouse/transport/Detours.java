@@ -36,6 +36,9 @@ final class Detours {
     /** A node that is starting on a busy machine can take seconds to connect to the last of its peers. */
     private static final int PINGS_UNTIL_REPORTED = 30;
 
+    /** It fills a packet of any usual size, since a link may drop only the large ones. */
+    private static final ByteString PADDING = ByteString.copyFrom(new byte[9000]);
+
     private static final int TRIED_AT_ONCE = 3;
     private static final Duration RELAYED_TIMEOUT = Duration.ofSeconds(1);
 
@@ -93,7 +96,12 @@ final class Detours {
         Stream.of(watches.keySet(), viaByPeer.keySet(), cut).forEach(known -> known.retainAll(peers.keySet()));
         peers.forEach((peer, direct) -> {
             Watch watch = watches.computeIfAbsent(peer, _ -> new Watch());
-            if (direct.isConnected() && watch.directPing.isDone()) {
+            if (direct.isConnected() && watch.directPing.isCompletedExceptionally() && via(peer) != null) {
+                // A handshake is too small to show that the link is well again.
+                watch.directPing = ping(peer, peer, DIRECT_TIMEOUT);
+                watch.answeredSinceDirectPing = 0;
+                seekDetour(peer, direct, watch);
+            } else if (direct.isConnected() && watch.directPing.isDone()) {
                 endDetour(peer, watch);
                 if (direct.hasOpenCalls()) {
                     watch.directPing = ping(peer, peer, DIRECT_TIMEOUT);
@@ -145,6 +153,9 @@ final class Detours {
     }
 
     private CompletableFuture<ByteString> ping(String via, String peer, Duration timeout) {
-        return relay.call(via, Service.WATCHED, envelope(peer, timeout).build());
+        return relay.call(
+                via,
+                Service.WATCHED,
+                envelope(peer, timeout).setPadding(PADDING).build());
     }
 }

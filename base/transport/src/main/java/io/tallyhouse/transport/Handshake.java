@@ -93,7 +93,7 @@ final class Handshake {
         }
         if (parsed.getMayBeACopy() && own.addresses.contradicts(parsed.getFromNode(), parsed.getFromAddress())) {
             throw new ProtocolException(
-                    "%s knows %s at another address, and takes it for a copy; if it is none, name %1$s in its configuration"
+                    "%s knows %s at another address or has removed it, and takes it for a copy; if it is none, name %1$s in its configuration"
                             .formatted(own.node, parsed.getFromNode()));
         }
         peerRun = parsed.getRun();

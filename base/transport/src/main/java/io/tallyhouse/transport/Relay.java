@@ -57,7 +57,7 @@ record Relay(String self, Handlers handlers, Connections connections) {
         if (call.getToNode().equals(self)) {
             return call.hasPayload()
                     ? handlers.handle(call.getFromNode(), from.service(), call.getPayload())
-                    : CompletableFuture.completedFuture(ByteString.EMPTY);
+                    : CompletableFuture.completedFuture(call.getPadding());
         }
         return mayPassOn(from, call)
                 ? call(call.getToNode(), from.service(), call)

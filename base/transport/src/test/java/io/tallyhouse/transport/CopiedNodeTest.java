@@ -35,7 +35,7 @@ class CopiedNodeTest {
         formerA = listening("nobody");
         before = Map.of("a", address(formerA), "b", address(b), "c", address(c));
         b.onCall(Service.QUERY, (_, request) -> CompletableFuture.completedFuture(request));
-        b.setPeers(new AddressBook(Map.of("b", address(b)), before, before));
+        b.setPeers(new AddressBook(Map.of("b", address(b)), before, before, Map.of()));
     }
 
     @AfterEach
@@ -48,7 +48,7 @@ class CopiedNodeTest {
 
     @Test
     void aMovedNodeIsHeardIfItsFileNamesOneThatHasStayed() {
-        a.setPeers(new AddressBook(Map.of("a", address(a), "c", address(c)), before, before));
+        a.setPeers(new AddressBook(Map.of("a", address(a), "c", address(c)), before, before, Map.of()));
 
         assertThat(isHeard()).isTrue();
     }
@@ -58,8 +58,8 @@ class CopiedNodeTest {
     void soIsOneWhoseFileNamesNobodyElseOrWhoseDiskIsEmpty(boolean isEmpty) {
         a.setPeers(
                 isEmpty
-                        ? new AddressBook(Map.of("a", address(a), "c", address(c)), before, Map.of())
-                        : new AddressBook(Map.of("a", address(a)), before, before));
+                        ? new AddressBook(Map.of("a", address(a), "c", address(c)), before, Map.of(), Map.of())
+                        : new AddressBook(Map.of("a", address(a)), before, before, Map.of()));
 
         KnownBug.stillFails(
                 "the move is heard",
@@ -68,10 +68,32 @@ class CopiedNodeTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aCopyIsNotHeardByAnOriginalThatHasRemovedItOrNotYetReadItsMap(boolean hasRemovedIt) {
+    void aCopyIsNotHeardByAnOriginalThatHasRemovedItOrIsStillJoining(boolean hasRemovedIt) {
         Map<String, String> onlyB = Map.of("b", address(b));
-        b.setPeers(hasRemovedIt ? new AddressBook(onlyB, onlyB, before) : AddressBook.of(onlyB));
-        a.setPeers(new AddressBook(Map.of("a", address(a)), before, before));
+        b.setPeers(
+                hasRemovedIt
+                        ? new AddressBook(onlyB, onlyB, onlyB, Map.of("a", address(formerA)))
+                        : new AddressBook(onlyB, Map.of(), before, Map.of()));
+        a.setPeers(new AddressBook(Map.of("a", address(a)), before, before, Map.of()));
+
+        assertThat(isHeard()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRemovedNodeIsHeardFromItsLastAddressOrByOneThatItsFileNames(boolean namesIt) {
+        Map<String, String> onlyB = Map.of("b", address(b));
+        Map<String, String> both = Map.of("a", address(a), "b", address(b));
+        b.setPeers(new AddressBook(onlyB, onlyB, onlyB, Map.of("a", address(namesIt ? formerA : a))));
+        a.setPeers(new AddressBook(namesIt ? both : Map.of("a", address(a)), both, both, Map.of()));
+
+        assertThat(isHeard()).isTrue();
+    }
+
+    @Test
+    void aCopyIsNotHeardByAnOriginalThatNeverKnewItsId() {
+        b.setPeers(Map.of("b", address(b)));
+        a.setPeers(new AddressBook(Map.of("a", address(a)), before, before, Map.of()));
 
         KnownBug.stillFails(
                 "the copy is heard",

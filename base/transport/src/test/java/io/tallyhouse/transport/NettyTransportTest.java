@@ -118,11 +118,11 @@ class NettyTransportTest extends TransportContract {
         stop("a");
         try (NettyTransport copy = new NettyTransport("a", loopback(0), SECRET)) {
             Map<String, String> file = Map.of("a", "127.0.0.1:" + copy.port(), "c", "127.0.0.1:2");
-            copy.setPeers(new AddressBook(file, original, original));
+            copy.setPeers(new AddressBook(file, original, original, Map.of()));
             assertUnavailable(copy.call("b", Service.QUERY, PING, PATIENCE));
 
             // Had it been a move of them all, the map of "b" would have come to say so.
-            running.get("b").setPeers(new AddressBook(addresses, file, original));
+            running.get("b").setPeers(new AddressBook(addresses, file, original, Map.of()));
             await().until(() -> copy.isConnected("b"));
         }
     }
@@ -132,8 +132,8 @@ class NettyTransportTest extends TransportContract {
         Map<String, String> before = Map.of("a", addresses.get("a"), "b", addresses.get("b"), "c", "127.0.0.1:1");
         stop("a");
         try (NettyTransport moved = new NettyTransport("a", loopback(0), SECRET)) {
-            moved.setPeers(
-                    new AddressBook(Map.of("a", "127.0.0.1:" + moved.port(), "c", "127.0.0.1:1"), before, before));
+            moved.setPeers(new AddressBook(
+                    Map.of("a", "127.0.0.1:" + moved.port(), "c", "127.0.0.1:1"), before, before, Map.of()));
             await().until(() -> moved.isConnected("b") && b.isConnected("a"));
         }
     }

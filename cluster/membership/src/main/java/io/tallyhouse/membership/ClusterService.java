@@ -53,7 +53,6 @@ public final class ClusterService implements Cluster, AutoCloseable {
     private final CommandRates rates = new CommandRates();
     private final String self;
     private final MapKeeper keeper;
-    private final ClusterMap mapAtStart;
     private final Root root;
     private final Reconciler reconciler;
     private final Conditions conditions;
@@ -71,7 +70,6 @@ public final class ClusterService implements Cluster, AutoCloseable {
         this.self = transport.self();
         this.keeper = keeper;
         this.slowness = new Slowness(self, liveness);
-        this.mapAtStart = keeper.map();
         this.root = new Root(groups, keeper, new Gossip(transport, keeper, liveness, threads));
         this.reconciler = new Reconciler(
                 self,
@@ -137,11 +135,6 @@ public final class ClusterService implements Cluster, AutoCloseable {
         return liveness.isUp(node) && !liveness.of(node).getSpare();
     }
 
-    /** What this node's disk had before it heard from any other. */
-    public ClusterMap mapAtStart() {
-        return mapAtStart;
-    }
-
     /** Whether this node's disk fails or hangs on a newer map, so that it acts on an old one. */
     public boolean cannotSaveMap() {
         return keeper.cannotSave();
@@ -158,7 +151,11 @@ public final class ClusterService implements Cluster, AutoCloseable {
     }
 
     public boolean wasRemoved(String node) {
-        return keeper.topology().removed().contains(node);
+        return keeper.topology().removed().containsKey(node);
+    }
+
+    public Roster roster() {
+        return Roster.of(keeper.topology());
     }
 
     public ClusterAdmin admin() {

@@ -121,7 +121,7 @@ record Joining(
         Topology known = root.keeper().topology();
         Set<Role> roles = rolesHeldAlone();
         List<ClusterNode> holders = configured.stream()
-                .filter(node -> !node.id().equals(self) && !known.removed().contains(node.id()))
+                .filter(node -> !node.id().equals(self) && !known.removed().containsKey(node.id()))
                 .filter(node -> !node.roles().equals(Set.of(Role.WORKER)))
                 .toList();
         boolean allSilent = holders.stream().allMatch(node -> silent.contains(node.id()));
@@ -134,7 +134,7 @@ record Joining(
 
     private boolean isNamed() {
         Topology known = root.keeper().topology();
-        return known.node(self).isPresent() || known.removed().contains(self);
+        return known.node(self).isPresent() || known.removed().containsKey(self);
     }
 
     /** Returns those that did not answer. */

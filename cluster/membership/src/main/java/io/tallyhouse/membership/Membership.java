@@ -72,7 +72,7 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
     }
 
     private static Topology added(Topology before, ClusterNode node) {
-        if (before.removed().contains(node.id())) {
+        if (before.removed().containsKey(node.id())) {
             throw Failure.ALREADY_EXISTS.because(
                     "node %s was removed, and its id cannot be used again".formatted(node.id()));
         }
@@ -91,7 +91,7 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
     }
 
     private static Topology inState(Topology before, String id, ClusterNode.State state) {
-        if (state == ClusterNode.State.LEAVING && before.removed().contains(id)) {
+        if (state == ClusterNode.State.LEAVING && before.removed().containsKey(id)) {
             return before;
         }
         if (state == ClusterNode.State.HELD && !member(before, id).isActive()) {

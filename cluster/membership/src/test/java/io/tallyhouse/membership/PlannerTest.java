@@ -45,7 +45,7 @@ class PlannerTest extends PlannerTestBase {
         setState("n1", ClusterNode.State.LEAVING);
         settle();
 
-        assertThat(topology.removed()).containsExactly("n1");
+        assertThat(topology.removed()).containsOnlyKeys("n1");
         assertThat(topology.assignments())
                 .allSatisfy(group -> assertThat(group.members()).containsOnly("n2", "n3", "n4"));
         assertThat(moves).isEqualTo(topology.assignments().count());
@@ -59,7 +59,7 @@ class PlannerTest extends PlannerTestBase {
         setState("n1", ClusterNode.State.LEAVING);
         settle();
 
-        assertThat(topology.removed()).containsExactly("n1");
+        assertThat(topology.removed()).containsOnlyKeys("n1");
         assertThat(topology.assignments())
                 .allSatisfy(group -> assertThat(group.members()).hasSize(size));
     }
@@ -162,7 +162,7 @@ class PlannerTest extends PlannerTestBase {
 
         setState("n2", ClusterNode.State.LEAVING);
         settle();
-        assertThat(topology.removed()).containsExactly("n2");
+        assertThat(topology.removed()).containsOnlyKeys("n2");
     }
 
     @Test
@@ -191,7 +191,7 @@ class PlannerTest extends PlannerTestBase {
 
         awaited.clear();
         settle();
-        assertThat(topology.removed()).containsExactly("n2");
+        assertThat(topology.removed()).containsOnlyKeys("n2");
     }
 
     @Test
@@ -259,7 +259,7 @@ class PlannerTest extends PlannerTestBase {
         assertThat(topology.placementGroups()).anyMatch(Assignment::isMoving).isEqualTo(begun);
         unfit.clear();
         settle();
-        assertThat(topology.removed()).containsExactly("n1");
+        assertThat(topology.removed()).containsOnlyKeys("n1");
     }
 
     @Test

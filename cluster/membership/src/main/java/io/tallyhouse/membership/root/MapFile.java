@@ -11,12 +11,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** This node's copy of the map: a checksum, then the map. */
-record MapFile(Path path) {
+public record MapFile(Path path) {
     private static final Logger LOG = LoggerFactory.getLogger(MapFile.class);
     private static final int CHECKSUM_BYTES = 4;
 
     /** Empty if it is missing or damaged, since any other node can supply it again. */
-    Optional<Topology> read() throws IOException {
+    public Optional<Topology> read() throws IOException {
         if (!Files.exists(path)) {
             return Optional.empty();
         }

@@ -19,7 +19,9 @@ import io.tallyhouse.membership.wire.StoredNode;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -44,7 +46,15 @@ public final class StoredMaps {
                 Lists.transform(map.getGroupsList(), StoredMaps::toAssignment),
                 map.getOpenShards(),
                 Lists.transform(map.getPlacementGroupsList(), StoredMaps::toAssignment),
-                map.getRemovedNodesList());
+                removed(map));
+    }
+
+    private static Map<String, String> removed(StoredMap map) {
+        Map<String, String> addresses = new LinkedHashMap<>();
+        for (int at = 0; at < map.getRemovedNodesCount(); at++) {
+            addresses.put(map.getRemovedNodes(at), Iterables.get(map.getRemovedAddressesList(), at, ""));
+        }
+        return addresses;
     }
 
     /** Only members write and send these bytes, so a failure means damage. */
@@ -68,7 +78,8 @@ public final class StoredMaps {
                 .addAllGroups(Lists.transform(topology.groups(), StoredMaps::toStored))
                 .setOpenShards(topology.openShards())
                 .addAllPlacementGroups(Lists.transform(topology.placementGroups(), StoredMaps::toStored))
-                .addAllRemovedNodes(topology.removed())
+                .addAllRemovedNodes(topology.removed().keySet())
+                .addAllRemovedAddresses(topology.removed().values())
                 .build();
     }
 

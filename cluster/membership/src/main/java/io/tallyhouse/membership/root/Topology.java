@@ -1,12 +1,15 @@
 package io.tallyhouse.membership.root;
 
+import com.google.common.collect.ImmutableMap;
 import io.tallyhouse.membership.Assignment;
 import io.tallyhouse.membership.ClusterIdentity;
 import io.tallyhouse.membership.ClusterMap;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.membership.Role;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,7 +21,7 @@ import java.util.stream.Stream;
  * @param established whether the root and the first shards have all run; a later shard has once it is open
  * @param groups the root group, then each shard
  * @param openShards how many shards may be used; later ones are still being founded
- * @param removed ids that are never used again, so that a removed node cannot come back as another
+ * @param removed ids that are never used again, so that a removed node cannot come back as another. Each has its last peer address, which is empty if an earlier release removed it
  */
 public record Topology(
         ClusterIdentity identity,
@@ -29,16 +32,16 @@ public record Topology(
         List<Assignment> groups,
         int openShards,
         List<Assignment> placementGroups,
-        List<String> removed) {
+        Map<String, String> removed) {
     /** What a node knows before it has heard from any other. */
     public static final Topology NONE =
-            new Topology(ClusterIdentity.NONE, false, false, 0, List.of(), List.of(), 0, List.of(), List.of());
+            new Topology(ClusterIdentity.NONE, false, false, 0, List.of(), List.of(), 0, List.of(), Map.of());
 
     public Topology {
         nodes = List.copyOf(nodes);
         groups = List.copyOf(groups);
         placementGroups = List.copyOf(placementGroups);
-        removed = List.copyOf(removed);
+        removed = ImmutableMap.copyOf(removed);
     }
 
     public ClusterMap toMap() {
@@ -67,7 +70,9 @@ public record Topology(
 
     /** True of every later map of the same cluster. */
     boolean accountsForNodesOf(Topology earlier) {
-        return earlier.nodes.stream().map(ClusterNode::id).allMatch(id -> node(id).isPresent() || removed.contains(id));
+        return earlier.nodes.stream()
+                .map(ClusterNode::id)
+                .allMatch(id -> node(id).isPresent() || removed.containsKey(id));
     }
 
     public boolean isEmptied(String node) {
@@ -107,7 +112,8 @@ public record Topology(
     }
 
     public Topology without(String node) {
-        List<String> gone = Stream.concat(removed.stream(), Stream.of(node)).toList();
+        Map<String, String> gone = new LinkedHashMap<>(removed);
+        gone.putIfAbsent(node, node(node).map(ClusterNode::peerAddress).orElse(""));
         return new Topology(
                 identity,
                 established,
