@@ -21,7 +21,7 @@ The create's reply needs a read after the change, and shards were refusing some 
 With the same three pauses, no native commit failed.
 
 **What remains.** A command that another node had *forwarded* to the silent leader still gets 500, with the message "the leader did not answer". That struck one engine's commit before the fix, and four in the slower run after it.
-The forwarding node knows no index to watch. A resend with the same key is safe.
+The forwarding node knows no index to watch. A resend with the same key is safe. That was [fixed later](forwarded-command-left-in-doubt.md).
 
 **Tests.** `FailoverTest#aCommandThatADeposedLeaderTookIsAppliedOnceByItsSuccessor` and both cases of `BriefFailuresTest` failed before the fix. No test aims at the case in which the entry survives. The simulation's crashes and partitions may reach it.
 

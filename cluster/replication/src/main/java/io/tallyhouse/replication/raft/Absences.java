@@ -58,13 +58,22 @@ final class Absences {
     }
 
     /** MicroRaft's own rule counts learners too, and can be neither changed nor turned off. This one includes it. */
-    boolean leavesNoMajority() {
-        long timeoutTicks = context.leaderTimeout().toNanos() / RaftTimers.TICK.toNanos();
-        long absent = state.remoteVotingMembers().stream()
-                .filter(voter -> voter.equals(RaftModels.NOBODY)
-                        || (absences.containsKey(voter) && absences.get(voter).ticks() >= timeoutTicks))
-                .count();
-        return 2 * absent >= state.votingMemberCount();
+    Duration withoutMajority() {
+        long ticks = state.remoteVotingMembers().stream()
+                .mapToLong(this::absentTicks)
+                .sorted()
+                .limit(state.votingMemberCount() / 2)
+                .max()
+                .orElse(0);
+        return RaftTimers.TICK.multipliedBy(ticks);
+    }
+
+    private long absentTicks(RaftEndpoint voter) {
+        if (voter.equals(RaftModels.NOBODY)) {
+            return Integer.MAX_VALUE;
+        }
+        Absence absence = absences.get(voter);
+        return absence == null ? 0 : absence.ticks();
     }
 
     /** Empty unless this replica leads, and two voters would be left that both answer and are caught up. */

@@ -8,14 +8,17 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.wire.Applied;
 import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.LeaderRequest;
+import io.tallyhouse.replication.wire.LogPoint;
 import io.tallyhouse.replication.wire.Member;
 import io.tallyhouse.replication.wire.MemberChange;
 import io.tallyhouse.replication.wire.Members;
 import io.tallyhouse.replication.wire.Reply;
 import io.tallyhouse.replication.wire.Standing;
 import io.tallyhouse.runtime.scheduler.Payer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,6 +42,7 @@ final class LeaderDesk {
     private final LinearizableReads queries;
     private final Handover handover;
     private final Absences absences;
+    private final ForwardedReplies forwarded;
     private final AtomicBoolean woken = new AtomicBoolean();
     private final CompletableFuture<Reply> closed = new CompletableFuture<>();
     private int ledTerm;
@@ -63,6 +67,7 @@ final class LeaderDesk {
         this.proposals = new Proposals(context, node, rows, applying, followers, clock, this::wake);
         this.queries = new LinearizableReads(context, node, rows, applying, readers, clock, halt);
         this.handover = new Handover(context, node, followers);
+        this.forwarded = new ForwardedReplies(rows.applied().getIndex());
         this.absences = new Absences(context, node.state(), followers);
     }
 
@@ -70,9 +75,21 @@ final class LeaderDesk {
         return node.state().role() == RaftRole.LEADER && node.getStatus() != RaftNodeStatus.TERMINATED;
     }
 
+    LogPoint basis() {
+        Applied applied = rows.applied();
+        return LogPoints.of(applied.getTerm(), applied.getIndex());
+    }
+
     CompletableFuture<Reply> submit(LeaderRequest request) {
         return switch (request.getBodyCase()) {
-            case COMMAND -> enqueue(proposals.queue(), request.getCommand(), request);
+            case COMMAND ->
+                request.hasOrigin()
+                                && request.getBasis().getTerm() < rows.applied().getTerm()
+                        ? completedFuture(LeaderReplies.LAPSED)
+                        : enqueue(proposals.queue(), request.getCommand(), request);
+            case OUTCOME ->
+                completedFuture(forwarded.outcome(
+                        request.getOrigin(), request.getBasis(), node.state().term()));
             case QUERY -> enqueue(queries.queue(), request.getQuery(), request);
             case STANDING -> onLoop(this::rollCall);
             case CHANGE -> onLoop(() -> change(request.getChange()));
@@ -93,7 +110,7 @@ final class LeaderDesk {
     }
 
     /** @param unfit another replica would serve better */
-    void tick(boolean unfit) {
+    void tick(boolean unfit, Duration leaderTimeout) {
         proposals.expire();
         queries.expire();
         if (context.disks().ownIsFull() && leads() && !followers.lackRoom()) {
@@ -105,14 +122,20 @@ final class LeaderDesk {
             handover.toAnyThatIsReady();
         }
         absences.tick();
-        if (leads() && absences.leavesNoMajority()) {
+        if (leads() && withoutMajority().compareTo(leaderTimeout) >= 0) {
             node.toFollower(node.state().term());
         }
         absences.toPutOut().ifPresent(this::putOut);
         work();
     }
 
+    /** Zero unless it leads. */
+    Duration withoutMajority() {
+        return leads() ? absences.withoutMajority() : Duration.ZERO;
+    }
+
     void committed(Entry entry, CompletableFuture<List<ByteString>> replies) {
+        var _ = replies.thenAccept(results -> forwarded.applied(entry, results));
         proposals.committed(entry, replies);
     }
 
@@ -141,7 +164,11 @@ final class LeaderDesk {
     }
 
     private CompletableFuture<Reply> enqueue(RequestQueue queue, ByteString payload, LeaderRequest request) {
-        CompletableFuture<Reply> reply = queue.add(payload, new Payer(request.getTenant(), request.getIsLong()));
+        CompletableFuture<Reply> reply = queue.add(
+                payload,
+                new Payer(request.getTenant(), request.getIsLong()),
+                request.getOrigin(),
+                request.getBasis().getTerm());
         wake();
         return reply;
     }

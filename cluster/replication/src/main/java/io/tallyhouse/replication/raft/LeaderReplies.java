@@ -8,6 +8,7 @@ import io.tallyhouse.replication.wire.Reply;
 /** The answers of a replica that was asked as the leader. */
 public final class LeaderReplies {
     public static final Reply NOT_LEADER = Reply.newBuilder().setRedirect("").build();
+    static final Reply LAPSED = Reply.newBuilder().setLapsed(true).build();
     public static final Reply DONE = result(ByteString.EMPTY);
 
     private LeaderReplies() {}

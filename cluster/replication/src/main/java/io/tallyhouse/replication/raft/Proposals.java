@@ -12,6 +12,7 @@ import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Batch;
 import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Reply;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,7 +34,10 @@ final class Proposals {
     /** A follower's log records a commit two entries later, and recovery must know that a change was committed. */
     private static final int ENTRIES_AFTER_CHANGE = 2;
 
-    private record Sent(List<RequestQueue.Request> requests, long atNanos, long index, int term) {
+    /** A leader that was itself paused needs a moment to hear what became of its entries. */
+    private static final long LEAST_TICKS_IN_LOG = Duration.ofSeconds(1).dividedBy(RaftTimers.TICK);
+
+    private record Sent(List<RequestQueue.Request> requests, long atNanos, long atTick, long index, int term) {
         boolean isAnswered() {
             return requests.isEmpty() || requests.getLast().reply().isDone();
         }
@@ -60,6 +64,7 @@ final class Proposals {
 
     private final AtomicInteger replicating = new AtomicInteger();
     private int termThatMovedIds;
+    private long ticks;
 
     Proposals(
             GroupContext context,
@@ -120,20 +125,20 @@ final class Proposals {
                 && now.logTimeMs() - rows.applied().getLogTimeMs() < IDLE_ENTRY_MS) {
             return;
         }
-        List<RequestQueue.Request> requests = queue.take(lacksRoom ? 0 : ENTRY_COMMANDS, Feed.APPEND_BYTES);
+        List<RequestQueue.Request> requests = take(lacksRoom ? 0 : ENTRY_COMMANDS);
         Batch.Builder batch = Batch.newBuilder().setLogTimeMs(now.logTimeMs()).setWallTimeMs(now.wallTimeMs());
         if (afterBackup) {
             batch.setAfterBackup(true);
             termThatMovedIds = state.term();
         }
-        requests.forEach(request -> batch.addCommands(request.payload()));
+        requests.forEach(request -> batch.addCommands(request.payload()).addOrigins(request.origin()));
         entrySizes.record(requests.size());
         forgetAnswered();
         replicating.incrementAndGet();
         long sentNanos = requests.isEmpty()
                 ? context.platform().nanoTime()
                 : queuedTimes.finish(requests.getFirst().arrivalNanos());
-        Sent sent = new Sent(requests, sentNanos, state.log().lastLogOrSnapshotIndex() + 1, state.term());
+        Sent sent = new Sent(requests, sentNanos, ticks, state.log().lastLogOrSnapshotIndex() + 1, state.term());
         unanswered.add(sent);
         var _ = node.<CompletableFuture<List<ByteString>>>replicate(batch.build())
                 .whenComplete((committed, _) -> {
@@ -157,9 +162,10 @@ final class Proposals {
 
     /** An entry's time counts from its append. Behind a long queue, its commands have already used all of theirs. */
     void expire() {
+        ticks++;
         queue.refuseOverdue();
         forgetAnswered();
-        while (!unanswered.isEmpty() && queue.isOverdue(unanswered.getFirst().atNanos())) {
+        while (!unanswered.isEmpty() && isOverdue(unanswered.getFirst())) {
             queue.answer(unanswered.removeFirst().requests(), unknown);
         }
     }
@@ -167,6 +173,23 @@ final class Proposals {
     void close() {
         queue.close();
         List.copyOf(unanswered).forEach(sent -> queue.answer(sent.requests(), unknown));
+    }
+
+    /** The sender of a command for an earlier term may have been told that it lapsed, and have sent it again. */
+    private List<RequestQueue.Request> take(int maxCount) {
+        List<RequestQueue.Request> taken = new ArrayList<>();
+        for (RequestQueue.Request request : queue.take(maxCount, Feed.APPEND_BYTES)) {
+            if (request.isForAnotherTermThan(node.state().term())) {
+                queue.answer(request, LeaderReplies.LAPSED);
+            } else {
+                taken.add(request);
+            }
+        }
+        return taken;
+    }
+
+    private boolean isOverdue(Sent sent) {
+        return queue.isOverdue(sent.atNanos()) && ticks - sent.atTick() >= LEAST_TICKS_IN_LOG;
     }
 
     private void forgetAnswered() {

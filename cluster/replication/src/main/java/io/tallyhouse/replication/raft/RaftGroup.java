@@ -152,6 +152,11 @@ public final class RaftGroup {
         return desk.submit(request);
     }
 
+    /** From any thread: the last entry that was applied. */
+    public LogPoint basis() {
+        return desk.basis();
+    }
+
     /** From any thread. */
     public boolean leads() {
         return desk.leads();
@@ -187,13 +192,13 @@ public final class RaftGroup {
             return;
         }
         context.loop().schedule(this::tick, timers.untilNextTick());
-        timers.tick();
+        timers.tick(desk.withoutMajority());
         if (leads()
                 && applying.isStalled()
                 && !node.state().remoteVotingMembers().isEmpty()) {
             node.toFollower(node.state().term());
         }
-        desk.tick(leads() && (hasDiskTrouble() || isReplayingAsLeader()));
+        desk.tick(leads() && (hasDiskTrouble() || isReplayingAsLeader()), timers.leaderTimeout());
         feeds.tick();
     }
 

@@ -38,6 +38,7 @@ final class RaftTimers implements RaftNodeExecutor {
 
     private final GroupContext context;
     private final Supplier<RaftNodeImpl> node;
+    private final LeaderPatience patience = new LeaderPatience();
     private long lastTickNanos;
     /** Starts late enough that a leader never heard has already timed out. */
     private long nowMs = Duration.ofDays(365).toMillis();
@@ -63,20 +64,29 @@ final class RaftTimers implements RaftNodeExecutor {
     }
 
     /** Time in which this loop was itself stalled says nothing about the peers, so it does not count. */
-    void tick() {
+    void tick(Duration withoutMajority) {
         long nowNanos = context.platform().nanoTime();
-        long elapsedMs = Math.min(TimeUnit.NANOSECONDS.toMillis(nowNanos - lastTickNanos), 2 * TICK.toMillis());
+        long realMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastTickNanos);
+        long elapsedMs = Math.min(realMs, 2 * TICK.toMillis());
         lastTickNanos = nowNanos;
         RaftEndpoint leader = node.get().getLeaderEndpoint();
         if (leader != null) {
             candidacies = 0;
         }
-        boolean leaderIsGone = leader != null
-                && node.get().state().role() != RaftRole.LEADER
+        boolean follows = leader != null && node.get().state().role() != RaftRole.LEADER;
+        boolean leaderIsGone = follows
                 && !context.transport().isConnected(RaftModels.member(leader).getNode());
-        nowMs += elapsedMs * SPEED * (leaderIsGone ? SPEED_WHEN_LEADER_IS_GONE : 1);
-        watchPunctuality(
-                leader != null && node.get().state().role() != RaftRole.LEADER && elapsedMs < 2 * TICK.toMillis());
+        long outOfTouchMs =
+                Math.max(realMs, follows ? (silentTicks + 1) * TICK.toMillis() : withoutMajority.toMillis());
+        patience.tick(
+                leaderIsGone ? null : leader,
+                !leaderIsGone && 2 * outOfTouchMs >= context.leaderTimeout().toMillis());
+        nowMs += leaderIsGone ? elapsedMs * SPEED * SPEED_WHEN_LEADER_IS_GONE : elapsedMs * SPEED / patience.factor();
+        watchPunctuality(follows && elapsedMs < 2 * TICK.toMillis());
+    }
+
+    Duration leaderTimeout() {
+        return context.leaderTimeout().multipliedBy(patience.factor());
     }
 
     /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.wire.Origin;
 import io.tallyhouse.replication.wire.Reply;
 import io.tallyhouse.runtime.scheduler.FairQueue;
 import io.tallyhouse.runtime.scheduler.Payer;
@@ -44,11 +45,15 @@ final class RequestQueue {
     static final class Request {
         private final ByteString payload;
         private final Payer payer;
+        private final Origin origin;
+        private final int onlyInTerm;
         private final long arrivalNanos;
         private final CompletableFuture<Reply> reply = new CompletableFuture<>();
         private volatile boolean isInFlight;
 
-        private Request(ByteString payload, Payer payer, long arrivalNanos) {
+        private Request(ByteString payload, Payer payer, Origin origin, int onlyInTerm, long arrivalNanos) {
+            this.origin = origin;
+            this.onlyInTerm = onlyInTerm;
             this.payload = payload;
             this.payer = payer;
             this.arrivalNanos = arrivalNanos;
@@ -60,6 +65,14 @@ final class RequestQueue {
 
         Payer payer() {
             return payer;
+        }
+
+        Origin origin() {
+            return origin;
+        }
+
+        boolean isForAnotherTermThan(int term) {
+            return origin.getRun() != 0 && onlyInTerm != term;
         }
 
         long arrivalNanos() {
@@ -110,7 +123,11 @@ final class RequestQueue {
     }
 
     CompletableFuture<Reply> add(ByteString payload, Payer payer) {
-        Request request = new Request(payload, payer, nanoTime.getAsLong());
+        return add(payload, payer, Origin.getDefaultInstance(), 0);
+    }
+
+    CompletableFuture<Reply> add(ByteString payload, Payer payer, Origin origin, int onlyInTerm) {
+        Request request = new Request(payload, payer, origin, onlyInTerm, nanoTime.getAsLong());
         enqueue(request).ifPresent(refusal -> answer(request, refusal));
         return request.reply;
     }

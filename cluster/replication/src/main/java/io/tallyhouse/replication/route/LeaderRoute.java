@@ -2,6 +2,7 @@ package io.tallyhouse.replication.route;
 
 import io.tallyhouse.replication.platform.Loop;
 import io.tallyhouse.replication.platform.Platform;
+import io.tallyhouse.replication.wire.LogPoint;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ final class LeaderRoute {
     private final Forwards forwards;
     private volatile @Nullable String leader;
     private volatile List<String> nodes;
+    private volatile LogPoint basis = LogPoint.getDefaultInstance();
     private int nextGuess;
     private List<Runnable> parked = new ArrayList<>();
     private long parkedBytes;
@@ -55,6 +57,14 @@ final class LeaderRoute {
         if (!node.equals(leader)) {
             leader = node;
         }
+    }
+
+    LogPoint basis() {
+        return basis;
+    }
+
+    void setBasis(LogPoint latest) {
+        basis = latest;
     }
 
     void missedBy(String node) {

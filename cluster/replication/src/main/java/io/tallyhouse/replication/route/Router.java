@@ -14,6 +14,7 @@ import io.tallyhouse.replication.raft.RaftGroup;
 import io.tallyhouse.replication.replica.LocalReplicas;
 import io.tallyhouse.replication.replica.Replica;
 import io.tallyhouse.replication.wire.LeaderRequest;
+import io.tallyhouse.replication.wire.Origin;
 import io.tallyhouse.replication.wire.Reply;
 import io.tallyhouse.replication.wire.Standing;
 import io.tallyhouse.runtime.scheduler.Payer;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Gets a request to its group's leader, trying again only while it certainly has not taken effect. */
@@ -38,17 +40,19 @@ public final class Router implements Groups {
     private final Transport transport;
     private final Platform platform;
     private final Map<Integer, LeaderRoute> routes = new ConcurrentHashMap<>();
+    private final long run;
+    private final AtomicLong forwardedCommands = new AtomicLong();
     private volatile boolean closed;
 
     public Router(LocalReplicas local, Transport transport, Platform platform) {
         this.local = local;
         this.transport = transport;
         this.platform = platform;
+        this.run = platform.randomLong() | 1;
     }
 
     public void start() {
-        Transport.CallHandler forwarded = (_, bytes) ->
-                askLocally(Messages.parse(LeaderRequest.parser(), bytes)).thenApply(Reply::toByteString);
+        Transport.CallHandler forwarded = (_, bytes) -> serve(Messages.parse(LeaderRequest.parser(), bytes));
         transport.onCall(Service.PROPOSAL, forwarded);
         transport.onCall(Service.QUERY, forwarded);
     }
@@ -123,6 +127,14 @@ public final class Router implements Groups {
         return local.find(group).flatMap(Replica::raft);
     }
 
+    private CompletableFuture<ByteString> serve(LeaderRequest forwarded) {
+        return askLocally(forwarded).thenApply(reply -> {
+            Reply.Builder whole = reply.toBuilder();
+            raft(forwarded.getGroup()).map(RaftGroup::basis).ifPresent(whole::setBasis);
+            return whole.build().toByteString();
+        });
+    }
+
     private CompletableFuture<Reply> askLocally(LeaderRequest request) {
         RaftGroup raft = raft(request.getGroup()).orElse(null);
         if (raft == null) {
@@ -151,7 +163,7 @@ public final class Router implements Groups {
     }
 
     private static boolean isRead(LeaderRequest request) {
-        return request.hasQuery() || request.hasStanding();
+        return request.hasQuery() || request.hasStanding() || request.hasOutcome();
     }
 
     /** One request's attempts. */
@@ -160,6 +172,8 @@ public final class Router implements Groups {
         private final long startNanos = platform.nanoTime();
         private final LeaderRequest request;
         private final LeaderRoute route;
+        /** Asks after a copy of the command that got no answer. No other is sent until that one has lapsed. */
+        private volatile @Nullable LeaderRequest inquiry;
 
         Search(LeaderRequest request, LeaderRoute route) {
             this.request = request;
@@ -169,18 +183,19 @@ public final class Router implements Groups {
         /** A redirect is followed at once, but only one in a row: two nodes may each name the other. */
         void attempt(@Nullable String redirect) {
             if (closed || platform.nanoTime() - startNanos > SEARCH.toNanos()) {
-                fail(Failure.UNAVAILABLE, "no leader of group " + request.getGroup() + " can be reached");
+                giveUp("no leader of group " + request.getGroup() + " can be reached");
                 return;
             }
             String node = redirect != null
                     ? redirect
                     : raft(request.getGroup()).flatMap(RaftGroup::leader).orElseGet(route::guess);
-            var _ = ask(node, request, route).whenComplete((reply, problem) -> {
+            LeaderRequest sent = requestFor(node);
+            var _ = ask(node, sent, route).whenComplete((reply, problem) -> {
                 if (problem != null) {
-                    failed(node, problem);
+                    failed(node, sent, problem);
                 } else if (!reply.hasRedirect()) {
                     route.answeredBy(node);
-                    finish(reply);
+                    finish(node, reply);
                 } else if (redirect == null && !reply.getRedirect().isEmpty()) {
                     attempt(reply.getRedirect());
                 } else {
@@ -189,32 +204,69 @@ public final class Router implements Groups {
             });
         }
 
-        private void finish(Reply reply) {
-            if (reply.hasResult()) {
+        private LeaderRequest requestFor(String node) {
+            LeaderRequest open = inquiry;
+            if (open != null) {
+                return open;
+            }
+            return request.hasCommand() && !node.equals(transport.self())
+                    ? request.toBuilder()
+                            .setOrigin(Origin.newBuilder().setRun(run).setNumber(forwardedCommands.incrementAndGet()))
+                            .setBasis(route.basis())
+                            .build()
+                    : request;
+        }
+
+        private void finish(String node, Reply reply) {
+            if (reply.hasBasis()) {
+                route.setBasis(reply.getBasis());
+            }
+            if (reply.hasLapsed()) {
+                inquiry = null;
+                attempt(node);
+            } else if (reply.hasResult()) {
                 result.complete(reply.getResult());
             } else {
                 fail(Failure.valueOf(reply.getFailure()), reply.getMessage());
             }
         }
 
-        private void failed(String node, Throwable problem) {
+        private void failed(String node, LeaderRequest sent, Throwable problem) {
             Throwable cause = problem instanceof CompletionException ? problem.getCause() : problem;
-            if (isRead(request)
+            if (isRead(sent)
                     || (cause instanceof RequestException refusal && refusal.failure() == Failure.UNAVAILABLE)) {
+                retry(node);
+            } else if (sent.hasOrigin()) {
+                // Nobody leads term zero.
+                inquiry = sent.getBasis().getTerm() == 0
+                        ? null
+                        : sent.toBuilder().setOutcome(true).build();
                 retry(node);
             } else {
                 route.missedBy(node);
-                fail(
-                        Failure.UNKNOWN,
-                        "the leader of group %d did not answer, and may yet apply the command"
-                                .formatted(request.getGroup()));
+                failInDoubt();
             }
+        }
+
+        private void giveUp(String reason) {
+            if (inquiry == null) {
+                fail(Failure.UNAVAILABLE, reason);
+            } else {
+                failInDoubt();
+            }
+        }
+
+        private void failInDoubt() {
+            fail(
+                    Failure.UNKNOWN,
+                    "the leader of group %d did not answer, and may yet apply the command"
+                            .formatted(request.getGroup()));
         }
 
         private void retry(String triedNode) {
             route.missedBy(triedNode);
             if (!route.park(request.getSerializedSize(), () -> attempt(null))) {
-                fail(Failure.UNAVAILABLE, "too many requests are waiting for a leader of group " + request.getGroup());
+                giveUp("too many requests are waiting for a leader of group " + request.getGroup());
             } else if (closed) {
                 route.wakeAll();
             }

@@ -8,6 +8,18 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class DeposedLeaderTest extends ScriptedRun {
+    @Test
+    void aLeaderThatWasPausedPastACommandsTimeStillLearnsItsOutcome() {
+        run(1, 3, () -> {
+            SimulatedMachine leader = leader();
+            holders.stream().filter(other -> !other.equals(leader)).forEach(other -> cut(leader, other));
+            world.after(SECOND / 10, () -> leader.process().pause(SECOND * 23 / 10));
+            world.after(SECOND * 25 / 10, cluster.network()::heal);
+
+            write(leader);
+        });
+    }
+
     /** Placement deletes a replica on the word of a status, or of a change that is reported done. */
     @Test
     void aLeaderThatIsCutOffReportsNoMembership() {

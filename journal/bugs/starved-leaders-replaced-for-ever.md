@@ -1,0 +1,19 @@
+# Starved nodes replaced their leaders again and again
+
+**Found by** torture on overloaded machines, and left open by [the fix for slow votes](slow-votes-caused-endless-elections.md).
+
+**How it showed.** We stopped each of three real nodes of 0.4.0 for 1.1 to 1.9 s, every 1.5 to 4 s, to stand for starvation. In four periods of 30 s, their groups elected 53, 68, 24 and 92 leaders.
+
+**Cause.** The timeout was the same however often it had proved too short. When all nodes stall, the next leader is no better than the last.
+
+**Fix.** A replica counts the leaders that it has lost to a stall, and not to a broken connection. From the third on, its timeout is three times as long, and from the fourth five times. That also holds for a leader's
+patience with its followers. The count ends after 10 s without a stall. A dead leader is replaced as fast as ever, and so are the first three that are paused.
+
+With the same stalls, the groups elected 32, 8, 18 and 18 leaders. Those counts include hand-overs to the preferred leaders.
+
+**Cost.** A leader that hangs for good amid such stalls is replaced after up to 5 s. The writers made 7,589 commits during the stalls, against 8,127 on 0.4.0, since they now wait out most of them.
+Each figure is from one run, on a crowded machine.
+
+**Not shown.** We did not repeat the long torture run that ended in [many elections](restores-unanswered-during-a-drain.md), or time a change of members on starved cores.
+
+**Tests.** `StarvedNodesTest#theElectionsDieDown` fails without the fix. `#afterwardsALeaderIsReplacedAsFastAsEver` and `SilentLeaderTest` guard the ordinary failover.
