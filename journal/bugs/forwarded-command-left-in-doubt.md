@@ -22,3 +22,6 @@ If no leader follows, the 500 comes after the 3 s of the search, where a broken 
 
 **Tests.** All five cases of `ForwardedCommandTest` failed before the fix, and so did `DeposedLeaderTest#aLeaderThatWasPausedPastACommandsTimeStillLearnsItsOutcome`. `ForwardedRepliesTest` guards the limits of the memory,
 and the simulation checks that no command is applied twice. With the same three pauses on real nodes, all 6,835 commits succeeded.
+
+The new messages changed every seed's course, and `PlantedBugsTest` then missed its commit beside a staged one. With that bug planted, 12 of 400 seeds failed, but none with a report that the test listed.
+Three of them reported that conflicting commits had both landed, which is harm of that bug too, so the test now accepts that report. Its seeds and their limit are unchanged. Without a planted bug, 3,000 other seeds passed.
