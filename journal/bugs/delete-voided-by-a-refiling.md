@@ -11,7 +11,7 @@ The delete landed with its `read-snapshot-id`, and missed the row. So did a dele
 Only new commands have the field, so logged ones keep their outcomes.
 
 **What it does not cover.** An Iceberg engine's commit does not say what it read, and its client sends it again on the new head. Flink works a row's partition out from its values, so by reading, its deletes go where the row is after the move.
-An engine's delete that a move to another spec overtakes does land and miss its row, as `AncestryTest#anEqualityDeleteThatAMoveToAnotherSpecOvertookIsRefused` shows. That test is expected to fail, and also shows that the library's own check stops it.
+An engine's delete that a move to another spec overtook did land and miss its row. Most such deletes are [now refused](equality-delete-misses-a-moved-row.md).
 We weighed refusing deletes under a spec that rows have left, or those written before a move, and built neither. Flink sends the same files again from its checkpoint, so either rule would stop a job for good, even if none of its rows had moved.
 A writer that must notice an `UPDATE` of a partition column gives `unedited-since`.
 

@@ -36,3 +36,10 @@ The shard answers such a commit with its floor of ids. The sender asks the home,
 A table's id does not name its home, so a node finds each tenant's once by asking all shards. Later commits compare two numbers that they had read anyway.
 
 `BeforeTheReviewTest#aPostByUuidIsRefusedByADroppedTableThatARebuildBroughtBack` was an expected failure and now passes. `#onlyTheFirstCommitAfterARebuildNeedsTheHomeShard` guards the cost.
+
+## Reads before the review
+
+A review of this entry (by a model) noted that reads could ask the home too. Every read, pin or hold that names a table now does. A read cannot store the answer, so its sender proposes a command that does,
+and each table pays once for each rebuild. Until then its reads get 429 while its home is down. `BeforeTheReviewTest#norCanItBeReadOrPinned` failed before, and `#onlyTheFirstReadAfterARebuildNeedsTheHomeShard` guards the cost.
+
+A drop that the home has lost too, or that a release with no such rows made, is recorded nowhere. Nothing can tell that table from a live one.

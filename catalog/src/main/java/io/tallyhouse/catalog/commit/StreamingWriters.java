@@ -1,9 +1,11 @@
 package io.tallyhouse.catalog.commit;
 
+import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.retention.Garbage;
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RowKind;
+import io.tallyhouse.catalog.table.ScannedRow;
 import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
@@ -31,6 +33,35 @@ public final class StreamingWriters {
                 .toList();
     }
 
+    /** A writer's last commit from before others pushed it off that list, unless a restore has undone it. */
+    public static Optional<Snapshot> displaced(TableView table, String writerId) {
+        byte[] row = table.get(table.key(RowKind.DISPLACED_MARKER).add(writerId));
+        if (row == null) {
+            return Optional.empty();
+        }
+        Marker marker = StoredMessages.parse(Marker.parser(), row);
+        long base = baseUpTo(table, marker.getDisplacedBy());
+        return (from(marker) <= base && base < until(marker, Long.MAX_VALUE)
+                        ? Optional.of(marker)
+                        : former(table, writerId, base))
+                .map(Marker::getSnapshot);
+    }
+
+    /** The last snapshot up to this one on which the head builds, through any restores. */
+    private static long baseUpTo(TableView table, long snapshotId) {
+        long base = table.head().getSnapshotId();
+        while (base > snapshotId) {
+            List<ScannedRow> newest = table.take(
+                    table.key(RowKind.RESTORE).addLong(~base).bytes(),
+                    table.key(RowKind.RESTORE).addLong(~snapshotId).bytes(),
+                    1);
+            base = newest.isEmpty()
+                    ? snapshotId
+                    : Longs.fromByteArray(newest.getFirst().value());
+        }
+        return base;
+    }
+
     /** @param writerId empty unless a streaming writer made the snapshot */
     static void afterSnapshot(TableEdit table, String writerId, Snapshot snapshot) {
         if (table.follows(CommandRules.RELEASE_0_3)) {
@@ -43,6 +74,9 @@ public final class StreamingWriters {
 
     /** Only the commits that counted at the restored snapshot count again. */
     private static void restore(TableEdit table, long restoredId, long restoreId) {
+        if (!table.take(table.key(RowKind.DISPLACED_MARKER), 1).isEmpty()) {
+            table.put(table.key(RowKind.RESTORE).addLong(~restoreId), Longs.toByteArray(restoredId));
+        }
         List<Marker> markers = new ArrayList<>();
         for (Marker last : stored(table)) {
             markers.add(afterRestore(table, last, restoredId, restoreId));
@@ -105,10 +139,18 @@ public final class StreamingWriters {
         markers.stream()
                 .filter(marker -> marker.getWriterId().equals(writerId))
                 .forEach(marker -> retire(table, marker, snapshot.getId()));
+        boolean forgetsNone = table.follows(CommandRules.RELEASE_0_5);
         List<Marker> others = markers.stream()
                 .filter(marker -> !marker.getWriterId().equals(writerId))
-                .filter(marker -> marker.getSnapshot().getTimestampMs() + MAX_AGE_MS > snapshot.getTimestampMs())
+                .filter(marker ->
+                        forgetsNone || marker.getSnapshot().getTimestampMs() + MAX_AGE_MS > snapshot.getTimestampMs())
                 .toList();
+        if (forgetsNone && others.size() == MAX_WRITERS) {
+            Marker oldest = others.getFirst();
+            table.put(
+                    table.key(RowKind.DISPLACED_MARKER).add(oldest.getWriterId()),
+                    oldest.toBuilder().setDisplacedBy(snapshot.getId()).build().toByteArray());
+        }
         table.put(
                 table.key(RowKind.WRITERS),
                 WriterMarkers.newBuilder()

@@ -35,8 +35,8 @@ public final class Rebuilds {
         return IdFloor.of(census.getIdFloor().toByteArray());
     }
 
-    /** A table whose drop a rebuild lost will be dropped again, so it must acknowledge no commit meanwhile. */
-    static void requireConfirmed(TableEdit table, long confirmedFloor) {
+    /** A table whose drop a rebuild lost will be dropped again, so it must take no commit and show nothing meanwhile. */
+    static void requireConfirmed(TableView table, long confirmedFloor) {
         long floor = table.lastRebuild.value();
         if (table.row.getConfirmedFloor() != floor && table.follows(CommandRules.RELEASE_0_4)) {
             if (confirmedFloor != floor) {

@@ -72,6 +72,10 @@ public enum RowKind {
     THINNED_PACK(33),
     /** Length of a streaming writer's id, the id, the first snapshot at which this marker no longer counted. */
     FORMER_MARKER(34),
+    /** A streaming writer's id. */
+    DISPLACED_MARKER(35),
+    /** A restore's inverted snapshot id, once a marker has been displaced. The value is the restored id. */
+    RESTORE(36),
     RESTORE_POINTS(45);
 
     private final byte marker;

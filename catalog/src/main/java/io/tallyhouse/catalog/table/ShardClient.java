@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.table;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.ShardSection;
+import io.tallyhouse.catalog.table.proto.Nothing;
 import io.tallyhouse.catalog.table.proto.Policy;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.catalog.table.proto.TableQuery;
@@ -121,8 +122,24 @@ public final class ShardClient {
     public TableReply read(TableQuery.Builder query) {
         ByteString request =
                 ShardSection.TABLES.address(query.setPolicy(policy).build().toByteString());
-        Supplier<TableReply> ask = () -> Futures.await(send(query.getTarget(), shard -> groups.query(shard, request)));
+        Supplier<TableReply> ask = () -> ask(query.getTarget(), request);
         return untilServed(query.getTarget(), 0, ask.get(), ask);
+    }
+
+    private TableReply ask(Target target, ByteString request) {
+        while (true) {
+            TableReply reply = Futures.await(send(target, shard -> groups.query(shard, request)));
+            if (reply.getUnconfirmedFloor() == 0) {
+                return reply;
+            }
+            try {
+                execute(command(target).setConfirm(Nothing.getDefaultInstance()));
+            } catch (RequestException failed) {
+                throw failed.failure() == Failure.UNKNOWN
+                        ? Failure.UNAVAILABLE.because("the rebuilt shard did not answer", failed)
+                        : failed;
+            }
+        }
     }
 
     /** A staged commit that has begun is taken to its end. */

@@ -168,6 +168,13 @@ final class ShardTables implements Tables {
     }
 
     @Override
+    public Optional<Snapshot> displacedMarker(TableId table, String writerId) {
+        return shards.read(query(target(table)).setDisplacedMarker(writerId)).getSnapshotsList().stream()
+                .findFirst()
+                .map(bytes -> StoredMessages.parse(Snapshot.parser(), bytes));
+    }
+
+    @Override
     public EditCheck editsAfter(TableRef table, FileScan read) {
         return shards.read(query(target(table)).setEdits(read)).getEdits();
     }

@@ -128,8 +128,12 @@ final class TableCommands {
 
     private TableReply.Builder change(TableEdit table) {
         table.requireReachable(command.getTarget());
+        if (command.getTarget().hasName() && !command.hasRename()) {
+            Rebuilds.requireConfirmed(table, command.getConfirmedFloor());
+        }
         TableReply.Builder reply = TableReply.newBuilder();
         switch (command.getCommandCase()) {
+            case CONFIRM -> {}
             case STAGE_PART -> StagedCommitRows.addPart(table, command.getStagePart());
             case ADVANCE_STAGE -> reply = StagedCommitRows.advance(table, command.getAdvanceStage());
             case CREATE -> TableNaming.create(table, command.getCreate());

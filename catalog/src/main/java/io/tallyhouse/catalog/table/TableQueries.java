@@ -32,10 +32,12 @@ import io.tallyhouse.model.catalog.CommitResult;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Rendering;
 import io.tallyhouse.model.catalog.TableDescription;
+import io.tallyhouse.model.proto.Snapshot;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Hands each query to the class that knows its rows. */
 final class TableQueries {
@@ -64,6 +66,9 @@ final class TableQueries {
                 }
                 TableView table = new TableView(target, stored, query.getPolicy(), now, rows);
                 table.requireReachable(target);
+                if (target.hasName()) {
+                    Rebuilds.requireConfirmed(table, 0);
+                }
                 yield answer(query, table);
             }
         };
@@ -81,6 +86,10 @@ final class TableQueries {
         return TableDescription.newBuilder()
                 .setHead(table.row.getHead())
                 .setDefinition(table.definition())
+                .setLastMove(
+                        table.row.getLastMove() == 0
+                                ? 0
+                                : Math.max(table.row.getLastMove(), table.row.getLastUndelete()))
                 .addAllWriterMarkers(StreamingWriters.markers(table))
                 .addAllRestorePoints(Lists.transform(RestorePoints.of(table), RestorePoint::getSnapshotId))
                 .build();
@@ -108,6 +117,7 @@ final class TableQueries {
             case SNAPSHOT_AT_WALL_MS ->
                 reply.addSnapshots(
                         SnapshotHistory.at(table, query.getSnapshotAtWallMs()).toByteString());
+            case DISPLACED_MARKER -> snapshots(StreamingWriters.displaced(table, query.getDisplacedMarker()).stream());
             case FILES -> reply.setEncodedFiles(listing.files(table, query.getFiles(), byId));
             case CHANGES -> reply.setEncodedFiles(ChangeListing.changes(table, query.getChanges()));
             case EDITS ->
@@ -136,15 +146,7 @@ final class TableQueries {
                         table,
                         query.getObjects().getAfterPath(),
                         query.getObjects().getLimit()));
-            case HELD_SNAPSHOTS ->
-                reply.addAllSnapshots(
-                        HeldSnapshots.below(
-                                        table,
-                                        query.getHeldSnapshots().getFrom(),
-                                        query.getHeldSnapshots().getLimit())
-                                .stream()
-                                .map(MessageLite::toByteString)
-                                .toList());
+            case HELD_SNAPSHOTS -> heldSnapshots(table, query.getHeldSnapshots());
             case COLUMN_NAMES ->
                 reply.setColumnNames(Objects.requireNonNullElse(
                         table.find(table.key(RowKind.COLUMN_NAMES), ColumnNames.parser()),
@@ -155,6 +157,15 @@ final class TableQueries {
             case SWEPT_BEFORE -> reply.setTimeMs(table.row.getSweptWallMs());
             default -> throw new IllegalArgumentException("unknown table query " + query.getQueryCase());
         };
+    }
+
+    private static TableReply.Builder heldSnapshots(TableView table, TableQuery.Page page) {
+        return snapshots(HeldSnapshots.below(table, page.getFrom(), page.getLimit()).stream());
+    }
+
+    private static TableReply.Builder snapshots(Stream<Snapshot> found) {
+        return TableReply.newBuilder()
+                .addAllSnapshots(found.map(MessageLite::toByteString).toList());
     }
 
     private static TableReply.Builder held(TableView table, HoldRequest hold) {

@@ -14,6 +14,7 @@ import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** Requests reach a rebuilt shard while it still disagrees with the others. */
@@ -85,6 +86,30 @@ final class BeforeTheReviewTest {
         afterAnOutage(rebuild);
 
         assertFails(Failure.NO_SUCH_TABLE, () -> commit(new TableRef(table, name("t"))));
+    }
+
+    @Test
+    void norCanItBeReadOrPinned() {
+        Runnable rebuild = cluster.groups.saveForRebuild(table.shard());
+        cluster.drop("t");
+        afterAnOutage(rebuild);
+        TableRef named = new TableRef(table, name("t"));
+        var catalog = cluster.nodesTables.catalog();
+
+        assertFails(Failure.NO_SUCH_TABLE, () -> catalog.tables().describe(named));
+        assertFails(Failure.NO_SUCH_TABLE, () -> catalog.tables().snapshots(named, 0, 1));
+        assertFails(
+                Failure.NO_SUCH_TABLE, () -> catalog.pins().pin(named, OptionalLong.empty(), Duration.ofMinutes(1)));
+    }
+
+    @Test
+    void onlyTheFirstReadAfterARebuildNeedsTheHomeShard() {
+        afterAnOutage(cluster.groups.saveForRebuild(table.shard()));
+        Runnable read = () -> cluster.nodesTables.catalog().tables().describe(new TableRef(table, name("t")));
+
+        cluster.network.answeringOnly(1, () -> assertFails(Failure.UNAVAILABLE, read));
+        read.run();
+        cluster.network.answeringOnly(1, read);
     }
 
     @Test

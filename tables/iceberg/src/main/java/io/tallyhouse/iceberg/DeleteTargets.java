@@ -25,6 +25,15 @@ public record DeleteTargets(Function<FileScan, FilePage> files, long snapshotId)
         forEach(wholeSnapshot().build(), deletes, action);
     }
 
+    /** Passes each later data file, with its statistics. */
+    public void forEachAddedAfter(long earlierId, Consumer<FileEntry> action) {
+        list(wholeSnapshot().setDataAddedAfter(earlierId), file -> {
+            if (file.getKind() == FileKind.DATA) {
+                action.accept(file);
+            }
+        });
+    }
+
     /** Those that the snapshot has, with their statistics. */
     public List<FileEntry> equalityDeletes() {
         List<FileEntry> found = new ArrayList<>();

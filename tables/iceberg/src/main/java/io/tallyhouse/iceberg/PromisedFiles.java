@@ -16,6 +16,7 @@ import io.tallyhouse.iceberg.render.ConflictMarks;
 import io.tallyhouse.iceberg.render.FileRange;
 import io.tallyhouse.iceberg.render.ManifestLists;
 import io.tallyhouse.iceberg.render.Renderings;
+import io.tallyhouse.iceberg.render.UnreadableHistory;
 import io.tallyhouse.iceberg.view.Views;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -102,6 +103,8 @@ final class PromisedFiles implements RenderedObjects {
         return TableVersion.ofPath(path)
                 .map(version -> metadataFile(table, version, path))
                 .or(() -> PromisedNames.isEmptyList(path) ? Optional.of(emptyList(table)) : Optional.empty())
+                .or(() -> PromisedNames.parseUnreadable(path)
+                        .map(name -> new UnreadableHistory(renderings).list(table, name.snapshotId(), path)))
                 .or(() -> renderings.store().find(TablePaths.key(table, ConflictMarks.storedPath(path))));
     }
 
@@ -121,7 +124,7 @@ final class PromisedFiles implements RenderedObjects {
 
     private StoredObject metadataFile(TableId table, TableVersion version, String path) {
         SparkGuards guards = path.equals(version.guardedPath()) ? SparkGuards.SELECTS : SparkGuards.NONE;
-        return renderings.once(table, version.snapshotId(), version.definitionVersion(), path, file -> {
+        return renderings.once(table, version.snapshotId(), version.definitionVersion(), path, (file, _) -> {
             TableDescription now = catalog.tables().describe(TableRef.byId(table));
             if (version.snapshotId() > now.getHead().getSnapshotId()) {
                 throw Failure.NOT_FOUND.because("the table never had the version " + version);
@@ -147,6 +150,6 @@ final class PromisedFiles implements RenderedObjects {
                 head,
                 0,
                 PromisedNames.EMPTY_LIST,
-                file -> AvroOutput.writeList(file, Packing.DEFLATED, 0, null, 0, List.of()));
+                (file, _) -> AvroOutput.writeList(file, Packing.DEFLATED, 0, null, 0, List.of()));
     }
 }

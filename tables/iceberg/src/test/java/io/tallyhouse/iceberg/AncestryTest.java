@@ -222,9 +222,52 @@ class AncestryTest {
         lake.commit(table, Operation.OVERWRITE, List.of(lake.dataFile(table, 0)), List.of(file));
 
         assertThatThrownBy(checked::commit).hasMessageContaining("missing data files");
+        assertThatThrownBy(unchecked::commit).hasMessageContaining("moved");
+    }
+
+    @Test
+    void whereItsPartitionKeepsOtherRowsOnlyADeleteThatWasWrittenBeforeTheMoveIsRefused() {
+        DataFile file = lake.append(table, 0);
+        DataFile staying = lake.append(table, 0);
+        lake.engine(table).updateSpec().removeField("day").commit();
+        RowDelta early = lake.engine(table).newRowDelta().addDeletes(deletesOf(file, "keys"));
+        lake.commit(table, Operation.OVERWRITE, List.of(lake.dataFile(table, 0)), List.of(file));
+        lake.memory.advance(Duration.ofSeconds(1));
+
+        assertThatThrownBy(early::commit).hasMessageContaining("moved");
+        lake.engine(table).newRowDelta().addDeletes(deletesOf(staying, "keys")).commit();
+    }
+
+    @Test
+    void aWriterThatReadBeforeTheMoveAndWroteAfterItIsRefusedThereToo() {
+        DataFile file = lake.append(table, 0);
+        lake.append(table, 0);
+        lake.engine(table).updateSpec().removeField("day").commit();
+        RowDelta delete = lake.engine(table).newRowDelta();
+        lake.commit(table, Operation.OVERWRITE, List.of(lake.dataFile(table, 0)), List.of(file));
+        lake.memory.advance(Duration.ofSeconds(1));
+        delete.addDeletes(deletesOf(file, "keys"));
+
         KnownBug.stillFails(
-                "to raise a throwable",
-                () -> assertThatThrownBy(unchecked::commit).hasMessageContaining("moved"));
+                "to raise a throwable", () -> assertThatThrownBy(delete::commit).hasMessageContaining("moved"));
+    }
+
+    @Test
+    void aDeleteLandsIfItsCommitAlsoReachesTheMovedRows() {
+        DataFile file = lake.append(table, 0);
+        lake.engine(table).updateSpec().removeField("day").commit();
+        DataFile moved = lake.dataFile(table, 0);
+        RowDelta both = lake.engine(table)
+                .newRowDelta()
+                .addDeletes(deletesOf(file, "keys"))
+                .addDeletes(deletesOf(moved, "keys"));
+        lake.commit(table, Operation.OVERWRITE, List.of(moved), List.of(file));
+
+        both.commit();
+
+        assertThat(MemoryLake.tasks(lake.engine(table).newScan()))
+                .singleElement()
+                .satisfies(task -> assertThat(task.deletes()).hasSize(1));
     }
 
     @Test

@@ -200,6 +200,35 @@ class ShownHistoryTest {
     }
 
     @Test
+    void aWriterIsRememberedHoweverLongItRests() {
+        writeEpoch("job", 0);
+        lake.memory.advance(Duration.ofDays(91));
+        writeEpoch("other", 0);
+        expireAll();
+
+        assertThat(lastEpoch("job")).contains("0");
+    }
+
+    @Test
+    void oneThatAHundredOthersHaveDisplacedStillWritesNoBatchTwice() {
+        lake.append(table, 0);
+        long before = tagHead("before");
+        writeEpoch("job", 7);
+        IntStream.range(0, 100).forEach(other -> writeEpoch("other-" + other, 0));
+        long after = tagHead("after");
+        expireAll();
+        assertThat(lastEpoch("job")).isEmpty();
+
+        assertThat(filesAddedBy("job", 6)).isZero();
+        assertThat(filesAddedBy("job", 7)).isZero();
+        assertThat(filesAddedBy("job", 8)).isOne();
+        restore(before);
+        assertThat(filesAddedBy("job", 7)).isOne();
+        restore(after);
+        assertThat(filesAddedBy("job", 7)).isZero();
+    }
+
+    @Test
     void aReplacementThatReadItsTableKeepsTheHistoryWhole() throws IOException {
         DataFile before = lake.append(table, 0);
         TableOperations operations = EngineOperations.of(lake.engine(table));
@@ -344,6 +373,12 @@ class ShownHistoryTest {
                 .set(QUERY, query)
                 .set(EPOCH, Integer.toString(epoch))
                 .commit();
+    }
+
+    private int filesAddedBy(String query, int epoch) {
+        int before = MemoryLake.paths(lake.engine(table).newScan()).size();
+        writeEpoch(query, epoch);
+        return MemoryLake.paths(lake.engine(table).newScan()).size() - before;
     }
 
     private Optional<String> lastEpoch(String query) {

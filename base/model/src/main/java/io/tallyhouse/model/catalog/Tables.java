@@ -43,6 +43,9 @@ public interface Tables {
     /** The snapshot that was current at a wall time; {@code EXPIRED} if it is no longer retained. */
     Snapshot snapshotAt(TableRef table, long timestampMs);
 
+    /** The last commit that a streaming writer made before others took its place in the table's description. */
+    Optional<Snapshot> displacedMarker(TableId table, String writerId);
+
     EncodedFilePage encodedFiles(TableRef table, FileScan scan);
 
     default FilePage files(TableRef table, FileScan scan) {

@@ -114,6 +114,8 @@ final class Translation {
                 MisjudgedDeletes misjudged = new MisjudgedDeletes(tables, listing);
                 commit.getSnapshotsBuilderList()
                         .forEach(draft -> misjudged.keepThoseThatApply(draft, diff.formerDeletes()));
+                commit.getSnapshotsBuilderList().forEach(new RepeatedBatches(tables, table)::emptyIfRepeated);
+                new OvertakenDeletes(tables, store, listing, layout).refuse(commit.getSnapshotsList());
             }
             new DroppedDeletes(tables, listing).requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
             if (request.pyIceberg().isPresent()) {

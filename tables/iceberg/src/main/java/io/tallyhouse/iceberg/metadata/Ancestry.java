@@ -32,9 +32,13 @@ final class Ancestry {
                 newestFirst.add(shown.withParent(listed.get(index - 1).shownId()));
                 nextAncestor = isAncestor ? snapshot.parentId() : nextAncestor;
             } else {
-                newestFirst.addAll(
-                        StandIns.below(listing.table(), shown, isAncestor ? listing.writerMarkers() : List.of())
-                                .reversed());
+                boolean hidesHistory = isAncestor
+                        && snapshot.parentId() == 0
+                        && snapshot.shownParent() != 0
+                        && snapshot.id() > listing.line().getFirst().id();
+                newestFirst.addAll(StandIns.below(
+                                listing.table(), shown, isAncestor ? listing.writerMarkers() : List.of(), hidesHistory)
+                        .reversed());
             }
         }
         Collections.reverse(newestFirst);

@@ -45,6 +45,7 @@ final class HistoryWriter {
     private final Place operation = new Place(",\"summary\":{\"operation\":\"");
     private final Place schemaId = new Place("\"},\"schema-id\":");
     private final Place listId;
+    private final Place unreadableListId;
     private final Place[] counts = Stream.of(COUNT_LABELS).map(Place::new).toArray(Place[]::new);
     private final Place[] properties = new Place[PROPERTY_PLACES];
 
@@ -57,6 +58,7 @@ final class HistoryWriter {
         edition = Definitions.edition(listing.definition());
         String beforePath = ",\"manifest-list\":\"" + location;
         listId = new Place(beforePath + PromisedNames.LIST_PREFIX);
+        unreadableListId = new Place(beforePath + PromisedNames.UNREADABLE_PREFIX);
         afterListId = utf8(PromisedNames.listSuffix(edition, isGuarded) + "\"");
         emptyList = utf8(beforePath + PromisedNames.emptyList(isGuarded) + "\"");
         Arrays.setAll(properties, _ -> new Place(BEFORE_KEY));
@@ -120,6 +122,9 @@ final class HistoryWriter {
         out.write(schemaId, snapshot.schemaId());
         if (snapshot.guise() == Guise.STAND_IN) {
             out.write(emptyList);
+        } else if (snapshot.guise() == Guise.UNREADABLE) {
+            out.write(unreadableListId, snapshot.id() + 1);
+            out.write(afterListId);
         } else {
             out.write(listId, snapshot.id());
             out.write(afterListId);

@@ -40,7 +40,9 @@ public record ListedSnapshot(
         /** Without a streaming writer's keys. */
         UNDONE,
         /** With an empty manifest list. */
-        STAND_IN
+        STAND_IN,
+        /** With a list of one file that does not exist. */
+        UNREADABLE
     }
 
     public static ListedSnapshot of(Snapshot snapshot) {

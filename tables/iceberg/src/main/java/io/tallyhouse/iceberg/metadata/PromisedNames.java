@@ -15,6 +15,7 @@ public final class PromisedNames {
 
     static final String LIST_PREFIX = RenderedObjects.DIRECTORY + "snap-";
 
+    static final String UNREADABLE_PREFIX = LIST_PREFIX + "unreadable-before-";
     private static final String EITHER_SUFFIX = "(\\.guarded)?\\.avro";
 
     private static final Pattern LIST = Pattern.compile(
@@ -61,6 +62,13 @@ public final class PromisedNames {
 
     public static Optional<ListName> parseList(String path) {
         return parse(LIST.matcher(path));
+    }
+
+    /** The list of the stand-in for the history that a replacement hides. Its snapshot is that replacement. */
+    public static Optional<ListName> parseUnreadable(String path) {
+        return path.startsWith(UNREADABLE_PREFIX)
+                ? parseList(LIST_PREFIX + path.substring(UNREADABLE_PREFIX.length()))
+                : Optional.empty();
     }
 
     /** The list that names this manifest. */

@@ -15,9 +15,10 @@ import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.TableFileIO;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.apache.iceberg.io.OutputFile;
 
 /** Writes rendered files under unique keys, and records them so that the collector keeps and then deletes them. */
@@ -29,9 +30,14 @@ public record Renderings(Catalog catalog, ObjectStore store) {
      * The one object of a snapshot's file with this promised name.
      *
      * @param definitionVersion the version that the file shows, or zero
+     * @param writer adds to the list any other objects that it writes
      */
     public StoredObject once(
-            TableId table, long snapshotId, long definitionVersion, String promisedPath, Consumer<OutputFile> writer) {
+            TableId table,
+            long snapshotId,
+            long definitionVersion,
+            String promisedPath,
+            BiConsumer<OutputFile, List<StoredObject>> writer) {
         return catalog.tables()
                 .latestRendering(table, promisedPath, snapshotId)
                 .map(rendering -> object(table, rendering))
@@ -39,9 +45,10 @@ public record Renderings(Catalog catalog, ObjectStore store) {
                     catalog.commits().allowWrites(TableRef.byId(table), WRITE_TIME);
                     StoreOutputFile file =
                             newFile(table, "file", "-" + promisedPath.substring(RenderedObjects.DIRECTORY.length()));
-                    writer.accept(file);
+                    List<StoredObject> parts = new ArrayList<>();
+                    writer.accept(file, parts);
                     RenderingDraft.Builder draft =
-                            draft(snapshotId, promisedPath, file.object(), List.of(), List.of()).toBuilder();
+                            draft(snapshotId, promisedPath, file.object(), parts, List.of()).toBuilder();
                     draft.getRenderingBuilder().setDefinitionVersion(definitionVersion);
                     return object(table, catalog.commits().recordRendering(table, draft.build()));
                 });

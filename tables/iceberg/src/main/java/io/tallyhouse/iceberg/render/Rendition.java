@@ -139,10 +139,14 @@ final class Rendition {
      * on it, as it would on those files, and other readers pass over it.
      */
     FileEntry forgottenRemovals(long records) {
+        return missingFile("removed-files-have-expired", records);
+    }
+
+    FileEntry missingFile(String name, long records) {
         PartitionSpec spec = spec(layout.definition().getDefaultSpecId());
         return FileEntry.newBuilder()
                 .setKind(FileKind.DATA)
-                .setPath(RenderedObjects.DIRECTORY + "removed-files-have-expired.parquet")
+                .setPath(RenderedObjects.DIRECTORY + name + ".parquet")
                 .setSpecId(spec.specId())
                 .setPartition(Partitions.encode(spec, new PartitionData(spec.partitionType())))
                 .setRecordCount(records)

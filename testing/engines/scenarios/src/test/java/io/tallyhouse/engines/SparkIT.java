@@ -291,4 +291,19 @@ class SparkIT extends SparkNullsContract {
         assertThat(batchDone).as("the batch ran again").exists();
         assertThat(Lake.rows(table)).isEqualTo(events(1, 5));
     }
+
+    @Test
+    void aStreamDoesNotPassOverTheRowsThatAReplacementHides() {
+        Table table = lake.create("narrowed", NO_COMPACTION);
+        Lake.appendEach(table, 1, 2);
+        lake.tenant().queries().run("CREATE OR REPLACE TABLE app.narrowed AS SELECT id FROM app.narrowed");
+        long replacedMs = table.load().currentSnapshot().timestampMillis();
+        engine.sql("INSERT INTO narrowed VALUES (3)");
+
+        assertThatThrownBy(() -> engine.sql("follow narrowed 1")).hasMessageContaining("start-after-the-replacement");
+        assertThat(engine.sql("follow narrowed %d", replacedMs)).containsExactly("3");
+        assertThat(engine.sql("SELECT count(*) FROM app.narrowed.all_files")).hasSize(1);
+        expireAllButTheHead("narrowed");
+        assertThat(engine.sql("SELECT count(*) FROM narrowed")).containsExactly("3");
+    }
 }

@@ -8,12 +8,13 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.streaming.Trigger;
 
 /**
- * Runs Spark SQL, configured by system properties, and three more statements:
+ * Runs Spark SQL, configured by system properties, and four more statements:
  *
  * <ul>
  *   <li>{@code stall SQL} plans the statement and returns while its tasks wait for a free core, as on a busy cluster;
  *   <li>{@code resume} frees the cores and returns that statement's result;
- *   <li>{@code stream DIRECTORY CHECKPOINT TABLE} appends each new JSON file as one batch of a streaming query.
+ *   <li>{@code stream DIRECTORY CHECKPOINT TABLE} appends each new JSON file as one batch of a streaming query;
+ *   <li>{@code follow TABLE MILLISECONDS} returns what a stream that skips overwrites reads from that time on.
  * </ul>
  */
 public final class SparkShell implements Shell.Statements {
@@ -35,6 +36,9 @@ public final class SparkShell implements Shell.Statements {
         switch (words[0]) {
             case "stall" -> stall(statement.substring("stall ".length()));
             case "stream" -> stream(words[1], words[2], words[3]);
+            case "follow" -> {
+                return follow(words[1], words[2]);
+            }
             case "resume" -> {
                 RELEASED.release(context.defaultParallelism());
                 return stalled.join();
@@ -70,6 +74,20 @@ public final class SparkShell implements Shell.Statements {
             }
             Thread.sleep(10);
         }
+    }
+
+    private List<String> follow(String table, String fromMs) throws Exception {
+        spark.readStream()
+                .option("stream-from-timestamp", fromMs)
+                .option("streaming-skip-overwrite-snapshots", true)
+                .table(table)
+                .writeStream()
+                .format("memory")
+                .queryName("followed")
+                .trigger(Trigger.AvailableNow())
+                .start()
+                .awaitTermination();
+        return sql("SELECT * FROM followed");
     }
 
     private void stream(String directory, String checkpoint, String table) throws Exception {

@@ -12,7 +12,11 @@ import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.query.engine.write.Draft;
+import io.tallyhouse.tests.iceberg.StockClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -380,21 +384,23 @@ class SqlConflictsIT extends SqlTest {
 
         run("CREATE OR REPLACE TABLE t AS SELECT " + columns + " FROM t");
 
-        var shown = table("t").load();
+        var shown = loadedByAnEngine();
         assertThat(shown.currentSnapshot().parentId()).isNotNull();
-        assertThat(shown.snapshot(shown.currentSnapshot().parentId())).isNull();
+        var parent = shown.snapshot(shown.currentSnapshot().parentId());
+        assertThat(parent.summary()).containsKey("tallyhouse.stands-in-for");
+        assertThat(shown.snapshot(parent.parentId())).isNull();
     }
 
     /** Spark begins a stream at the oldest ancestor if it finds none from before the stream's time. */
     @Test
-    void aStreamCanStillBeginBeforeSuchAReplacement() {
+    void aStreamThatBeginsBeforeSuchAReplacementFails() {
         run("CREATE TABLE t AS SELECT 12.5::DECIMAL(10, 2) AS n");
         run("ALTER TABLE t ALTER n TYPE VARCHAR");
 
-        var shown = table("t").load();
-        var ancestors = SnapshotUtil.ancestorIds(shown.currentSnapshot(), shown::snapshot);
-        KnownBug.stillFails(
-                "ancestors", () -> assertThat(ancestors).as("ancestors").hasSize(2));
+        var shown = loadedByAnEngine();
+        assertThat(SnapshotUtil.oldestAncestorOf(shown.currentSnapshot().snapshotId(), shown::snapshot))
+                .satisfies(first -> assertThat(first.operation()).isEqualTo("append"))
+                .satisfies(first -> assertThat(first.manifestListLocation()).contains("unreadable"));
     }
 
     @Test
@@ -431,5 +437,15 @@ class SqlConflictsIT extends SqlTest {
                 .post("{\"id\": 0, \"seen_%d\": true}"
                         .formatted(table("t").head().snapshotId()));
         await().atMost(PATIENCE).until(() -> table("t").head().totalDataFiles() < 20);
+    }
+
+    /** The native client's load lists only the snapshots that references point at. */
+    private org.apache.iceberg.Table loadedByAnEngine() {
+        try (var catalog = StockClient.connect(
+                CLUSTER.nodes().getFirst().url(), tenant.access().create("engine", TenantRole.READ), Map.of())) {
+            return catalog.loadTable(table("t").name());
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
     }
 }

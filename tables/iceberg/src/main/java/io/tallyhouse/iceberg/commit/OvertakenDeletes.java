@@ -1,0 +1,123 @@
+package io.tallyhouse.iceberg.commit;
+
+import com.google.common.collect.Maps;
+import io.tallyhouse.data.deletes.DeleteScope;
+import io.tallyhouse.data.deletes.KeyBounds;
+import io.tallyhouse.iceberg.DeleteTargets;
+import io.tallyhouse.iceberg.metadata.ListedSnapshot;
+import io.tallyhouse.iceberg.metadata.TableListing;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.StoredObject;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A partition's equality delete misses a row that has moved to another spec. An engine does not say what it read, but two things
+ * show that it has not seen a move: its delete file is older, or is for a partition that has no such row any more.
+ */
+record OvertakenDeletes(Tables tables, ObjectStore store, TableListing head, TableLayout layout) {
+    void refuse(List<SnapshotDraft> drafts) {
+        List<FileEntry> deletes = drafts.stream()
+                .filter(draft -> draft.getOperation() != Operation.REPLACE)
+                .flatMap(draft -> draft.getAddList().stream())
+                .filter(file -> file.getKind() == FileKind.EQUALITY_DELETES)
+                .map(file -> file.toBuilder()
+                        .setDataSequenceNumber(head.lastSequenceNumber() + 1)
+                        .build())
+                .toList();
+        long lastMove = deletes.isEmpty() || layout.specs().size() == 1
+                ? 0
+                : tables.describe(table()).getLastMove();
+        if (lastMove == 0) {
+            return;
+        }
+
+        Map<FileEntry, Long> readUpTo = readUpTo(deletes);
+        readUpTo.values().removeIf(read -> read >= lastMove);
+        if (readUpTo.isEmpty()) {
+            return;
+        }
+
+        Set<String> removed = new HashSet<>();
+        drafts.forEach(draft -> removed.addAll(draft.getRemoveList()));
+        files().forEachAddedAfter(Collections.min(readUpTo.values()), data -> {
+            if (data.getAddedSnapshot() <= lastMove
+                    && mayHoldOlderRows(data)
+                    && !removed.contains(data.getPath())
+                    && isMissed(data, deletes, readUpTo)) {
+                throw Failure.CONFLICT.because(
+                        "rows that an equality delete is for may have moved to '%s', in another partition spec: write the delete again, for that partition or for an unpartitioned spec"
+                                .formatted(data.getPath()));
+            }
+        });
+    }
+
+    /** For each delete of one partition, the latest snapshot that its writer can have read. */
+    private Map<FileEntry, Long> readUpTo(List<FileEntry> deletes) {
+        List<FileEntry> local = deletes.stream()
+                .filter(delete -> !DeleteScope.isTableWide(delete))
+                .toList();
+        Set<FileEntry> matching = new HashSet<>();
+        files().forEachWithStatistics(
+                        local,
+                        (data, applying) -> applying.stream()
+                                .filter(new KeyBounds(layout.schema(), data)::mayMatch)
+                                .forEach(matching::add));
+        // An upsert into the present spec deletes its key whether or not the table has it.
+        return new HashMap<>(Maps.toMap(
+                local,
+                delete -> matching.contains(delete)
+                                || delete.getSpecId() == layout.defaultSpec().specId()
+                        ? headWhenWritten(delete)
+                        : 0L));
+    }
+
+    private long headWhenWritten(FileEntry delete) {
+        long writtenMs = store.stat(TablePaths.key(head.table(), delete.getPath()))
+                .map(StoredObject::writtenAtMs)
+                .orElse(Long.MAX_VALUE);
+        return head.line().stream()
+                .filter(snapshot -> snapshot.timestampMs() > writtenMs)
+                .findFirst()
+                .map(later -> later.id() - 1)
+                .orElse(head.snapshotId());
+    }
+
+    private boolean mayHoldOlderRows(FileEntry data) {
+        return head.snapshot(data.getAddedSnapshot())
+                .map(ListedSnapshot::lineage)
+                .map(adding -> adding.shownOperation() != Operation.APPEND && !adding.hasWriterMarker())
+                .orElse(true);
+    }
+
+    private boolean isMissed(FileEntry data, List<FileEntry> deletes, Map<FileEntry, Long> readUpTo) {
+        List<FileEntry> matching = deletes.stream()
+                .filter(new KeyBounds(layout.schema(), data)::mayMatch)
+                .toList();
+        return matching.stream().noneMatch(delete -> DeleteScope.applies(delete, data))
+                && matching.stream()
+                        .anyMatch(delete -> delete.getSpecId() != data.getSpecId()
+                                && readUpTo.getOrDefault(delete, Long.MAX_VALUE) < data.getAddedSnapshot());
+    }
+
+    private DeleteTargets files() {
+        return new DeleteTargets(scan -> tables.files(table(), scan), head.snapshotId());
+    }
+
+    private TableRef table() {
+        return TableRef.byId(head.table());
+    }
+}
