@@ -104,6 +104,9 @@ public final class Chores {
         }
         long through = Math.min(finish.getThroughSnapshot(), table.head().getSnapshotId());
         table.editHead().setCompactedThrough(Math.max(table.head().getCompactedThrough(), through));
+        if (!finish.hasAgainMs() || finish.getAgainMs() > 0) {
+            table.row.clearCompactionDebt();
+        }
         if (finish.hasNarrowFiles()) {
             noteLeft(table, finish.getNarrowFiles());
         }

@@ -7,6 +7,7 @@ import io.tallyhouse.catalog.commit.StagedCommitRows;
 import io.tallyhouse.catalog.commit.WriterPauses;
 import io.tallyhouse.catalog.files.KnownObjects;
 import io.tallyhouse.catalog.names.TableNaming;
+import io.tallyhouse.catalog.retention.Arrears;
 import io.tallyhouse.catalog.retention.Chores;
 import io.tallyhouse.catalog.retention.DueQueues;
 import io.tallyhouse.catalog.retention.Leases;
@@ -112,6 +113,7 @@ final class TableCommands {
         table.requireReachable(command.getTarget());
         Rebuilds.requireConfirmed(table, command.getConfirmedFloor());
         WriterPauses.check(table, land.getHeader());
+        Arrears.admit(table, land.getHeader());
         if (land.getStage() != 0) {
             return StagedCommitRows.begin(table, land);
         }

@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.table;
 import com.google.protobuf.MessageLite;
 import io.tallyhouse.catalog.buffer.WriteBuffer;
 import io.tallyhouse.catalog.commit.TryAgain;
+import io.tallyhouse.catalog.retention.Arrears;
 import io.tallyhouse.catalog.retention.DueQueues;
 import io.tallyhouse.catalog.table.proto.Policy;
 import io.tallyhouse.catalog.table.proto.TableRow;
@@ -81,6 +82,7 @@ public final class TableEdit extends TableView {
     public void save() {
         buffer.save();
         paths.save(this);
+        Arrears.reckon(this, before);
         TableRow after = erased ? TableRow.getDefaultInstance() : row.build();
         if (erased) {
             delete(key(RowKind.TABLE));
