@@ -18,4 +18,7 @@ swaps the head. So that late renewals cannot [starve](sql-replacement-starves.md
 On three nodes of an overloaded machine, three restores of 21,000 files each landed beside a steady writer, in 2 to 5 seconds. The node of a fourth was killed once the writer had waited for 0.8 seconds,
 and the writer went on 2.0 seconds later. That was one run, and the old code was not run beside it.
 
-**Still open.** `BusyRestoreTest#soDoTheyIfItDiesInALaterAttempt` shows the longer lease, and is expected to fail.
+**A second fix.** The lease doubled after every lost attempt, though only a late renewal calls for that. It now doubles only once a renewal has ended after the lease before it may have lapsed.
+`BusyRestoreTest#soDoTheyIfItDiesInALaterAttempt` was expected to fail, and passes. `#aLeaseGrowsOnceARenewalHasComeTooLate` guards against starvation.
+
+**Still open,** by reading. `ALTER COLUMN ... TYPE VARCHAR` takes its whole pause with a pin, and has no way to renew one.

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Head;
@@ -126,8 +126,25 @@ class BusyRestoreTest {
         dieInPausedAttempt(2);
 
         table.memory.advance(Duration.ofSeconds(2));
-        FileEntry file = table.data("a");
-        KnownBug.stillFails("being restored", () -> table.append(file));
+        assertThat(table.append(table.data("a"))).isEqualTo(1);
+    }
+
+    @Test
+    void aLeaseGrowsOnceARenewalHasComeTooLate() throws InterruptedException {
+        List<Duration> leases = new CopyOnWriteArrayList<>();
+        try (WriterPause pause = new WriterPause(duration -> {
+            leases.add(duration);
+            if (leases.size() == 2) {
+                Uninterruptibles.sleepUninterruptibly(duration);
+            }
+            return pauseWriters(duration);
+        })) {
+            beginPausedAttempt(pause);
+            await().until(() -> leases.size() > 1);
+            pause.beforeAttempt();
+
+            assertThat(leases.getLast()).isEqualTo(leases.getFirst().multipliedBy(2));
+        }
     }
 
     @Test

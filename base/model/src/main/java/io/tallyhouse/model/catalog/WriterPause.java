@@ -23,7 +23,7 @@ public final class WriterPause implements AutoCloseable {
     private final Function<Duration, Head> pauseWriters;
     private final Stopwatch lastAttempt = Stopwatch.createUnstarted();
     private int attempts;
-    private Duration nextLease = FIRST_LEASE;
+    private volatile Duration nextLease = FIRST_LEASE;
     private Runnable stopRenewing = () -> {};
 
     /** @param pauseWriters as {@link Commits#pauseWriters} */
@@ -41,10 +41,9 @@ public final class WriterPause implements AutoCloseable {
             return Optional.empty();
         }
         Duration lease = Comparators.min(pause, nextLease);
-        // If this attempt is lost too, renewals may be coming late, and that must not starve the change.
-        nextLease = Comparators.min(LONGEST, nextLease.multipliedBy(2));
+        Stopwatch sinceAsked = Stopwatch.createStarted();
         Head head = pauseWriters.apply(lease);
-        startRenewing(lease, pause.minus(lease));
+        startRenewing(lease, pause.minus(lease), sinceAsked);
         return Optional.of(head);
     }
 
@@ -56,13 +55,20 @@ public final class WriterPause implements AutoCloseable {
         }
     }
 
-    private void startRenewing(Duration lease, Duration period) {
+    private void startRenewing(Duration lease, Duration period, Stopwatch sinceAsked) {
         Stopwatch renewing = Stopwatch.createStarted();
         CountDownLatch stopped = new CountDownLatch(1);
         Thread renewer = Thread.startVirtualThread(() -> {
+            Stopwatch sinceLast = sinceAsked;
             while (renewing.elapsed().compareTo(period) < 0
                     && !Uninterruptibles.awaitUninterruptibly(stopped, RENEWAL_INTERVAL)) {
-                tryToPause(lease);
+                Stopwatch sinceThis = Stopwatch.createStarted();
+                boolean renewed = tryToPause(lease);
+                // Only a lease that may have lapsed is too short. That must not starve the change.
+                if (sinceLast.elapsed().compareTo(lease) >= 0) {
+                    nextLease = Comparators.min(LONGEST, lease.multipliedBy(2));
+                }
+                sinceLast = renewed ? sinceThis : sinceLast;
             }
         });
         stopRenewing = () -> {
@@ -72,11 +78,13 @@ public final class WriterPause implements AutoCloseable {
         };
     }
 
-    private void tryToPause(Duration duration) {
+    private boolean tryToPause(Duration duration) {
         try {
             Head _ = pauseWriters.apply(duration);
+            return true;
         } catch (RequestException _) {
             // A pause may lapse, and ends by itself. This must not hide the commit's outcome.
+            return false;
         }
     }
 }
