@@ -57,3 +57,6 @@ A node lists such a table's files once, and then only those added since a snapsh
 Only a file's bounds can show that it is misfiled, short of reading every old file, so one whose bounds show nothing is neither refiled nor refused.
 The changelog's `UPDATE` is still needed for an integer whose `truncate` overflowed, an hour that wrapped around as in Java's library, a file with no bounds or with rows of over 16 partitions, and a table whose compaction is off.
 A table whose edits overtake every attempt is tried again each quarter of an hour. An equality delete under the row's former partition still misses it if the move was that `UPDATE` or an engine's rewrite, or if an engine sends the delete, since its commit does not say what it read.
+
+**A sound file with loose bounds** was refused to engines for good, as a review of the manual (by a model) noted. Refiling read it, found no row to move, and left it. It now copies that file too, which gives it exact bounds.
+That costs one rewrite, and engines are still refused until then. `RefilingTest#aSoundFileThatEnginesAreRefusedForItsBoundsGetsExactOnes` covers it.

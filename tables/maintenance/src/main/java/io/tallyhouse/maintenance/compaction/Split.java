@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -30,7 +29,7 @@ final class Split {
         this.input = input;
     }
 
-    /** Empty if no live row is misfiled, or if the file cannot be split. */
+    /** Empty if the file cannot be split. One with no misfiled row is copied too, since engines are refused it for its bounds. */
     Optional<Replacement> write(Misfiling misfiling, List<FileEntry> partitionDeletes) {
         List<FileEntry> inputs = List.of(input);
         List<FileEntry> deletes = FileMerge.applying(partitionDeletes, inputs);
@@ -47,9 +46,7 @@ final class Split {
                         .add(position);
             }
         }));
-        if (!isRead
-                || positions.size() > MAX_PARTITIONS
-                || Set.of(input.getPartition()).containsAll(positions.keySet())) {
+        if (!isRead || positions.size() > MAX_PARTITIONS) {
             return Optional.empty();
         }
         List<FileEntry> outputs = new ArrayList<>();

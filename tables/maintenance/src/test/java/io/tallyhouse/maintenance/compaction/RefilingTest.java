@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.data.pruning.Misfiling;
 import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.TestWorker;
 import io.tallyhouse.maintenance.Warehouse;
@@ -29,7 +30,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Conversions;
@@ -150,6 +150,20 @@ class RefilingTest {
         assertThat(table.head().getSnapshotId()).isEqualTo(3);
     }
 
+    @Test
+    void aSoundFileThatEnginesAreRefusedForItsBoundsGetsExactOnes() {
+        FileEntry loose = append(44, List.of(BC, AD), AD);
+        Misfiling misfiling = new Misfiling(table.layout().defaultSpec(), SCHEMA);
+        assertThat(misfiling.suspects(loose)).isTrue();
+
+        maintain();
+        maintain();
+
+        assertThat(table.dataFiles()).hasSize(1).noneMatch(misfiling::suspects);
+        assertThat(yearsById()).isEqualTo(Map.of(0L, 44));
+        assertThat(table.head().getSnapshotId()).isEqualTo(2);
+    }
+
     private void maintain() {
         warehouse.advance(Duration.ofHours(1));
         warehouse.maintain();
@@ -185,13 +199,17 @@ class RefilingTest {
 
     /** The rows' ids count from 0. */
     private FileEntry append(int year, OffsetDateTime... times) {
+        return append(year, List.of(times), times);
+    }
+
+    private FileEntry append(int year, List<OffsetDateTime> bounded, OffsetDateTime... times) {
         FileEntry file = table.writer.parquet(
                 SCHEMA,
                 IntStream.range(0, times.length)
                         .mapToObj(id -> table.row((long) id, times[id]))
                         .toList());
         LongSummaryStatistics micros =
-                Stream.of(times).mapToLong(DateTimeUtil::microsFromTimestamptz).summaryStatistics();
+                bounded.stream().mapToLong(DateTimeUtil::microsFromTimestamptz).summaryStatistics();
         return table.append(table.writer.inPartition(year - 1970, file).toBuilder()
                 .addColumns(ColumnMetrics.newBuilder()
                         .setFieldId(2)
