@@ -1,6 +1,8 @@
 package io.tallyhouse.data.parquet;
 
 import io.tallyhouse.data.columns.EscapedNames;
+import io.tallyhouse.data.columns.MendedOutputFile;
+import io.tallyhouse.data.columns.MisleadingStatistics;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.runtime.scheduler.Scheduler;
@@ -59,7 +61,8 @@ public final class RowWriter {
         }
     };
 
-    private final OutputFile file;
+    private final MendedOutputFile file;
+    private final boolean hasUuids;
     private final FileAppender<StructLike> appender;
     private long rows;
 
@@ -70,13 +73,14 @@ public final class RowWriter {
 
     /** @param rowGroupBytes about as much as it holds in memory */
     public RowWriter(OutputFile file, Schema schema, MetricsConfig statistics, long expectedRows, int rowGroupBytes) {
-        this.file = file;
+        this.file = new MendedOutputFile(file);
+        this.hasUuids = MisleadingStatistics.hasUuids(schema);
         Schema stored = EscapedNames.distinct(schema);
         Thread thread = Thread.currentThread();
         ClassLoader usual = thread.getContextClassLoader();
         thread.setContextClassLoader(WITHOUT_RESOURCES);
         try {
-            this.appender = Parquet.write(file)
+            this.appender = Parquet.write(this.file)
                     .schema(stored)
                     .setAll(PROPERTIES)
                     .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, Integer.toString(rowGroupBytes))
@@ -119,6 +123,9 @@ public final class RowWriter {
 
     /** Stores the file, unless it has no rows. Returns it for its length and statistics. */
     public FileAppender<?> finish() {
+        if (hasUuids) {
+            file.holdTheRest();
+        }
         try {
             appender.close();
             return appender;

@@ -306,4 +306,22 @@ class SparkIT extends SparkNullsContract {
         expireAllButTheHead("narrowed");
         assertThat(engine.sql("SELECT count(*) FROM narrowed")).containsExactly("3");
     }
+
+    @ParameterizedTest
+    @CsvSource({"sql", "events"})
+    void sparkFindsEachUuidInOurFiles(String writer) {
+        List<String> ids = List.of("10000000-0000-4000-8000-000000000000", "f0000000-0000-4000-8000-000000000000");
+        String name = "uuids_by_" + writer;
+        var sql = lake.tenant().queries().in("app");
+        sql.run("CREATE TABLE %s (id UUID)".formatted(name));
+        if (writer.equals("sql")) {
+            sql.run("INSERT INTO %s VALUES ('%s'), ('%s')".formatted(name, ids.get(0), ids.get(1)));
+        } else {
+            lake.table(name).events().post("{\"id\": \"%s\"}\n{\"id\": \"%s\"}".formatted(ids.get(0), ids.get(1)));
+        }
+
+        assertThat(ids)
+                .allSatisfy(id -> assertThat(engine.sql("SELECT id FROM %s WHERE id = '%s'", name, id))
+                        .containsExactly(id));
+    }
 }

@@ -150,6 +150,19 @@ abstract class SparkNullsContract extends BatchEngineContract<Spark> {
     }
 
     @Test
+    void aSelectOfLargeValuesFindsNan() {
+        engine.sql("CREATE TABLE only_nan AS SELECT 1 AS id, double('NaN') AS p");
+
+        assertThat(engine.sql("SELECT id FROM only_nan WHERE p > 5 OR isnan(p)"))
+                .containsExactly("1");
+        KnownBug.stillFails(
+                "the matching rows",
+                () -> assertThat(engine.sql("SELECT id FROM only_nan WHERE p > 5"))
+                        .as("the matching rows")
+                        .containsExactly("1"));
+    }
+
+    @Test
     void aSelectOfZeroFindsNegativeZero() {
         engine.sql("CREATE TABLE zeros PARTITIONED BY (p) AS SELECT 1 AS id, double('-0.0') AS p");
 

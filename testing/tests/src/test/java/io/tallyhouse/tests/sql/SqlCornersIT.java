@@ -5,12 +5,16 @@ import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.UNSUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -147,6 +151,23 @@ class SqlCornersIT extends SqlTest {
         assertRows("SELECT v[1] IS NULL, len(v) FROM t", "true|2");
         run("DELETE FROM t WHERE v[2].k IS NOT NULL");
         assertRows("SELECT count(*) FROM t", "0");
+    }
+
+    @Test
+    void norFromADuckDbThatReadsTheFileByItself(@TempDir Path directory) throws Exception {
+        run("CREATE TABLE t AS SELECT [NULL, {k: 1}] AS v, [[NULL, {k: 1}]] AS deep");
+        Path copy = directory.resolve("t.parquet");
+        try (var pin = table("t").pin()) {
+            var file = pin.files().dataFiles().getFirst();
+            Files.write(copy, pin.storage().read(file.location(), 0, (int) file.fileSizeInBytes()));
+        }
+
+        try (var duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                var statement = duckDb.createStatement();
+                var rows = statement.executeQuery(
+                        "FROM '%s' WHERE v[2].k IS NOT NULL AND deep[1][2].k IS NOT NULL".formatted(copy))) {
+            assertThat(rows.next()).as("the row is found").isTrue();
+        }
     }
 
     @Test

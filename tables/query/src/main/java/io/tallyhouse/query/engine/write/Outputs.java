@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine.write;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.data.columns.MisleadingStatistics;
 import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.util.UUIDUtil;
 
 /**
@@ -167,10 +169,12 @@ final class Outputs {
         for (int index = 0; index < paths.size(); index++) {
             Path local = sandbox.resolve(paths.get(index));
             try {
+                Metrics metrics = statistics.of(local);
+                MisleadingStatistics.removeFrom(local, destination.schema());
                 file.withPath(destination.location() + "/data/" + UUIDUtil.generateUuidV7() + ".parquet")
                         .withPartition(partitions.get(index))
                         .withFileSizeInBytes(Files.size(local))
-                        .withMetrics(statistics.of(local));
+                        .withMetrics(metrics);
             } catch (IOException problem) {
                 throw diskFailure(problem);
             }
