@@ -25,3 +25,8 @@ age, and the log's segments are also what a lagging replica catches up from. No 
 **A third look at the files that are left alone** asked whether they lose data or give a wrong answer. They do neither. The delete file is kept for as long as it applies to a live file, so no reader sees the row again,
 which the test now checks after twelve days of maintenance. What fails is only that the row's bytes stay on the disk. The worker logs each such file with its reason and counts it in a metric, and the manual's
 promise of erasure names the exception. No code of ours could cure all of these files, since we have no key for an encrypted one and no right copy of a damaged one. Their own engine can rewrite them.
+
+**The second writer was built in the end.** `OwnSchemaCopy` runs in a reader's process, and copies a Parquet file's stored values under its own schema and notes. Erasure uses it for each file that an ordinary merge has rejected,
+which by reading covers nanoseconds, INT96, unsigned integers, unknown columns, nulls in required columns and long rows. The entry gets no statistics, since the old bounds may quote a deleted value, so filters no longer skip that file. The copy was not timed.
+`RowDeletesTest#aDeletedRowLeavesAFileThatCannotBeCopiedExactly` now passes. `ForeignFilesTest#erasesADeletedRowByACopyInTheFilesOwnSchema` has DuckDB compare five such files with their copies, none of them with INT96.
+Avro and ORC would need readers for their delete files too, and we did not try them: `RowDeletesTest#soDoesOneInAnotherFormat` is expected to fail.

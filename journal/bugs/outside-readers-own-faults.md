@@ -10,3 +10,5 @@ We knew of these from [pruning](../design/pruning.md), [deletes](../design/delet
 | Java's reader keeps a row with a null struct under an equality delete of its null field. | Its set of keys tells a null struct from a struct of nulls. Both files are their writers' own. Compaction applies the delete, which ends the difference. |
 | PyIceberg differs in the cases that the random test leaves out. | `test_pyiceberg_faults.py` shows its faults with no server. |
 | PyIceberg cannot widen a required field under a null element, in files from our SQL. | DuckDB stores every field as optional, which is valid, and PyIceberg fails aloud. Only a second Parquet writer for SQL would avoid it, and we did not build one. |
+
+The known issues now list each of these that gives a wrong answer, with its way round.

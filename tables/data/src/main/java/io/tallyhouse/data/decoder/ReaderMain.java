@@ -25,6 +25,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StructLike;
+import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /** Reads the files that its parent names, and sends it their rows or why it cannot. It ends when its parent does. */
 public final class ReaderMain {
@@ -77,6 +78,10 @@ public final class ReaderMain {
             switch (request.getReading()) {
                 case EQUALITY_COLUMNS -> last.setColumnsJson(SchemaParser.toJson(file.keyColumns()));
                 case SOME_COLUMNS -> file.forEachRow(SchemaParser.fromJson(request.getColumnsJson()), this::add);
+                case COPY ->
+                    file.copyWithout(
+                            new ImmutableRoaringBitmap(request.getLeftOut().asReadOnlyByteBuffer())::contains,
+                            new CopiedBytes());
                 default -> {
                     file.requireExactCopy(layout.definition().getLastColumnId());
                     file.forEachRow(layout.schema(), this::add);
@@ -94,12 +99,16 @@ public final class ReaderMain {
         HeapBytes.requireSmallRow(row, position);
         try {
             RowCodec.write(encoder, row);
-            if (batch.size() >= BATCH_BYTES) {
-                send(Cue.newBuilder().setRows(takeBatch()));
-                out.flush();
-            }
+            sendFullBatch();
         } catch (IOException parentEnded) {
             throw new UncheckedIOException(parentEnded);
+        }
+    }
+
+    private void sendFullBatch() throws IOException {
+        if (batch.size() >= BATCH_BYTES) {
+            send(Cue.newBuilder().setRows(takeBatch()));
+            out.flush();
         }
     }
 
@@ -123,5 +132,20 @@ public final class ReaderMain {
 
     private void send(Cue.Builder cue) throws IOException {
         cue.build().writeDelimitedTo(out);
+    }
+
+    private final class CopiedBytes extends OutputStream {
+        @Override
+        public void write(int next) {
+            batch.write(next);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            for (int done = 0; done < length; done += BATCH_BYTES) {
+                batch.write(bytes, offset + done, Math.min(BATCH_BYTES, length - done));
+                sendFullBatch();
+            }
+        }
     }
 }

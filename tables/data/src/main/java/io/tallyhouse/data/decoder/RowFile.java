@@ -15,11 +15,15 @@ import io.tallyhouse.model.catalog.TableLayout;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.function.ObjIntConsumer;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StructLike;
+import org.apache.iceberg.io.OutputFile;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A tenant's file, which may hold anything. It gives exactly the rows that were committed, in Iceberg's internal types
@@ -79,6 +83,13 @@ public final class RowFile implements RowSource {
         return SchemaParser.fromJson(receiver.last.getColumnsJson());
     }
 
+    /** Copies the file in its own schema. A copy that is cut short stores nothing. */
+    public void copyWithout(RoaringBitmap positions, OutputFile target) {
+        ByteBuffer leftOut = ByteBuffer.allocate(positions.serializedSizeInBytes());
+        positions.serialize(leftOut);
+        read(request(Reading.COPY).setLeftOut(ByteString.copyFrom(leftOut.array())), new Copier(target));
+    }
+
     /** Whether a reader process needs no more bytes than come with the request. */
     boolean isHeldWhole() {
         return entry.getSizeBytes() <= head.size();
@@ -97,7 +108,7 @@ public final class RowFile implements RowSource {
         return ReadRequest.newBuilder().addFiles(toRead()).setReading(reading);
     }
 
-    private void read(ReadRequest.Builder request, Receiver receiver) {
+    private void read(ReadRequest.Builder request, Listener receiver) {
         if (!context.readers().read(context.layout(), request, receiver)
                 && !context.readers().readAgain(context.layout(), request.clearLayout(), receiver.rewound())) {
             throw new UnreadableFileException(entry, "reading it took over the memory allowed, or crashed");
@@ -118,17 +129,8 @@ public final class RowFile implements RowSource {
         }
     }
 
-    /** After a problem it lets the remaining rows go by, since stopping their process would cost a new one. */
-    private final class Receiver implements ReaderProcess.Caller {
-        private final ObjIntConsumer<StructLike> each;
-        private int position;
-        private int taken;
-        private Cue last = Cue.getDefaultInstance();
-        private @Nullable Exception problem;
-
-        Receiver(ObjIntConsumer<StructLike> each) {
-            this.each = each;
-        }
+    private abstract class Listener implements ReaderProcess.Caller {
+        Cue last = Cue.getDefaultInstance();
 
         @Override
         public byte[] range(long offset, int length) {
@@ -142,12 +144,59 @@ public final class RowFile implements RowSource {
             take(cue.getRows());
         }
 
+        abstract Listener rewound();
+
+        abstract void take(ByteString bytes);
+    }
+
+    private final class Copier extends Listener {
+        private final OutputFile target;
+        private OutputStream out;
+
+        Copier(OutputFile target) {
+            this.target = target;
+            this.out = target.create();
+        }
+
+        @Override
+        Copier rewound() {
+            out = target.createOrOverwrite();
+            return this;
+        }
+
+        @Override
+        void take(ByteString bytes) {
+            try {
+                bytes.writeTo(out);
+                if (last.hasProblem() && last.getProblem().isEmpty()) {
+                    out.close();
+                }
+            } catch (IOException problem) {
+                throw Failure.UNAVAILABLE.because("cannot write " + target.location() + ": " + problem, problem);
+            }
+        }
+    }
+
+    /** After a problem it lets the remaining rows go by, since stopping their process would cost a new one. */
+    private final class Receiver extends Listener {
+        private final ObjIntConsumer<StructLike> each;
+        private int position;
+        private int taken;
+
+        private @Nullable Exception problem;
+
+        Receiver(ObjIntConsumer<StructLike> each) {
+            this.each = each;
+        }
+
         /** The rows will come again from the first, and those that it has taken are passed over. */
+        @Override
         Receiver rewound() {
             position = 0;
             return this;
         }
 
+        @Override
         void take(ByteString rows) {
             CodedInputStream in = rows.newCodedInput();
             try {

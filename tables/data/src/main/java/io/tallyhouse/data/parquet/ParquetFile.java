@@ -3,12 +3,15 @@ package io.tallyhouse.data.parquet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Lists;
 import io.tallyhouse.data.deletes.KeyColumns;
 import io.tallyhouse.data.deletes.RowSource;
+import io.tallyhouse.data.pages.OwnSchemaCopy;
 import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.model.catalog.FileEntry;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
@@ -21,6 +24,8 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.io.SeekableInputStream;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.iceberg.parquet.ParquetValueReader;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.jspecify.annotations.Nullable;
@@ -99,9 +104,32 @@ public final class ParquetFile implements RowSource, Closeable {
         }
     }
 
+    /** Writes a file that has this one's own schema, and closes the stream. */
+    public void copyWithout(IntPredicate isLeftOut, OutputStream out) throws IOException {
+        var footer = RowReader.converted(stored.footer()).getFileMetaData();
+        List<RowGroup> groups = stored.footer().row_groups.stream()
+                .filter(group -> group.num_rows != 0)
+                .toList();
+        checkArgument(groups.stream().allMatch(group -> group.num_rows > 0), "it has a negative count of rows");
+        OwnSchemaCopy.write(
+                footer,
+                Lists.transform(groups, group -> pages(group, footer.getSchema().getColumns())),
+                RowWriter.ROW_GROUP_ROWS,
+                isLeftOut,
+                out);
+    }
+
     @Override
     public void close() throws IOException {
         content.close();
+    }
+
+    private PageReadStore pages(RowGroup group, List<ColumnDescriptor> columns) {
+        try {
+            return stored.pages(group, columns, reader.codecs());
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
     }
 
     private Decoder wholeRows() {
@@ -147,12 +175,8 @@ public final class ParquetFile implements RowSource, Closeable {
                 position = groupEnd;
                 groupEnd += (int) rows;
                 if (rows > 0 && isWanted.test(nextGroup - 1)) {
-                    try {
-                        values.setPageSource(stored.pages(group, decoder.columns(), reader.codecs()));
-                        return true;
-                    } catch (IOException problem) {
-                        throw new UncheckedIOException(problem);
-                    }
+                    values.setPageSource(pages(group, decoder.columns()));
+                    return true;
                 }
             }
             return false;

@@ -73,13 +73,16 @@ public final class Compactor {
             Settings settings,
             MeterRegistry metrics) {
         long keyBytes = EqualityMatcher.keyBytes(Math.ceilDiv(3 * settings.get(WorkerSettings.COMPACTION_THREADS), 2));
-        this.context =
-                new Job.Context(catalog, store, readers, clock, uuids, new Rejects(clock, metrics), metrics, keyBytes);
+        Rejects rejects = new Rejects(clock, metrics.counter("tallyhouse.compaction.unreadable.files"));
+        this.context = new Job.Context(catalog, store, readers, clock, uuids, rejects, metrics, keyBytes);
         this.catalog = catalog;
         this.tiers = new Tiers(settings.get(WorkerSettings.TARGET_FILE_BYTES), TARGET_ROWS);
         this.lister = new PartitionLister(tiers);
         this.quietAfter = settings.get(WorkerSettings.QUIET);
-        this.erasure = new Erasure(settings.get(WorkerSettings.ERASE), clock);
+        this.erasure = new Erasure(
+                settings.get(WorkerSettings.ERASE),
+                clock,
+                new Rejects(clock, metrics.counter("tallyhouse.compaction.unerasable.files")));
         this.refiling = new Refiling(lister, quietAfter, clock);
     }
 

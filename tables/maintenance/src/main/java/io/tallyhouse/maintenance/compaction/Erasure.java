@@ -32,12 +32,19 @@ final class Erasure {
 
     private final Duration period;
     private final InstantSource clock;
+    private final Rejects uncopyable;
     private final Cache<TableId, Instant> nextLook =
             Caffeine.newBuilder().maximumSize(REMEMBERED_TABLES).build();
 
-    Erasure(Duration period, InstantSource clock) {
+    Erasure(Duration period, InstantSource clock, Rejects uncopyable) {
+        this.uncopyable = uncopyable;
         this.period = period;
         this.clock = clock;
+    }
+
+    /** The files that cannot be copied even in their own schemas. */
+    Rejects uncopyable() {
+        return uncopyable;
     }
 
     Duration betweenLooks() {

@@ -65,6 +65,22 @@ record FileMerge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows de
         return Optional.empty();
     }
 
+    /** For a file that the table's schema cannot hold exactly. Empty if it cannot be copied in its own either. */
+    static Optional<FileMerge> inOwnSchema(Job job, FileEntry file, List<FileEntry> partitionDeletes) {
+        List<FileEntry> inputs = List.of(file);
+        List<FileEntry> deletes = applying(partitionDeletes, inputs);
+        DeletedRows deleted = deletedRows(job, inputs, deletes);
+        List<FileEntry> copies = new ArrayList<>();
+        for (RowFile input : job.open(job.rewritable(inputs, deletes))) {
+            job.tryReading(
+                    () -> copies.add(NewFile.copyWithout(job, input, deleted.in(file), rowsKept(file, deleted))));
+        }
+        return copies.stream()
+                .findAny()
+                .map(copy -> new FileMerge(
+                        inputs, deletes, deleted, Optional.of(copy).filter(_ -> copy.getRecordCount() > 0)));
+    }
+
     /** A file that proves unreadable is noted by the job. */
     static DeletedRows deletedRows(Job job, List<FileEntry> files, List<FileEntry> deletes) {
         DeletedRows deleted = new DeletedRows(job, files);

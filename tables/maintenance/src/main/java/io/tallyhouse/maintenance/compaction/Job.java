@@ -54,7 +54,11 @@ final class Job {
             Supplier<UUID> uuids,
             Rejects rejects,
             MeterRegistry metrics,
-            long keyBytes) {}
+            long keyBytes) {
+        Context with(Rejects others) {
+            return new Context(catalog, store, readers, clock, uuids, others, metrics, keyBytes);
+        }
+    }
 
     private final Context context;
     private final TableId table;

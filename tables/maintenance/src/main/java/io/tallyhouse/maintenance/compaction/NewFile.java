@@ -3,6 +3,7 @@ package io.tallyhouse.maintenance.compaction;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Ints;
+import io.tallyhouse.data.decoder.RowFile;
 import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.data.deletes.DeletedPositions;
 import io.tallyhouse.data.parquet.RowWriter;
@@ -33,13 +34,10 @@ final class NewFile {
     private long rows;
 
     private NewFile(Job job, PartitionId partition, Schema schema, MetricsConfig statistics, long expectedRows) {
-        job.beginWriting();
+
         this.job = job;
         this.partition = partition;
-        this.file = new TableFileIO(job.context().store(), job.table())
-                .newOutputFile(TablePaths.uri(
-                        job.table(),
-                        TablePaths.COMPACTED + job.context().uuids().get() + ".parquet"));
+        this.file = newObject(job);
         this.writer = new RowWriter(file, schema, statistics, expectedRows);
     }
 
@@ -74,6 +72,30 @@ final class NewFile {
                         .withReferencedDataFile(uri)
                         .build(),
                 0);
+    }
+
+    /** A copy in the input's own schema. It has no statistics, since the input's may quote a deleted value. */
+    static FileEntry copyWithout(Job job, RowFile input, RoaringBitmap positions, long rowsKept) {
+        StoreOutputFile file = newObject(job);
+        input.copyWithout(positions, file);
+        String path = TablePaths.pathOfKey(file.object().key());
+        job.wrote(path, file.object());
+        return FileEntry.newBuilder()
+                .setPath(path)
+                .setSpecId(input.entry().getSpecId())
+                .setPartition(input.entry().getPartition())
+                .setRecordCount(rowsKept)
+                .setSizeBytes(file.object().size())
+                .setDataSequenceNumber(job.snapshotId())
+                .build();
+    }
+
+    private static StoreOutputFile newObject(Job job) {
+        job.beginWriting();
+        return new TableFileIO(job.context().store(), job.table())
+                .newOutputFile(TablePaths.uri(
+                        job.table(),
+                        TablePaths.COMPACTED + job.context().uuids().get() + ".parquet"));
     }
 
     void add(StructLike row) {

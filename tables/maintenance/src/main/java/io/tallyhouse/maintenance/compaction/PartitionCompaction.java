@@ -74,9 +74,39 @@ final class PartitionCompaction {
         List<FileEntry> candidates = job.rewritable(files.data(), files.deletes());
         List<FileEntry> overdue = erasure.overdue(job, candidates, files.deletes());
         // Deletes hold keys too, and nothing may have touched their partition since they went stale.
-        return overdue.isEmpty()
+        Outcome outcome = overdue.isEmpty()
                 ? tidyDeletes(job, files, true)
                 : merge(files, tiers.pack(overdue, 1), Optional.empty());
+        if (files.data().stream().noneMatch(job::isUnreadable)) {
+            return outcome;
+        }
+        return Comparators.max(
+                outcome,
+                Job.atHead(
+                                job.context().with(erasure.uncopyable()),
+                                job.table(),
+                                after -> eraseInOwnSchemas(after, id, erasure))
+                        .orElse(Outcome.OVERTAKEN));
+    }
+
+    private Outcome eraseInOwnSchemas(Job copying, PartitionId id, Erasure erasure) {
+        PartitionFiles files = lister.list(copying, id);
+        List<FileEntry> leftAlone =
+                files.data().stream().filter(job::isUnreadable).toList();
+        Outcome outcome = Outcome.SETTLED;
+        for (FileEntry file :
+                erasure.overdue(copying, copying.rewritable(leftAlone, files.deletes()), files.deletes())) {
+            if (isTurnOver()) {
+                return Outcome.UNFINISHED;
+            }
+            job.beginWriting();
+            Optional<FileMerge> copy = FileMerge.inOwnSchema(copying, file, files.deletes());
+            if (copy.isPresent()) {
+                outcome = Comparators.max(
+                        outcome, new MergeCommit(copying, copy.get()).land() ? Outcome.UNSETTLED : Outcome.OVERTAKEN);
+            }
+        }
+        return outcome;
     }
 
     private Outcome merge(PartitionFiles files, List<List<FileEntry>> merges, Optional<RowOrder> order) {

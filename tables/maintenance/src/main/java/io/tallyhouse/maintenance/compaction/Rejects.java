@@ -3,7 +3,6 @@ package io.tallyhouse.maintenance.compaction;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -25,13 +24,13 @@ final class Rejects {
     private final Cache<Key, Boolean> files;
     private final Counter counter;
 
-    Rejects(InstantSource clock, MeterRegistry metrics) {
+    Rejects(InstantSource clock, Counter counter) {
         this.files = Caffeine.newBuilder()
                 .maximumSize(MAX_FILES)
                 .expireAfterWrite(MEMORY)
                 .ticker(() -> TimeUnit.MILLISECONDS.toNanos(clock.millis()))
                 .build();
-        this.counter = metrics.counter("tallyhouse.compaction.unreadable.files");
+        this.counter = counter;
     }
 
     void add(TableId table, Definition definition, FileEntry file) {

@@ -26,6 +26,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +43,7 @@ import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that Iceberg's own writer would not have made. */
@@ -279,19 +281,55 @@ class ForeignFilesTest {
         settle();
 
         assertThat(table.dataFiles()).hasSize(1);
+        assertThat(ask("SELECT string_agg(DISTINCT m::VARCHAR) FROM '%s'".formatted(downloadFirstFile())))
+                .isEqualTo("{key-a=1, key-b=3, key-a=2}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            make_timestamp_ns(range) AS seen                          | id: 1, seen: 3
+            range % 3 AS unmapped                                     | id: 1
+            [[range::UBIGINT, NULL], [], NULL] AS unmapped            | id: 1
+            {'m': MAP {range: '-0'::DOUBLE, -1: 'NaN'}} AS unmapped   | id: 1
+            repeat('x', if(range = 5, 5000000, 1)) AS region          | id: 1, region: 2
+            """)
+    void erasesADeletedRowByACopyInTheFilesOwnSchema(String column, String ids) throws Exception {
+        String rows = "SELECT range AS id, ['tag ' || range] AS tags, %s FROM range(30000)".formatted(column);
+        byte[] bytes = duckDb(
+                rows, "ROW_GROUP_SIZE 10000, FIELD_IDS {%s, tags: {__duckdb_field_id: 4, element: 5}}".formatted(ids));
+        FileEntry original = table.appendUnseen(table.writer.bytes(bytes, 30_000));
+        table.deleteIds(0, 20_000);
+        for (int step = 0; step < 40; step++) {
+            warehouse.advance(Duration.ofHours(12));
+            warehouse.maintain();
+        }
+
+        assertThat(table.stored()).isEqualTo(table.livePaths()).hasSize(1).doesNotContain(original.getPath());
+        String before = "'%s'".formatted(directory.resolve("file.parquet"));
+        String after = "'%s'".formatted(downloadFirstFile());
+        String schema = "SELECT list((name, type, field_id, repetition_type))[2:] FROM parquet_schema(%s)";
+        String values = "SELECT typeof(first(t)) || md5(string_agg(t::VARCHAR ORDER BY id)) FROM %s t";
+        assertThat(ask(schema.formatted(after))).isEqualTo(ask(schema.formatted(before)));
+        assertThat(ask(values.formatted(after)))
+                .isEqualTo(ask(values.formatted(before) + " WHERE id NOT IN (0, 20000)"));
+    }
+
+    private Path downloadFirstFile() throws IOException {
         StoredObject merged = warehouse
                 .store
                 .stat(TablePaths.key(table.id, table.livePaths().getFirst()))
                 .orElseThrow();
-        Path file = Files.write(
+        return Files.write(
                 directory.resolve("merged.parquet"),
                 warehouse.store.read(merged, 0, merged.size()).readAllBytes());
+    }
+
+    private static String ask(String query) throws SQLException {
         try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = duckDb.createStatement();
-                ResultSet maps =
-                        statement.executeQuery("SELECT string_agg(DISTINCT m::VARCHAR) FROM '%s'".formatted(file))) {
-            assertThat(maps.next()).isTrue();
-            assertThat(maps.getString(1)).isEqualTo("{key-a=1, key-b=3, key-a=2}");
+                ResultSet answer = statement.executeQuery(query)) {
+            assertThat(answer.next()).isTrue();
+            return answer.getString(1);
         }
     }
 
