@@ -111,11 +111,7 @@ final class Translation {
                     () -> TypeChanges.keepsColumns(base.get().schema(), layout.schema())));
             if (!snapshots.replacesTable()) {
                 checkGuards(new GuardedCommits(seen.get(), layout), sent, commit.getSnapshotsList());
-                MisjudgedDeletes misjudged = new MisjudgedDeletes(tables, listing);
-                commit.getSnapshotsBuilderList()
-                        .forEach(draft -> misjudged.keepThoseThatApply(draft, diff.formerDeletes()));
-                commit.getSnapshotsBuilderList().forEach(new RepeatedBatches(tables, table)::emptyIfRepeated);
-                new OvertakenDeletes(tables, store, listing, layout).refuse(commit.getSnapshotsList());
+                correctForWhatItMissed(commit, tables, layout, diff);
             }
             new DroppedDeletes(tables, listing).requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
             if (request.pyIceberg().isPresent()) {
@@ -148,6 +144,13 @@ final class Translation {
                 .flatMap(first -> sent.isBuiltOnGuarded(first.snapshot()))
                 .orElse(isLikely);
         return listing.with(isGuarded ? SparkGuards.ALL : SparkGuards.NONE);
+    }
+
+    private void correctForWhatItMissed(Commit.Builder commit, Tables tables, TableLayout layout, ManifestDiff diff) {
+        MisjudgedDeletes misjudged = new MisjudgedDeletes(tables, listing);
+        commit.getSnapshotsBuilderList().forEach(draft -> misjudged.keepThoseThatApply(draft, diff.formerDeletes()));
+        commit.getSnapshotsBuilderList().forEach(new RepeatedBatches(tables, listing.table())::emptyIfRepeated);
+        new OvertakenDeletes(tables, store, listing, layout).refuse(commit.getSnapshotsList());
     }
 
     private void checkGuards(GuardedCommits guarded, SentManifests sent, List<SnapshotDraft> drafts) {
