@@ -79,7 +79,6 @@ public final class Arrears {
 
     private static boolean isWriters(CommitHeader header) {
         return !header.getRestore()
-                && !header.getCommit().getFromBackup()
                 && header.getCommit().getSnapshotsList().stream()
                         .anyMatch(draft -> draft.getOperation() != Operation.REPLACE
                                 && !draft.getView().getReplacesTable());
