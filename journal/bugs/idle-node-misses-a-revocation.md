@@ -14,4 +14,4 @@
 
 **Still open.** A node that reaches nobody who has heard cannot know.
 
-**Test.** `HomeOutageIT#soDoesANodeThatTheTenantHadNeverCalled` failed without the fix. `MissedRevocationIT` and `KeyringLeaseTest#itDoesIfAPeerHasHeard` cover the second, and were not run without it.
+**Test.** `HomeOutageIT#soDoesANodeThatTheTenantHadNeverCalled` failed without the fix. `MissedRevocationIT` and `KeyringLeaseTest#itDoesIfAPeerHasHeard` cover the second, and the former failed with it undone.

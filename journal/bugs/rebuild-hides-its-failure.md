@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `RestTest#aRebuildThatKeepsFailingSoonTellsWhy`, which was not run without the fix.
+**Test.** `RestTest#aRebuildThatKeepsFailingSoonTellsWhy` failed with the fix undone.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `RefusedVouchTest`. It calls a method that the fix changed, so it was not run without it.
+**Test.** `RefusedVouchTest` failed with the store asked first.

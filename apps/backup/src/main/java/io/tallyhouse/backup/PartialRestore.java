@@ -8,6 +8,7 @@ import io.tallyhouse.catalog.home.proto.CredentialRow;
 import io.tallyhouse.catalog.names.NameRepairs;
 import io.tallyhouse.catalog.names.NameRules;
 import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.tenants.KeyringRows;
 import io.tallyhouse.client.Access;
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.TenantCredentials;
@@ -17,6 +18,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.TableName;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -145,12 +147,17 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
 
     private List<TenantCredentials> copyCredentials(SavedTenant saved, TenantCredentials first) {
         Access access = cluster.admin().access(first.name());
-        return Stream.concat(
-                        Stream.of(first),
-                        saved.access().getKeyring().getCredentialsList().stream()
-                                .filter(credential -> !credential.getName().equals(Client.FIRST))
-                                .flatMap(credential -> copy(credential, access).stream()))
+        List<CredentialRow> others = saved.access().getKeyring().getCredentialsList().stream()
+                .filter(credential -> !credential.getName().equals(Client.FIRST))
                 .toList();
+        List<TenantCredentials> made = new ArrayList<>();
+        if (others.size() < KeyringRows.MAX_CREDENTIALS) {
+            made.add(first);
+        } else {
+            access.revoke(Client.FIRST);
+        }
+        others.forEach(credential -> copy(credential, access).ifPresent(made::add));
+        return made;
     }
 
     /** A grant that names both a namespace and a table is refused, and that must not cost the tenant its data. */

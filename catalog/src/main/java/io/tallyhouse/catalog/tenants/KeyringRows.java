@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 public final class KeyringRows {
     public static final String RESTORE = "restore-from-backup";
     public static final String RESUME = "resume";
-    static final int MAX_CREDENTIALS = 100;
+    public static final int MAX_CREDENTIALS = 100;
 
     private KeyringRows() {}
 

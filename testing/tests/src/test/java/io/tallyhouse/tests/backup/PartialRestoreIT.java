@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.client.Access;
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.MetricsConfig;
@@ -170,6 +172,17 @@ class PartialRestoreIT {
         assertThat(CLUSTER.admin().retention("revived")).isEqualTo(retention);
         assertThatThrownBy(() -> CLUSTER.client().tenant(credentials).token()).isInstanceOf(RequestException.class);
         assertSound(CLUSTER);
+    }
+
+    @Test
+    void aTenantWhoseKeyringHasNoRoomForADefaultComesBackWithout() {
+        Access access = CLUSTER.admin().access(tenant.name());
+        access.revoke("default");
+        IntStream.range(0, 100).forEach(number -> access.create("c" + number, TenantRole.READ));
+        backUp();
+
+        assertThat(restore("--tenant " + tenant.name() + " --as full").json().required("credentials"))
+                .hasSize(100);
     }
 
     @Test
