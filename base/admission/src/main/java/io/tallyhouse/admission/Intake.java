@@ -39,7 +39,7 @@ final class Intake {
         private final WorkLine line;
         private final boolean isUpload;
         private long beganNanos;
-        private boolean metNoQueue;
+        private int beganBeside;
         private boolean hasLeft;
 
         private Ticket(int tenant, Work work) {
@@ -91,9 +91,11 @@ final class Intake {
     void leave(Ticket ticket, boolean wasServed, long nowNanos) {
         after(nowNanos, () -> {
             ticket.hasLeft = true;
+            int beside = Math.max(ticket.beganBeside, underWay.size());
+            boolean wasStuck = !underWay.contains(ticket);
             end(ticket);
             if (wasServed && ticket.turn.isDone()) {
-                window.served(nowNanos - ticket.beganNanos, ticket.metNoQueue);
+                window.served(nowNanos - ticket.beganNanos, beside, wasStuck);
             }
         });
     }
@@ -178,6 +180,6 @@ final class Intake {
         uploadsUnderWay += ticket.isUpload ? 1 : 0;
         linesUnderWay.add(ticket.line);
         ticket.beganNanos = nowNanos;
-        ticket.metNoQueue = window.began(underWay.size());
+        ticket.beganBeside = underWay.size();
     }
 }

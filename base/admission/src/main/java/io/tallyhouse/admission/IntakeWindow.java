@@ -11,13 +11,20 @@ final class IntakeWindow {
     /** More than a core can serve. It is the guess until congestion shows the real rate. */
     private static final double PER_CORE_PER_NANO = 2500 / 1e9;
 
-    /** Quiet times are taken with the window half full. So under two, it shrinks unless its second half adds to the rate. */
+    /** A busy node takes longer over a request than a quiet one, even if nothing queues. */
     private static final double GAIN = 1.8;
     /** Syncs and packets are shared best with this much of a congested node's work under way. */
     private static final long BATCHING_NANOS = 9_000_000;
 
-    private static final int PROBE_REQUESTS = 16;
-    private static final long BETWEEN_PROBES_NANOS = 200_000_000;
+    private static final int RECENT_REQUESTS = 16;
+    /** So few are no queue on any node. A part of the window would not do, since the window would then feed its own growth. */
+    private static final int QUIET_REQUESTS = 32;
+
+    private static final long LEAST_BETWEEN_PROBES_NANOS = 500_000_000;
+    private static final long MOST_BETWEEN_PROBES_NANOS = 4_000_000_000L;
+    /** A probe leaves the node idle for about two quiet times. */
+    private static final int QUIET_TIMES_BETWEEN_PROBES = 30;
+
     /** Many more than begin in a burst's first moment, which would otherwise widen the window for that burst. */
     private static final int USUAL_SAMPLES = 256;
 
@@ -29,12 +36,18 @@ final class IntakeWindow {
 
     private final int cores;
     private int size = LEAST_IN_A_BURST;
+    /** A request's time with few under way. */
     private double quietNanos = 4e6;
+    /** Its time between bursts, however many are then under way. */
+    private double usualNanos = quietNanos;
+
+    private double quietBeforeProbeNanos = quietNanos;
     private double recentNanos;
     private double endedPerNano;
     private boolean isCongested;
-    private boolean hasBacklog;
-    private int untilProbe;
+    private long behindAtNanos;
+    private long probedAtNanos;
+    private int leftInProbe;
     private int endedSinceTick;
     private int lateSinceTick;
     private long tickedAtNanos;
@@ -42,11 +55,12 @@ final class IntakeWindow {
     IntakeWindow(int cores, long nowNanos) {
         this.cores = cores;
         this.tickedAtNanos = nowNanos;
+        this.probedAtNanos = nowNanos;
     }
 
-    /** A node with a backlog never has a quiet moment by itself, so now and then it halves the window for a few requests. */
+    /** A node with a backlog never has a quiet moment by itself, so now and then it makes one, which is a probe. */
     int size() {
-        return hasBacklog && untilProbe <= 0 ? size / 2 : size;
+        return leftInProbe > 0 ? QUIET_REQUESTS : size;
     }
 
     /** Whether the node has more work than it can do, and not just a burst. */
@@ -63,41 +77,67 @@ final class IntakeWindow {
         return Math.max((double) LEAST_STUCK_NANOS, 4 * recentNanos);
     }
 
-    /** Returns whether the request meets no queue. */
-    boolean began(int underWay) {
-        if (hasBacklog && --untilProbe <= -PROBE_REQUESTS) {
-            untilProbe = Math.max(2 * size, (int) endedIn(BETWEEN_PROBES_NANOS));
-        }
-        return underWay <= size / 2;
-    }
-
-    void served(long tookNanos, boolean metNoQueue) {
+    /** @param beside how many were under way when it began or when it ended, whichever is more */
+    void served(long tookNanos, int beside, boolean wasStuck) {
         endedSinceTick++;
         lateSinceTick += tookNanos > LATE_NANOS ? 1 : 0;
         // One that was stuck counts for little, or a shard's outage would soon make such a wait look usual.
         double countedNanos = Math.min((double) tookNanos, stuckNanos());
-        recentNanos += (countedNanos - recentNanos) / PROBE_REQUESTS;
-        if (metNoQueue) {
+        recentNanos += (countedNanos - recentNanos) / RECENT_REQUESTS;
+        if (beside <= QUIET_REQUESTS && !wasStuck) {
+            leftInProbe = Math.max(0, leftInProbe - 1);
             quietNanos += isCongested
-                    ? 2 * (countedNanos - quietNanos) / PROBE_REQUESTS
-                    : Math.min(quietNanos, countedNanos - quietNanos) / USUAL_SAMPLES;
+                    ? 2 * (countedNanos - quietNanos) / RECENT_REQUESTS
+                    : slowStep(quietNanos, countedNanos);
+        }
+        if (isCongested) {
+            usualNanos = quietNanos;
+        } else if (beside <= size / 2) {
+            usualNanos += slowStep(usualNanos, countedNanos);
         }
     }
 
     /** @param queuedNanos for how long there have been requests waiting to begin */
     void tick(long queuedNanos, long nowNanos) {
-        hasBacklog = queuedNanos > (isCongested ? 0 : BACKLOG_NANOS);
-        isCongested = hasBacklog || 3 * lateSinceTick > endedSinceTick;
-        untilProbe = hasBacklog ? untilProbe : 0;
+        boolean hasBacklog = queuedNanos > (isCongested ? 0 : BACKLOG_NANOS);
+        boolean isBehind = hasBacklog || 3 * lateSinceTick > endedSinceTick;
+        behindAtNanos = isBehind ? nowNanos : behindAtNanos;
+        // Busy event loops pass requests on in waves, and the lull between two is no end to the congestion.
+        isCongested = isBehind || (isCongested && nowNanos - behindAtNanos < BACKLOG_NANOS);
+        probeIfDue(hasBacklog, nowNanos);
         double change = ((double) endedSinceTick / Math.max(1, nowNanos - tickedAtNanos) - endedPerNano) / 8;
-        // If a link or a disk has just turned slow, it is the window itself that lowers the rate.
-        endedPerNano += queuedNanos > 0 && queuedNanos < Intake.BURST_NANOS ? Math.max(0, change) : change;
+        // If a link or a disk has just turned slow, it is the window itself that lowers the rate. So does a probe.
+        boolean isHeldDown = (queuedNanos > 0 && queuedNanos < Intake.BURST_NANOS)
+                || (hasBacklog && nowNanos - probedAtNanos < GAIN * quietNanos);
+        endedPerNano += isHeldDown ? Math.max(0, change) : change;
         endedSinceTick = 0;
         lateSinceTick = 0;
         tickedAtNanos = nowNanos;
         double wanted = isCongested
                 ? endedPerNano * Math.max((double) BATCHING_NANOS, GAIN * quietNanos)
-                : cores * PER_CORE_PER_NANO * quietNanos;
+                : cores * PER_CORE_PER_NANO * usualNanos;
         size = Math.max(isCongested ? LEAST : LEAST_IN_A_BURST, (int) wanted);
+    }
+
+    private void probeIfDue(boolean hasBacklog, long nowNanos) {
+        // A probe may meet a pause, and then make the window too large for any backlog to show.
+        boolean isInDoubt = isCongested && quietNanos > 2 * quietBeforeProbeNanos;
+        long gapNanos = Math.clamp(
+                isInDoubt ? 0 : (long) (QUIET_TIMES_BETWEEN_PROBES * quietNanos),
+                LEAST_BETWEEN_PROBES_NANOS,
+                MOST_BETWEEN_PROBES_NANOS);
+        if (!isCongested) {
+            leftInProbe = 0;
+        } else if (leftInProbe > 0) {
+            probedAtNanos = nowNanos;
+        } else if ((hasBacklog || isInDoubt) && nowNanos - probedAtNanos > gapNanos) {
+            leftInProbe = QUIET_REQUESTS;
+            probedAtNanos = nowNanos;
+            quietBeforeProbeNanos = quietNanos;
+        }
+    }
+
+    private static double slowStep(double estimateNanos, double sampleNanos) {
+        return Math.min(estimateNanos, sampleNanos - estimateNanos) / USUAL_SAMPLES;
     }
 }

@@ -2,7 +2,6 @@ package io.tallyhouse.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,7 +38,7 @@ class BusyLoopTest {
 
     @Test
     void andOneOverThousands() {
-        KnownBug.stillFails("a light tenant's slowest commit", () -> assertLightTenantIsServedBeside(3000));
+        assertLightTenantIsServedBeside(3000);
     }
 
     private void assertLightTenantIsServedBeside(int connections) {

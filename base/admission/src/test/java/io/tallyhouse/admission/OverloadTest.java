@@ -200,6 +200,19 @@ class OverloadTest {
                 .hasSizeBetween(1, 20);
     }
 
+    @Test
+    void aWindowThatGrewInASlowSpellShrinksAgainWhileTheOverloadLasts() {
+        simulation.isShardFair = false;
+        simulation.roundTripMs = 300;
+        simulation.run(6, threeTimesCapacity(300));
+        simulation.roundTripMs = 0;
+        simulation.run(5, threeTimesCapacity(300));
+
+        Map<Integer, Tally> later = simulation.run(2, threeTimesCapacity(300));
+
+        assertThat(later.get(HONEST).longestMs).isLessThanOrEqualTo(100);
+    }
+
     private void drain() {
         simulation.run(1, Map.of(HONEST, 20));
     }
