@@ -63,6 +63,11 @@ public final class Admission {
         return enabled && nanoTime.getAsLong() - fullUntilNanos < 0;
     }
 
+    /** Whether short requests are being turned away. */
+    public boolean isOverloaded() {
+        return intake.isRefusing();
+    }
+
     /** Refuses a tenant that is over a limit, and charges nothing: for before a body is read. */
     public void check(int tenant, Work kind, long requestBytes) {
         if (enabled) {

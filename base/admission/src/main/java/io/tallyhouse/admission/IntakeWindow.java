@@ -20,7 +20,8 @@ final class IntakeWindow {
     /** So few are no queue on any node. A part of the window would not do, since the window would then feed its own growth. */
     private static final int QUIET_REQUESTS = 32;
 
-    private static final long LEAST_BETWEEN_PROBES_NANOS = 500_000_000;
+    private static final int QUIET_TIMES_BEFORE_SECOND_PROBE = 4;
+    private static final long LEAST_BETWEEN_PROBES_NANOS = 1_000_000_000;
     private static final long MOST_BETWEEN_PROBES_NANOS = 4_000_000_000L;
     /** A probe leaves the node idle for about two quiet times. */
     private static final int QUIET_TIMES_BETWEEN_PROBES = 30;
@@ -122,10 +123,12 @@ final class IntakeWindow {
     private void probeIfDue(boolean hasBacklog, long nowNanos) {
         // A probe may meet a pause, and then make the window too large for any backlog to show.
         boolean isInDoubt = isCongested && quietNanos > 2 * quietBeforeProbeNanos;
-        long gapNanos = Math.clamp(
-                isInDoubt ? 0 : (long) (QUIET_TIMES_BETWEEN_PROBES * quietNanos),
-                LEAST_BETWEEN_PROBES_NANOS,
-                MOST_BETWEEN_PROBES_NANOS);
+        long gapNanos = isInDoubt
+                ? (long) (QUIET_TIMES_BEFORE_SECOND_PROBE * quietNanos)
+                : Math.clamp(
+                        (long) (QUIET_TIMES_BETWEEN_PROBES * quietNanos),
+                        LEAST_BETWEEN_PROBES_NANOS,
+                        MOST_BETWEEN_PROBES_NANOS);
         if (!isCongested) {
             leftInProbe = 0;
         } else if (leftInProbe > 0) {

@@ -16,7 +16,7 @@ public final class ApiSession implements HttpSession {
 
     public ApiSession(Dispatcher dispatcher) {
         this.dispatcher = dispatcher;
-        this.account = new ConnectionAccount(dispatcher.newSeat());
+        this.account = new ConnectionAccount(dispatcher.newSeat(), System::nanoTime);
     }
 
     @Override
@@ -47,7 +47,11 @@ public final class ApiSession implements HttpSession {
         if (account.isTurnedAway()) {
             wire.closeAfterReply();
         }
-        reply(wire, dispatcher.refuse(refusal), account.refused(refusal.failure()), () -> {});
+        reply(
+                wire,
+                dispatcher.refuse(refusal),
+                account.refused(refusal.failure(), dispatcher.isOverloaded()),
+                () -> {});
     }
 
     /** From any thread. */

@@ -3,6 +3,8 @@ package io.tallyhouse.gateway.http;
 import io.tallyhouse.admission.Seat;
 import io.tallyhouse.model.Failure;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 
 /** Whose connection it is, and how it has behaved. Only its network thread uses it. */
 final class ConnectionAccount {
@@ -13,13 +15,17 @@ final class ConnectionAccount {
     private static final long DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Seat seat;
+    private final LongSupplier nanoTime;
     private boolean turnedAway;
     private int tenant;
     private int caller;
     private int strikes;
+    private long toldToWaitUntilNanos;
 
-    ConnectionAccount(Seat seat) {
+    ConnectionAccount(Seat seat, LongSupplier nanoTime) {
         this.seat = seat;
+        this.nanoTime = nanoTime;
+        this.toldToWaitUntilNanos = nanoTime.getAsLong();
     }
 
     void closed() {
@@ -57,7 +63,20 @@ final class ConnectionAccount {
     }
 
     /** How long to hold the refusal back. A client that will not wait then sends one request a second. */
-    long refused(Failure failure) {
+    long refused(Failure failure, boolean isNodeOverloaded) {
+        long holdNanos = strike(failure);
+        if (failure == Failure.UNAVAILABLE) {
+            long nowNanos = nanoTime.getAsLong();
+            if (isNodeOverloaded && nowNanos - toldToWaitUntilNanos < 0) {
+                // Quick refusals would take the network threads from the commits. Equal holds would end in one wave.
+                holdNanos = DELAY_NANOS / 2 + ThreadLocalRandom.current().nextLong(DELAY_NANOS);
+            }
+            toldToWaitUntilNanos = nowNanos + holdNanos + DELAY_NANOS;
+        }
+        return holdNanos;
+    }
+
+    private long strike(Failure failure) {
         if (strikes >= TOLERATED_STRIKES) {
             return DELAY_NANOS;
         }

@@ -96,6 +96,10 @@ public final class Dispatcher {
         exchange.enter(admission);
     }
 
+    boolean isOverloaded() {
+        return admission.isOverloaded();
+    }
+
     Seat newSeat() {
         return admission.newSeat();
     }
