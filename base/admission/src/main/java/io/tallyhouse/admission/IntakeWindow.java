@@ -16,12 +16,17 @@ final class IntakeWindow {
     /** Syncs and packets are shared best with this much of a congested node's work under way. */
     private static final long BATCHING_NANOS = 9_000_000;
 
+    /** The dearer a sync or a round trip is, the more must share it. This much more leaves a light tenant under 100 ms. */
+    private static final double MOST_SHARING_NANOS = 40e6;
+
+    private static final int CALM_TIMES_OF_SHARING = 20;
+
     private static final int RECENT_REQUESTS = 16;
     /** So few are no queue on any node. A part of the window would not do, since the window would then feed its own growth. */
     private static final int QUIET_REQUESTS = 32;
 
     private static final int QUIET_TIMES_BEFORE_SECOND_PROBE = 4;
-    private static final long LEAST_BETWEEN_PROBES_NANOS = 1_000_000_000;
+    private static final long LEAST_BETWEEN_PROBES_NANOS = 2_000_000_000;
     private static final long MOST_BETWEEN_PROBES_NANOS = 4_000_000_000L;
     /** A probe leaves the node idle for about two quiet times. */
     private static final int QUIET_TIMES_BETWEEN_PROBES = 30;
@@ -41,6 +46,9 @@ final class IntakeWindow {
     private double quietNanos = 4e6;
     /** Its time between bursts, however many are then under way. */
     private double usualNanos = quietNanos;
+
+    /** Its time with few under way, before the congestion began. */
+    private double calmNanos;
 
     private double quietBeforeProbeNanos = quietNanos;
     private double recentNanos;
@@ -87,6 +95,7 @@ final class IntakeWindow {
         recentNanos += (countedNanos - recentNanos) / RECENT_REQUESTS;
         if (beside <= QUIET_REQUESTS && !wasStuck) {
             leftInProbe = Math.max(0, leftInProbe - 1);
+            calmNanos += isCongested ? 0 : (countedNanos - calmNanos) / USUAL_SAMPLES;
             quietNanos += isCongested
                     ? 2 * (countedNanos - quietNanos) / RECENT_REQUESTS
                     : slowStep(quietNanos, countedNanos);
@@ -114,8 +123,9 @@ final class IntakeWindow {
         endedSinceTick = 0;
         lateSinceTick = 0;
         tickedAtNanos = nowNanos;
+        double sharingNanos = Math.min(MOST_SHARING_NANOS, CALM_TIMES_OF_SHARING * calmNanos);
         double wanted = isCongested
-                ? endedPerNano * Math.max((double) BATCHING_NANOS, GAIN * quietNanos)
+                ? endedPerNano * Math.max((double) BATCHING_NANOS, GAIN * quietNanos + sharingNanos)
                 : cores * PER_CORE_PER_NANO * usualNanos;
         size = Math.max(isCongested ? LEAST : LEAST_IN_A_BURST, (int) wanted);
     }
