@@ -7,10 +7,10 @@
 **Causes.** Both are in the generator.
 
 - It gives each table an append every 10 s, whether or not the last has ended. Once an append takes longer, two of them load the same snapshot, and one must lose.
-  On ten cores, `bench mixed --rate 1200 --history-every 400 --seconds 20 --warm-up 5` had 17, 0 and 5 such conflicts in three runs, with a median append of about 6 s.
+  On ten cores, `bench mixed --rate 1200 --history-every 400 --seconds 20 --warm-up 5` had 17, 0, 5, 163, 0 and 60 such conflicts in six runs. The run with most had a median append of 13 s.
 - It hung up after 30 s of silence, but a node may queue a long request for 60 s. We have this from the code alone, since no request of our runs waited that long.
 
-**Fix.** An append waits for its table's previous one, and that wait counts in its time. Engines and readers wait 90 s for a reply. Three more runs had no conflict, but their appends were also quicker, so they prove little.
+**Fix.** An append waits for its table's previous one, and that wait counts in its time. Engines and readers wait 90 s for a reply. Six more runs had no conflict, but their appends were mostly quicker too, so they prove little.
 A node also [no longer runs](posts-wait-with-no-deadline.md) a queued request whose client has left.
 
 **Left.** A tenant whose engines have queued for 30 s still gets 429 for further ones, as the manual says.

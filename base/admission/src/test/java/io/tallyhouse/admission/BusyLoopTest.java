@@ -2,6 +2,7 @@ package io.tallyhouse.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -41,16 +42,31 @@ class BusyLoopTest {
         assertLightTenantIsServedBeside(3000);
     }
 
-    private void assertLightTenantIsServedBeside(int connections) {
+    @Test
+    void alsoInThatFloodsFirstMoments() {
+        flood(3000);
+
+        KnownBug.stillFails("a light tenant's slowest commit", this::assertLightTenantWasServed);
+    }
+
+    private void flood(int connections) {
         send(LIGHT);
         for (int connection = 0; connection < connections; connection++) {
             send(1 + connection % HEAVY_TENANTS);
         }
         runFor(Duration.ofSeconds(4));
+    }
+
+    private void assertLightTenantIsServedBeside(int connections) {
+        flood(connections);
         lightLongestNanos = 0;
 
         runFor(Duration.ofSeconds(4));
 
+        assertLightTenantWasServed();
+    }
+
+    private void assertLightTenantWasServed() {
         assertThat(Duration.ofNanos(lightLongestNanos))
                 .as("a light tenant's slowest commit")
                 .isBetween(Duration.ofNanos(1), Duration.ofMillis(100));

@@ -24,7 +24,7 @@ final class PageMemory {
                 () -> holding(node, Math.clamp(mebibytes, 1, NODE_MIB), work));
     }
 
-    static <T> T holding(Semaphore permits, int count, Supplier<T> work) {
+    private static <T> T holding(Semaphore permits, int count, Supplier<T> work) {
         permits.acquireUninterruptibly(count);
         try {
             return work.get();

@@ -7,15 +7,16 @@ import io.tallyhouse.catalog.queries.proto.ResultStream;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.runtime.FairSlots;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Queries' results in the object store, as {@code results/QUERY.TENANT/RUN/PAGE}. No table has that location, so no
@@ -29,7 +30,7 @@ public final class Results {
     private final long maxBytes;
     private final PageMemory memory = new PageMemory();
     /** Decoding takes a core from commits, and an unusual page takes tens of megabytes, so few do either at once. */
-    private final Semaphore decoders = new Semaphore(2, true);
+    private final FairSlots decoders = new FairSlots(2);
 
     public Results(ObjectStore store, long maxBytes) {
         this.store = store;
@@ -45,10 +46,8 @@ public final class Results {
 
     public <T> T read(Query query, int page, Function<byte[], T> decoder) {
         if (!query.getResult().getInlinePage().isEmpty()) {
-            return PageMemory.holding(
-                    decoders,
-                    1,
-                    () -> decoder.apply(query.getResult().getInlinePage().toByteArray()));
+            return decoding(
+                    query, () -> decoder.apply(query.getResult().getInlinePage().toByteArray()));
         }
         String run = query.hasResult()
                 ? query.getResult().getRun()
@@ -57,8 +56,17 @@ public final class Results {
                 .orElseThrow(() -> Failure.EXPIRED.because("the result has expired"));
         return memory.holding(query.getId().getTenant(), object.size(), () -> {
             byte[] bytes = bytesOf(object);
-            return PageMemory.holding(decoders, 1, () -> decoder.apply(bytes));
+            return decoding(query, () -> decoder.apply(bytes));
         });
+    }
+
+    private <T> T decoding(Query query, Supplier<T> work) {
+        decoders.take(query.getId().getTenant()).join();
+        try {
+            return work.get();
+        } finally {
+            decoders.giveBack(query.getId().getTenant());
+        }
     }
 
     private byte[] bytesOf(StoredObject object) {

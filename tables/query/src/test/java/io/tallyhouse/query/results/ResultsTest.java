@@ -14,7 +14,9 @@ import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -69,6 +71,28 @@ class ResultsTest {
         }
 
         assertThat(results.<byte[]>read(query, 0, page -> page)).hasSize(1);
+    }
+
+    @Test
+    void aFreeDecoderGoesToTheTenantThatHasNone() {
+        Results results = new Results(store, Long.MAX_VALUE);
+        Semaphore mayEnd = new Semaphore(0);
+        List<Integer> begun = new CopyOnWriteArrayList<>();
+        for (int tenant : List.of(1, 1, 1, 1, 2)) {
+            Query query = finished(tenant);
+            Thread reader = Thread.startVirtualThread(() -> results.read(query, 0, page -> {
+                begun.add(tenant);
+                mayEnd.acquireUninterruptibly();
+                return page;
+            }));
+            await().until(() -> reader.getState() == Thread.State.WAITING);
+        }
+
+        mayEnd.release();
+
+        await().until(() -> begun.size() == 3);
+        assertThat(begun).containsExactly(1, 1, 2);
+        mayEnd.release(4);
     }
 
     private Query finished(int tenant) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.bench.faults;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import io.tallyhouse.bench.load.Latency;
 import io.tallyhouse.bench.load.Target;
@@ -73,6 +74,10 @@ public final class Incident {
                 Incident incident = new Incident(target, load, Duration.ofSeconds(workload.seconds()));
                 incident.watch("quiet", incident.window);
                 incident.strike(kind, fault);
+                // A cut that the nodes bear well looks just like none.
+                Preconditions.checkState(
+                        kind != Kind.CUT_LINK || network.hasHeldBytes(),
+                        "the link was not cut: its nodes did not use the relay");
                 return incident.report();
             }
         }

@@ -48,6 +48,10 @@ public final class Network implements AutoCloseable {
         set(from, to, Valve.Setting.HOLDING);
     }
 
+    boolean hasHeldBytes() {
+        return valves.values().stream().anyMatch(Valve::hasHeld);
+    }
+
     public void heal() {
         valves.values().forEach(valve -> valve.set(Valve.Setting.OPEN));
     }

@@ -18,10 +18,15 @@ public final class Valve {
     private static final int ONE_BREAK_IN = 8;
 
     private Setting setting = Setting.OPEN;
+    private boolean hasHeld;
 
     synchronized void set(Setting next) {
         setting = next;
         notifyAll();
+    }
+
+    synchronized boolean hasHeld() {
+        return hasHeld;
     }
 
     /** Waits as the network would, and says whether the bytes get through. */
@@ -36,6 +41,7 @@ public final class Valve {
 
     private synchronized Setting awaitRelease() throws InterruptedException {
         while (setting == Setting.HOLDING) {
+            hasHeld = true;
             wait();
         }
         return setting;
