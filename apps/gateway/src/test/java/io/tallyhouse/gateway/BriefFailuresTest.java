@@ -31,11 +31,14 @@ class BriefFailuresTest {
     void aLoadSucceedsThoughItsHoldWasNotConfirmed() {
         table.get("").ok();
         table.append("a");
-        // The first step reads, and finds that the new snapshot needs a hold.
-        AtomicInteger steps = failOnly(2, Failure.UNKNOWN);
+        // Reads are not counted, since the renewal of a permit can add one at any time.
+        AtomicInteger holds = new AtomicInteger();
+        gateway.useForCommands((_, delivery) -> holds.incrementAndGet() == 1
+                ? CompletableFuture.failedFuture(Failure.UNKNOWN.because("injected"))
+                : delivery.get());
 
         assertThat(table.get("").status()).isEqualTo(200);
-        assertThat(steps).hasValueGreaterThan(2);
+        assertThat(holds).hasValueGreaterThan(1);
     }
 
     @Test

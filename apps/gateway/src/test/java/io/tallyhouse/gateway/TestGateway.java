@@ -63,6 +63,7 @@ public final class TestGateway implements AutoCloseable {
     }
 
     private volatile Network network = (_, delivery) -> delivery.get();
+    private volatile Network commands = network;
     private final MemoryGroups groups = new MemoryGroups();
     private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
     private final AtomicLong advancedMs = new AtomicLong();
@@ -140,7 +141,7 @@ public final class TestGateway implements AutoCloseable {
         return new Groups() {
             @Override
             public CompletableFuture<ByteString> propose(int group, ByteString command) {
-                return network.carry(command, () -> groups.propose(group, command));
+                return commands.carry(command, () -> groups.propose(group, command));
             }
 
             @Override
@@ -162,6 +163,11 @@ public final class TestGateway implements AutoCloseable {
 
     public void use(Network faulty) {
         network = faulty;
+        commands = faulty;
+    }
+
+    void useForCommands(Network faulty) {
+        commands = faulty;
     }
 
     public URI url() {
