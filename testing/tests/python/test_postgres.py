@@ -327,13 +327,52 @@ def test_other_spellings_of_constants_keep_their_values_too(url: str) -> None:
         assert db.execute("SELECT numeric '1.23456', 1.23456::dec").fetchall() == [(Decimal("1.23456"),) * 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare numeric is DuckDB's DECIMAL(18,3)")
+def test_a_cast_narrows_neither_an_earlier_place_nor_another_cast(url: str) -> None:
+    evening = "2024-01-31 18:00:00"
+    with psycopg.connect(url, autocommit=True, cursor_factory=psycopg.RawCursor) as db:
+        db.execute("CREATE TABLE t (seen timestamp, day date)")
+        db.execute("INSERT INTO t VALUES ($1, $1::date)", [evening])
+        query = "SELECT $1::date = day, $1::timestamp = seen, $1 = day, hour(seen) FROM t"
+        assert db.execute(query, [evening]).fetchall() == [(True, True, True, 18)]
+        query = "FROM t WHERE $1::timestamptz IS NULL OR (seen < $1 AND day = $1::date)"
+        assert db.execute(query, ["2024-01-31 20:00:00+05"]).fetchall() == []
+
+
+def test_a_parameter_is_described_by_any_name_of_its_type(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.pgconn.prepare(b"s", b"SELECT $1::int, $2::smallint, $3::real, $4::pg_catalog.int8, $5::float")
+        described = db.pgconn.describe_prepared(b"s")
+        assert [described.param_type(index) for index in range(5)] == [23, 21, 700, 20, 701]
+
+
+def test_an_empty_list_fits_a_column_of_any_type(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        query = "SELECT n = ANY(%s), n::text <> ALL(%s), n = ANY(%s), n = ANY(%s) FROM range(1) r(n)"
+        assert db.execute(query, [[], [], [None], None]).fetchall() == [(False, True, None, None)]
+
+
 def test_an_expression_keeps_its_digits_as_a_numeric(url: str) -> None:
     with psycopg.connect(url, autocommit=True) as db:
-        assert db.execute("SELECT ARRAY[1.23456]::numeric[]").fetchall() == [([Decimal("1.23456")],)]
+        db.execute("CREATE TABLE t AS SELECT 1.2349::float8 AS f, 1.2349 AS d, '1.2349' AS s, 10000000000000000 AS n")
+        db.execute("CREATE VIEW v AS SELECT f::numeric AS f, CAST(d AS decimal) AS d FROM t GROUP BY f::numeric, 2")
+        for expression, right in {
+            "(SELECT f + d FROM v)": "2.4698",
+            "TRY_CAST(s AS pg_catalog.numeric)": "1.2349",
+            "(ARRAY[d]::numeric[])[1]": "1.2349",
+            "unnest([f])::numeric": "1.2349",
+            "round(avg(f)::numeric, 2)": "1.23",
+            "round((f / 7e9)::numeric * 100, 10)": "0.0000000176",
+            "(0.1::float8 + 0.2)::numeric": "0.3",
+            "n::numeric * f::numeric": "12349000000000000",
+            "ln (10)::numeric": "2.30258509299405",
+        }.items():
+            assert db.execute(f"SELECT {expression} FROM t".encode()).fetchall() == [(Decimal(right),)], expression
+        with pytest.raises(psycopg.Error, match="precision and scale"):
+            db.execute("SELECT (f / 7e9)::numeric FROM t")
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="the two share no decimal of 38 digits")
 def test_a_long_numeric_can_be_compared_with_a_large_number(url: str) -> None:
     with psycopg.connect(url, autocommit=True) as db:
-        assert db.execute("SELECT 123456789012 > %s::numeric", [Decimal(1) / 3]).fetchall() == [(True,)]
+        query = "SELECT n > %(third)s::numeric, %(third)s >= n FROM unnest([123456789012, 0, -123456789012]) t(n)"
+        found = db.execute(query, {"third": Decimal(1) / 3}).fetchall()
+        assert found == [(True, False), (False, True), (False, True)]

@@ -12,6 +12,7 @@ import io.tallyhouse.postgres.wire.SqlState;
 import io.tallyhouse.query.engine.syntax.Placeholders;
 import io.tallyhouse.query.engine.syntax.PostgresTypeNames;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +28,9 @@ final class PreparedQuery {
     private final PgStatement statement;
     private final List<PgType> types = new ArrayList<>();
 
+    /** The parameters whose types the client did not state. */
+    private final BitSet open = new BitSet();
+
     /** A digest, since the columns can take far more memory than the statement is charged for. */
     private Optional<HashCode> told = Optional.empty();
 
@@ -41,13 +45,17 @@ final class PreparedQuery {
         if (statements.size() > 1) {
             throw SqlState.SYNTAX_ERROR.because("a prepared statement cannot hold several statements");
         }
-        PreparedQuery prepared = new PreparedQuery(PgStatement.of(statements.getFirst()));
-        for (String cast : Placeholders.in(PostgresTypeNames.respelled(statements.getFirst()))
-                .casts()) {
-            int oid =
-                    prepared.types.size() < parse.types().size() ? parse.types().get(prepared.types.size()) : 0;
-            prepared.types.add(OPEN_TYPES.contains(oid) ? PgType.named(cast) : PgType.withOid(oid));
+        Placeholders places = Placeholders.in(PostgresTypeNames.respelled(statements.getFirst()));
+        List<PgType> types = new ArrayList<>();
+        BitSet open = new BitSet();
+        for (String cast : places.casts()) {
+            int oid = types.size() < parse.types().size() ? parse.types().get(types.size()) : 0;
+            open.set(types.size(), OPEN_TYPES.contains(oid));
+            types.add(OPEN_TYPES.contains(oid) ? PgType.named(cast) : PgType.withOid(oid));
         }
+        PreparedQuery prepared = new PreparedQuery(PgStatement.of(places.withFirstCasts(open::get)));
+        prepared.types.addAll(types);
+        prepared.open.or(open);
         return prepared;
     }
 
@@ -70,6 +78,7 @@ final class PreparedQuery {
         for (PgType type : types) {
             Object value = ParameterValues.of(
                     type, bind.formats().isBinary(values.size()), bind.values().get(values.size()));
+            value = open.get(values.size()) ? ParameterValues.fittingAnyList(type, value) : value;
             values.add(
                     isFromJdbc && type.equals(PgType.TEXT) && value instanceof String text
                             ? ParameterValues.withMidnight(text)

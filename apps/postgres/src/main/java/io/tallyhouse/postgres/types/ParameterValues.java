@@ -47,6 +47,13 @@ public final class ParameterValues {
         return elements.stream().anyMatch(Optional::isPresent) ? values : typed(scalar.sqlName + "[]", values);
     }
 
+    /** A list that is text only for want of a type has no type at all if it has no text. */
+    public static Object fittingAnyList(PgType type, Object value) {
+        return type.scalar() == PgScalar.TEXT && value instanceof Map<?, ?> typed
+                ? Objects.requireNonNull(typed.get("value"))
+                : value;
+    }
+
     /** The statement, with casts that keep these values and its own constants whole. */
     public static String fitted(String sql, List<?> values) {
         return PostgresConstants.respelled(

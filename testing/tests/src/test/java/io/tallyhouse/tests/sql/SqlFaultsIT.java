@@ -52,6 +52,12 @@ class SqlFaultsIT extends SqlTest {
             true  @ SELECT count(*) BETWEEN 1 AND 998 FROM (SELECT unnest(range(999)) FROM t WHERE id = 1) WHERE random() < 0.5
             4     @ SELECT count(*) FROM (SELECT DISTINCT unnest([id, id + 1]) FROM t)
             6     @ SELECT count(*) FROM (SELECT a.id, b.id FROM t a, t b GROUP BY GROUPING SETS ((a.id), (b.id)))
+            -1    @ SELECT approx_quantile(dbm, 0.99 ORDER BY id, v) FROM t
+            7     @ SELECT count(*) FROM (SELECT 1 FROM (SELECT id AS x, s FROM t) GROUP BY ROLLUP (x, s.x))
+            5     @ SELECT count(y) FROM (SELECT year(day::TIMESTAMPTZ) y FROM t GROUP BY ROLLUP (year(day::TIMESTAMPTZ), id), year(day::TIMESTAMPTZ) ORDER BY 1)
+            3     @ SELECT count(*) FROM t ASOF JOIN generate_series(DATE '2020-01-01', current_date, INTERVAL 1 MONTH) g(m) ON day >= m
+            3     @ SELECT count(*) FROM t ASOF JOIN range((SELECT max(id) FROM t)) r(n) ON id >= n
+            true  @ SELECT least(INTERVAL 36 HOUR, INTERVAL 1 DAY) = INTERVAL 1 DAY
             """)
     void isAnsweredRightly(String right, String sql) {
         assertRows(sql, right);
@@ -80,6 +86,8 @@ class SqlFaultsIT extends SqlTest {
             one after     @ SELECT late + 2 * INTERVAL '1 month -1 second' FROM t
             LIMIT 1       @ FROM t ASOF JOIN LATERAL (FROM range(9) r(n) WHERE n <> id) ON id >= n
             LIMIT 1       @ FROM t ASOF JOIN (FROM range(9) r(n) WHERE n <> t.id) ON id >= n
+            LIMIT 1       @ FROM t ASOF JOIN (FROM range(9) r(n) WHERE n <> id) ON id >= n
+            LIMIT 1       @ FROM range(3) l(id) ASOF LEFT JOIN unnest([id, 1]) r(n) ON id >= n
             parentheses   @ SELECT 5 + ~id & 12 FROM t
             in a subquery @ SELECT unnest({a: 1, b: id}), v FROM t UNION ALL SELECT 1, 2, 'a' ORDER BY t.v
             use EXPLAIN   @ SELECT system.main.JSON_serialize_plan('FROM duckdb_settings()')
@@ -96,6 +104,10 @@ class SqlFaultsIT extends SqlTest {
                     1 + approx_quantile(dbm, 0.5), approx_quantile(id, [0.5]), count_if(true) IS NULL, approx_quantile(dbm::FLOAT, 0.5),
                     count_if(id > 1) / count(*), ARRAY(SELECT day::TIMESTAMPTZ) AS a, x: count_if(false)
                 FROM t GROUP BY id, day)""");
+        assertSameAsPlain("""
+                SELECT column_name FROM (DESCRIBE SELECT count_if(id > 1) OVER w, id = ANY([1]) FROM t WINDOW w AS (ORDER BY id))""");
+        assertSameAsPlain("""
+                SELECT column_name FROM (DESCRIBE FROM (PIVOT (SELECT id, day, dbm FROM t) ON id IN (1) USING max(day::TIMESTAMPTZ), approx_quantile(dbm, 0.5)))""");
     }
 
     @Test
@@ -113,9 +125,7 @@ class SqlFaultsIT extends SqlTest {
             true  @ SELECT ('{"0": 1}'::JSON)['0'] IS NOT NULL
             3     @ SELECT count(b.*) FROM t LEFT JOIN (SELECT NULL::INTEGER AS x) b ON true
             0     @ SELECT (SELECT unnest([coalesce(sum(b.id), 0)]) FROM t b WHERE b.id = t.id + 9) FROM t WHERE id = 1
-            true  @ SELECT least(INTERVAL 36 HOUR, INTERVAL 1 DAY) = INTERVAL 1 DAY
             30    @ SELECT minute((['2027-01-05 12:00:00 UTC+05:30']::TIMESTAMPTZ[])[1])
-            3     @ SELECT count(*) FROM t ASOF JOIN (FROM range(9) r(n) WHERE n <> id) ON id >= n
             true  @ SELECT median(x) = min(x) FROM (SELECT 90071992547409.93::DECIMAL(18, 2) AS x FROM t WHERE id < 3)
             0     @ SELECT count(list_select([{a: id}], [2])[1].a) FROM t
             2     @ SELECT max(l[-1][1]) FROM (SELECT list(a) OVER (ROWS UNBOUNDED PRECEDING) AS l FROM (VALUES ([1]::INT[1]), ([2]::INT[1])) v(a))

@@ -6,6 +6,7 @@ import io.tallyhouse.query.engine.child.StrayFields;
 import io.tallyhouse.query.engine.syntax.FaultyCalls;
 import io.tallyhouse.query.engine.syntax.FaultyForms;
 import io.tallyhouse.query.engine.syntax.ListTests;
+import io.tallyhouse.query.engine.syntax.Numerics;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.ZoneMinutes;
 import java.time.Instant;
@@ -75,7 +76,7 @@ final class Dialect {
                     truncations(TRUNCATION),
                     FaultyForms.DRAWS.stream().map(Dialect::draw),
                     ZoneMinutes.MACROS.stream(),
-                    Stream.of(MATCHING, ELEMENTS, FaultyCalls.MACRO, StrayFields.MACRO))
+                    Stream.of(MATCHING, ELEMENTS, FaultyCalls.MACRO, Numerics.MACRO, StrayFields.MACRO))
             .toList();
 
     private Dialect() {}

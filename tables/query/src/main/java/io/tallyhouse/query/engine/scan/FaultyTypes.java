@@ -5,16 +5,12 @@ import static io.tallyhouse.query.engine.syntax.RefusedForms.refuseIf;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Keeps one statement away from those of DuckDB's faults that depend on types, and so show only in its plan. */
 final class FaultyTypes {
     private static final String INSTANT = "TIMESTAMP WITH TIME ZONE";
-    private static final int MAX_COMPARED = 16;
 
     private final Sandbox sandbox;
-    private boolean comparesByValue;
 
     FaultyTypes(Sandbox sandbox) {
         this.sandbox = sandbox;
@@ -51,11 +47,7 @@ final class FaultyTypes {
             // They take two tests that differ in that sign for one, so this plan may have only one of the two.
             sandbox.leaveOut("expression_rewriter", "filter_pushdown", "join_order");
         }
-        if (name.matches("least|greatest")
-                && call.path("return_type").findValuesAsText("id").stream()
-                        .anyMatch(id -> id.matches("INTERVAL|TIME WITH TIME ZONE"))) {
-            compareByValue();
-        } else if (name.matches("[-+]") && typeOf(call).equals(INSTANT)) {
+        if (name.matches("[-+]") && typeOf(call).equals(INSTANT)) {
             call.path("children").forEach(operand -> checkInterval(operand.at("/value/value")));
         }
     }
@@ -73,23 +65,6 @@ final class FaultyTypes {
                 sign * interval.path("months").asLong() < 0
                         || (!sandbox.isInUtc() && sign * interval.path("days").asLong() < 0),
                 "a TIMESTAMPTZ plus an interval whose parts differ in sign; add the parts one after another");
-    }
-
-    /** These two compare intervals field by field, so that 36 hours are less than a day. */
-    private void compareByValue() {
-        if (!comparesByValue) {
-            comparesByValue = true;
-            sandbox.post(overList("least", "list_min"));
-            sandbox.post(overList("greatest", "list_max"));
-        }
-    }
-
-    private static String overList(String name, String function) {
-        return IntStream.rangeClosed(1, MAX_COMPARED)
-                .mapToObj(count ->
-                        IntStream.range(0, count).mapToObj(index -> "v" + index).collect(Collectors.joining(", ")))
-                .map(values -> "(%1$s) AS %2$s([%1$s])".formatted(values, function))
-                .collect(Collectors.joining(", ", "CREATE MACRO " + name, ""));
     }
 
     private static String typeOf(JsonNode expression) {

@@ -51,6 +51,7 @@ public final class Scans implements AutoCloseable {
     private final StreamedScans streams;
     private final MissingRanges ranges;
     private final FaultyTypes faults;
+    private final TypedForms forms;
     private final ListedFiles listedFiles = new ListedFiles();
     private final boolean prunes;
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
@@ -61,6 +62,7 @@ public final class Scans implements AutoCloseable {
         this.inputs = new Inputs(cache, audience, sandbox, isCheapToRerun);
         this.streams = new StreamedScans(sandbox, inputs, listedFiles, scans::get, cache.capacityBytes() / 8);
         this.faults = new FaultyTypes(sandbox);
+        this.forms = new TypedForms(sandbox);
         this.prunes = prunes;
         this.ranges = new MissingRanges(sandbox, inputs);
     }
@@ -79,9 +81,14 @@ public final class Scans implements AutoCloseable {
         return scan;
     }
 
+    /** Takes the syntax tree of each query and view of the statement. */
+    public void notice(JsonNode tree) {
+        forms.notice(tree);
+    }
+
     /** Readies the files that this query needs. Call it once, for the only query that reads the views so far. */
     public void load(String query) {
-        if (scans.isEmpty()) {
+        if (scans.isEmpty() && !forms.needsPlan()) {
             return;
         }
         List<Listed> listings = ParallelSteps.map(List.copyOf(demands(query).entrySet()), LISTINGS_AT_ONCE, demand -> {
@@ -149,14 +156,10 @@ public final class Scans implements AutoCloseable {
 
     private Map<Integer, Demands.Demand> demands(String query) {
         scans.forEach(scan -> define(scan, StandIn.query(scan)));
-        String passes = sandbox.optimizersWithout();
-        String plan = sandbox.run(
-                sandbox.optimizersWithout(NOT_FOR_PRUNING),
-                "SELECT left(json_serialize_plan(%s, optimize := true, skip_null := true, skip_empty := true), %d)"
-                        .formatted(Sql.string(query), Sql.MAX_JSON_CHARS + 1));
-        sandbox.post(passes);
+        Optional<JsonNode> asBound = forms.needsPlan() ? plan(query, false) : Optional.empty();
+        Optional<JsonNode> tree = plan(query, true);
         scans.forEach(this::defineAsStream);
-        Optional<JsonNode> tree = Sql.tryJson(plan).filter(json -> json.has("plans"));
+        asBound.ifPresent(forms::avoid);
         if (tree.isPresent()) {
             faults.avoid(tree.get());
             return Demands.of(tree.get(), id -> scans.get(id).table().schema(), sandbox.isInUtc());
@@ -164,6 +167,15 @@ public final class Scans implements AutoCloseable {
         // A mistake in the query shows here, before any file is fetched. Otherwise the plan has no form in JSON.
         sandbox.run("SELECT count(*) FROM (DESCRIBE %s)".formatted(query));
         return scans.stream().collect(Collectors.toMap(Scan::id, _ -> Demands.Demand.EVERYTHING));
+    }
+
+    private Optional<JsonNode> plan(String query, boolean isOptimized) {
+        String plan = sandbox.run(
+                sandbox.optimizersWithout(NOT_FOR_PRUNING),
+                "SELECT left(json_serialize_plan(%s, optimize := %b, skip_null := true, skip_empty := true), %d)"
+                        .formatted(Sql.string(query), isOptimized, Sql.MAX_JSON_CHARS + 1));
+        sandbox.post(sandbox.optimizersWithout());
+        return Sql.tryJson(plan).filter(json -> json.has("plans"));
     }
 
     private Listed list(Scan scan, Demands.Demand demand) {

@@ -85,6 +85,7 @@ final class Binder {
             tokens = SqlTokens.of(text);
             tree = tree(tokens);
         }
+        scans.notice(tree);
         List<Reference> references = References.in(tokens, tree).stream()
                 .filter(reference -> !Sql.isHidden(reference.name().last()))
                 .toList();

@@ -1,10 +1,12 @@
 package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -16,12 +18,14 @@ public final class FaultyForms {
     /** The functions that draw random numbers. */
     public static final List<String> DRAWS = List.of("random", "uuid", "uuidv4", "uuidv7", "gen_random_uuid");
 
-    private static final String SELECT = "SELECT ";
+    private static final String TREE_OF_ITEM = """
+            {"statements": [{"node": {"type": "SELECT_NODE", "cte_map": {}, "select_list": [%s],
+                "from_table": {"type": "EMPTY"}, "aggregate_handling": "STANDARD_HANDLING"}}]}""";
     private static final Pattern INFINITY = Pattern.compile("(?i)\\s*[+-]?inf(inity)?\\s*");
 
     private final Respelling text;
     private final RowComparisons rows;
-
+    private final Numerics numerics;
     private final FaultyCalls calls;
     private final Set<String> aliases;
     private final UnaryOperator<String> duckDb;
@@ -29,6 +33,7 @@ public final class FaultyForms {
     private FaultyForms(SqlTokens query, JsonNode tree, UnaryOperator<String> duckDb) {
         this.text = new Respelling(query);
         this.rows = new RowComparisons(text);
+        this.numerics = new Numerics(text, tree);
         this.calls = new FaultyCalls(text, tree);
         this.aliases =
                 tree.findValuesAsText("alias").stream().map(Ascii::toLowerCase).collect(Collectors.toSet());
@@ -63,7 +68,12 @@ public final class FaultyForms {
         calls.addPartsInOrder(node);
         if (node.has("select_list")) {
             Stream.of("where_clause", "having", "qualify").map(node::path).forEach(this::hideTestsOfDraws);
-            node.path("select_list").forEach(this::keepName);
+            node.path("select_list").forEach(item -> formerName(item).ifPresent(name -> text.alias(item, name)));
+        }
+        if (node.path("aggregates").size() > 1) {
+            node.path("aggregates")
+                    .forEach(each ->
+                            formerName(each).ifPresent(name -> text.replace(each, text.operand(each) + " AS " + name)));
         }
         if (text.isAsWritten(node)) {
             rows.respell(node);
@@ -71,23 +81,29 @@ public final class FaultyForms {
             hideTestOfInfiniteDate(node);
             drawOperandOnce(node);
             calls.respell(node);
+            numerics.respell(node);
             ZoneMinutes.respell(node, text);
         }
     }
 
     /** A column with no alias is named after its expression, and a view or a program may read it by that name. */
-    private void keepName(JsonNode item) {
-        if (!item.has("alias")
-                && text.hasChanged(item)
-                && SyntaxTree.parts(item)
-                        .noneMatch(part -> SyntaxTree.type(part).equals("STAR"))) {
-            String printed = duckDb.apply(
-                    "SELECT json_deserialize_sql(tree) FROM unnest([json_serialize_sql(%s)]) t(tree) WHERE tree.error = 'false'"
-                            .formatted(Sql.string(SELECT + text.original(item))));
-            if (printed.startsWith(SELECT)) {
-                text.alias(item, Sql.name(printed.substring(SELECT.length())));
+    private Optional<String> formerName(JsonNode item) {
+        if (item.has("alias")
+                || !(text.hasChanged(item)
+                        || item.findValuesAsText("function_name").contains(ListTests.ELEMENTS))
+                || SyntaxTree.parts(item).anyMatch(part -> SyntaxTree.type(part).equals("STAR"))) {
+            return Optional.empty();
+        }
+        JsonNode written = item.deepCopy();
+        for (JsonNode part : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPostOrder(written)) {
+            if (SyntaxTree.function(part.path("expression")).equals(ListTests.ELEMENTS)) {
+                ((ObjectNode) part).set("expression", part.at("/expression/arguments/0/expression"));
             }
         }
+        String printed =
+                duckDb.apply("SELECT json_deserialize_sql(%s)".formatted(Sql.string(TREE_OF_ITEM.formatted(written))));
+        return Optional.of(
+                Sql.name(printed.substring("SELECT ".length()).replace("\"system\".main.numeric", "DECIMAL")));
     }
 
     /** DuckDB computes the operand of a CASE anew for each WHEN. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** DuckDB's faults in telling which group a position, an alias or an expression means. */
 final class GroupSpellings {
@@ -92,6 +93,11 @@ final class GroupSpellings {
                 .toList();
         List<JsonNode> groups = select.path("group_expressions").valueStream().toList();
         boolean hasOnlyPositions = groups.stream().allMatch(group -> position(group) > 0);
+        List<String> tables = Stream.of("alias", "table_name", "function_name")
+                .flatMap(field -> select.path("from_table").findParents(field).stream()
+                        .filter(named -> !named.has("class") || !field.equals("alias"))
+                        .map(named -> Ascii.toLowerCase(named.path(field).asText())))
+                .toList();
         List<JsonNode> meanings = new ArrayList<>();
         for (JsonNode group : groups) {
             boolean isBehindStar = position(group) > placed.size()
@@ -99,7 +105,8 @@ final class GroupSpellings {
             JsonNode meant = position(group) > 0 && position(group) <= placed.size()
                     ? placed.get(position(group) - 1)
                     : aliased.getOrDefault(bareName(group), group);
-            if ((isBehindStar && !hasOnlyPositions) || meanings.stream().anyMatch(other -> mayBeSame(meant, other))) {
+            if ((isBehindStar && !hasOnlyPositions)
+                    || meanings.stream().anyMatch(other -> mayBeSame(meant, other, tables))) {
                 throw Failure.UNSUPPORTED.because(
                         "DuckDB gives wrong rows if GROUPING SETS, ROLLUP or CUBE name one group"
                                 + " in two ways; use only its alias, only its position or only its expression, and write"
@@ -109,10 +116,12 @@ final class GroupSpellings {
         }
     }
 
-    private static boolean mayBeSame(JsonNode one, JsonNode other) {
+    private static boolean mayBeSame(JsonNode one, JsonNode other, List<String> tables) {
         if (one.has("column_names") && other.has("column_names")) {
             return Streams.zip(namesFromLast(one).stream(), namesFromLast(other).stream(), Ascii::equalsIgnoreCase)
-                    .allMatch(isSame -> isSame);
+                            .allMatch(isSame -> isSame)
+                    && !isFieldOfAnother(one, other, tables)
+                    && !isFieldOfAnother(other, one, tables);
         }
         if (one.has("column_names") || other.has("column_names")) {
             return List.of(SyntaxTree.type(one), SyntaxTree.type(other)).contains("POSITIONAL_REFERENCE");
@@ -122,15 +131,25 @@ final class GroupSpellings {
         }
         if (one.isArray()) {
             return one.size() == other.size()
-                    && IntStream.range(0, one.size()).allMatch(index -> mayBeSame(one.path(index), other.path(index)));
+                    && IntStream.range(0, one.size())
+                            .allMatch(index -> mayBeSame(one.path(index), other.path(index), tables));
         }
         return (one.isObject() || other.isContainerNode())
                 ? one.getNodeType() == other.getNodeType()
                         && Streams.concat(Streams.stream(one.fieldNames()), Streams.stream(other.fieldNames()))
                                 .distinct()
-                                .allMatch(field ->
-                                        MEANINGLESS.contains(field) || mayBeSame(one.path(field), other.path(field)))
+                                .allMatch(field -> MEANINGLESS.contains(field)
+                                        || mayBeSame(one.path(field), other.path(field), tables))
                 : Ascii.equalsIgnoreCase(one.asText(), other.asText());
+    }
+
+    /** Beside {@code k}, {@code s.k} is the same column only if {@code s} is a table. */
+    private static boolean isFieldOfAnother(JsonNode longer, JsonNode shorter, List<String> tables) {
+        int shared = shorter.path("column_names").size();
+        return longer.path("column_names").size() > shared
+                && namesFromLast(longer).subList(1, shared + 1).stream()
+                        .map(Ascii::toLowerCase)
+                        .noneMatch(name -> tables.contains(name) || name.startsWith("unnamed_subquery"));
     }
 
     private static List<String> namesFromLast(JsonNode column) {

@@ -10,7 +10,8 @@ import com.google.common.primitives.Ints;
 import io.tallyhouse.model.Failure;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +30,9 @@ public final class Placeholders {
     private static final String IN_ANY = "[]";
 
     private static final Pattern TYPE = Pattern.compile("(?i)[a-z]\\w{0,31}(\\(\\d{1,3}(, ?\\d{1,3})?\\))?(\\[]){0,8}");
+
+    private static final Map<String, String> SYNONYMS =
+            Map.of("INT", "INT4", "SMALLINT", "INT2", "REAL", "FLOAT4", "DEC", "NUMERIC");
 
     private final String sql;
     private final List<Place> places;
@@ -76,15 +80,38 @@ public final class Placeholders {
                 .toList();
     }
 
-    /** As in PostgreSQL, a place with no cast has the type of the first cast. If all have their own, none may narrow another's. */
+    /**
+     * The statement in which, as in PostgreSQL, a parameter whose first place has a cast has that type wherever it has none.
+     *
+     * @param isText whether the parameter with this index has no type of its own
+     */
+    public String withFirstCasts(IntPredicate isText) {
+        ListMultimap<Integer, Place> byIndex = Multimaps.index(places, Place::index);
+        StringBuilder text = new StringBuilder(sql);
+        List<String> shared = casts();
+        for (Place place : places.reversed()) {
+            String first = byIndex.get(place.index()).getFirst().cast();
+            if (place.cast().isEmpty()
+                    && TYPE.matcher(first).matches()
+                    && shared.get(place.index()).isEmpty()
+                    && isText.test(place.index())) {
+                text.insert(place.end(), "::" + first + " ");
+            }
+        }
+        return text.toString();
+    }
+
+    /** A cast may narrow neither another cast, nor a place before it. */
     private static String sharedType(List<String> casts) {
         List<String> stated = casts.stream()
                 .filter(cast -> !cast.isEmpty() && !cast.equals(IN_ANY))
+                .distinct()
                 .toList();
-        if (stated.isEmpty()) {
-            return casts.contains(IN_ANY) ? "VARCHAR[]" : "";
+        // DuckDB does not read PostgreSQL's text of an array.
+        if (casts.stream().anyMatch(cast -> cast.endsWith(IN_ANY))) {
+            return stated.size() == 1 ? stated.getFirst() : "VARCHAR[]";
         }
-        return stated.size() == casts.size() && Set.copyOf(stated).size() > 1 ? "" : stated.getFirst();
+        return stated.size() == 1 ? casts.getFirst() : "";
     }
 
     /** @param values JSON's own, or objects that give a type with the value */
@@ -130,7 +157,9 @@ public final class Placeholders {
 
     /** A type may hold more than its first word does, as FLOAT(53) does. */
     private static String typeName(SqlTokens type) {
+        type.accept("pg_catalog .");
         String name = Ascii.toUpperCase(type.value());
+        name = SYNONYMS.getOrDefault(name, name);
         if (type.peek("(")) {
             name = name.equals("FLOAT") ? "DOUBLE" : name;
             type.parenthesized();

@@ -3,7 +3,9 @@ package io.tallyhouse.query.engine.syntax;
 import com.google.common.base.Ascii;
 import io.tallyhouse.model.Failure;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -28,9 +30,15 @@ public final class PostgresConstants {
 
     private static final List<String> NUMERICS = List.of("NUMERIC", "DECIMAL", "DEC");
 
+    private static final Pattern BEFORE_A_VALUE = Pattern.compile(
+            "(?i)SELECT|DISTINCT|FROM|WHERE|ON|BY|HAVING|QUALIFY|AND|OR|NOT|BETWEEN|CASE|WHEN|THEN|ELSE|I?LIKE");
+
     private final String sql;
     private final List<Token> tokens;
     private final NavigableMap<Integer, String> insertions = new TreeMap<>();
+
+    /** Where the word ends that an insertion replaces. */
+    private final Map<Integer, Integer> marked = new HashMap<>();
 
     /** Within an INSERT's VALUES, a column's type tells what its text means. */
     private boolean isInValues;
@@ -46,8 +54,12 @@ public final class PostgresConstants {
     public static String respelled(String sql, List<List<String>> parameters) {
         PostgresConstants constants = new PostgresConstants(sql);
         constants.findAll(parameters);
+        constants.markOtherNumerics();
         StringBuilder text = new StringBuilder(sql);
-        constants.insertions.descendingMap().forEach(text::insert);
+        constants
+                .insertions
+                .descendingMap()
+                .forEach((at, words) -> text.replace(at, constants.marked.getOrDefault(at, at), words));
         return text.toString();
     }
 
@@ -133,7 +145,10 @@ public final class PostgresConstants {
             if (type.equals("BYTEA")) {
                 decodeIfHex(first, after, values);
             } else if (NUMERICS.contains(type) && !rest.peek("(")) {
-                insertions.put(rest.offset(), digitsFor(values));
+                if (values.stream()
+                        .allMatch(value -> NUMBER.matcher(value.strip()).matches())) {
+                    insertions.put(rest.offset(), digitsFor(values));
+                }
             } else if (!type.matches("TEXT|VARCHAR|DOUBLE")) {
                 break;
             } else if (rest.peek("(")) {
@@ -157,15 +172,29 @@ public final class PostgresConstants {
         }
     }
 
-    /** A parenthesis that touches a name begins a function's arguments. */
+    /** Their values are known only to the engine, which is told which numeric is meant. */
+    private void markOtherNumerics() {
+        for (int at = 2; at < tokens.size(); at++) {
+            Token type = tokens.get(at);
+            if (NUMERICS.stream().anyMatch(type::is)
+                    && !is(at + 1, "(")
+                    && !insertions.containsKey(type.end())
+                    && PostgresTypeNames.isCasts(tokens, at)) {
+                marked.put(type.start(), type.end());
+                insertions.put(type.start(), "pg_catalog.numeric");
+            }
+        }
+    }
+
+    /** After any other word, a parenthesis begins a function's arguments. */
     private boolean opensGroup(int at) {
         return is(at, "(")
                 && (at == 0
                         || tokens.get(at - 1).kind() == Token.Kind.OTHER
-                        || tokens.get(at - 1).end() < tokens.get(at).start());
+                        || BEFORE_A_VALUE.matcher(tokens.get(at - 1).text()).matches());
     }
 
     private boolean is(int at, String text) {
-        return at >= 0 && tokens.get(at).is(text);
+        return at >= 0 && at < tokens.size() && tokens.get(at).is(text);
     }
 }

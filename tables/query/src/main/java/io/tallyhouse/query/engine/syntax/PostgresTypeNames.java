@@ -38,7 +38,7 @@ public final class PostgresTypeNames {
                         && isAny(before, "(", ",", "ADD", "COLUMN", "EXISTS"));
     }
 
-    private static boolean isCasts(List<Token> tokens, int at) {
+    static boolean isCasts(List<Token> tokens, int at) {
         if (!tokens.get(at - 1).is("AS")) {
             return tokens.get(at - 1).is(":") && tokens.get(at - 2).is(":");
         }

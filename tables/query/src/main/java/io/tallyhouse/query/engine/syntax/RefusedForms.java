@@ -1,11 +1,7 @@
 package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Ascii;
-import com.google.common.collect.Sets;
 import io.tallyhouse.model.Failure;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Rare forms that the pinned DuckDB answers wrongly. Each is refused with the way round it. */
@@ -14,9 +10,6 @@ public final class RefusedForms {
 
     static void check(JsonNode node, Respelling text) {
         checkCall(node);
-        refuseIf(
-                node.path("ref_type").asText().equals("ASOF") && isLateral(node, text),
-                "an ASOF JOIN whose right side reads its left; use JOIN LATERAL with ORDER BY and LIMIT 1");
         refuseIf(
                 SyntaxTree.function(node).matches("&|\\||<<|>>") && isMisgrouped(node, text),
                 "a ~ between an arithmetic and a bitwise operator; add parentheses");
@@ -57,24 +50,6 @@ public final class RefusedForms {
                         "formats of which only some have %z; use coalesce over one try_strptime for each");
             default -> {}
         }
-    }
-
-    private static boolean isLateral(JsonNode join, Respelling text) {
-        JsonNode right = join.path("right");
-        Set<String> outer = Sets.difference(tables(join.path("left")), tables(right));
-        return right.findValues("column_names").stream()
-                .anyMatch(names -> right.has("function")
-                        || text.follows(right, "LATERAL")
-                        || (names.size() > 1
-                                && outer.contains(
-                                        Ascii.toLowerCase(names.path(0).asText()))));
-    }
-
-    private static Set<String> tables(JsonNode side) {
-        return Stream.of("alias", "table_name")
-                .flatMap(field -> side.findValuesAsText(field).stream())
-                .map(Ascii::toLowerCase)
-                .collect(Collectors.toSet());
     }
 
     /** The parser reads {@code 5 + ~2 & 12} as {@code 5 + (~2 & 12)}. */

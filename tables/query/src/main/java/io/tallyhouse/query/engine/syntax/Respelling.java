@@ -23,6 +23,21 @@ final class Respelling {
     static final String START = "query_location";
     static final String LENGTH = "query_location_length";
 
+    private static final List<String> AFTER_A_GROUP = List.of(
+            ")",
+            ",",
+            "HAVING",
+            "WINDOW",
+            "QUALIFY",
+            "USING",
+            "ORDER",
+            "LIMIT",
+            "OFFSET",
+            "FETCH",
+            "UNION",
+            "EXCEPT",
+            "INTERSECT");
+
     private final String source;
     private final List<Token> tokens;
 
@@ -128,7 +143,7 @@ final class Respelling {
             Span copy = new Span(from, from + length);
             Span before = replacements.lowerKey(copy);
             if ((is(from - 1, "(") || is(from - 1, ","))
-                    && (is(copy.to(), ")") || is(copy.to(), ",") || copy.to() == tokens.size())
+                    && (AFTER_A_GROUP.stream().anyMatch(word -> is(copy.to(), word)) || copy.to() == tokens.size())
                     && (before == null || before.to() <= from)
                     && words(copy).equals(words(first))) {
                 replace(copy, text(first));
@@ -144,20 +159,14 @@ final class Respelling {
                         : source.substring(token.start(), token.end()));
     }
 
-    String original(JsonNode expression) {
-        Span span = span(expression);
-        return source.substring(
-                tokens.get(span.from()).start(), tokens.get(span.to() - 1).end());
-    }
-
     /** Gives an alias to an item of a select list. The tree also has select lists that the parser made up. */
     void alias(JsonNode item, String alias) {
         Span span = span(item);
         while (is(span.from() - 1, "(") && is(span.to(), ")")) {
             span = new Span(span.from() - 1, span.to() + 1);
         }
-        int before = span.from() - 1;
-        if (Stream.of("SELECT", "DISTINCT", "ALL", ",", ")").anyMatch(word -> is(before, word))
+        int before = span.from() - (is(span.from() - 1, "ALL") ? 2 : 1);
+        if (Stream.of("SELECT", "DISTINCT", ",", ")").anyMatch(word -> is(before, word))
                 && !text(span).strip().startsWith(alias + ":")) {
             replace(span, alias + ": " + text(span));
         }
@@ -171,16 +180,18 @@ final class Respelling {
             name++;
         }
         List<Integer> ends = new ArrayList<>(List.of(name + 2));
-        for (int index = name + 2, depth = 1; depth > 0; index++) {
-            depth += tokens.get(index).nesting();
-            if (depth == 0 || (depth == 1 && is(index, ","))) {
-                ends.add(index);
+        int close = name + 1;
+        for (int depth = 1; depth > 0; ) {
+            depth += tokens.get(++close).nesting();
+            if (!is(ends.getLast(), "ORDER")
+                    && (depth == 0 || (depth == 1 && (is(close, ",") || is(close, "ORDER"))))) {
+                ends.add(close);
             }
         }
         return (name > span.from() ? text(new Span(span.from(), name)) : "")
                 + function
                 + text(new Span(name + 1, ends.get(ends.size() - 1 - dropped)))
-                + text(new Span(ends.getLast(), span.to()));
+                + text(new Span(close, span.to()));
     }
 
     private boolean is(int index, String word) {

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** DuckDB compares rows such as {@code (a, b)} as values in which NULL is the greatest. SQL compares them field by field. */
 final class RowComparisons {
-    private static final Map<String, String> OPERATORS = Map.of(
+    static final Map<String, String> OPERATORS = Map.of(
             "COMPARE_EQUAL", "=",
             "COMPARE_NOTEQUAL", "<>",
             "COMPARE_LESSTHAN", "<",

@@ -67,6 +67,9 @@ public final class SystemNames {
         if (token.is("COLLATE") && rest.accept("pg_catalog . default")) {
             return Optional.of("");
         }
+        if (token.is("pg_catalog") && isType && !rest.peek(". numeric (") && rest.accept(". numeric")) {
+            return Optional.of(Numerics.TYPE);
+        }
         if (token.is("pg_catalog") && rest.peek(". version (")) {
             rest.expect(". version");
             return Optional.of("pg_version");
