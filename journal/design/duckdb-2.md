@@ -102,15 +102,21 @@ Of 2,668 new or changed test files we left out 854, on storage, indexes, CSV, se
 another answer, and we read the first difference of each. We also read the first query of each file that hung, that should have failed, or that differed after a failed set-up.
 
 Most are new features, changes of intent such as wider decimals, or faults of DuckDB's own tables. [Some we now mend or refuse](../bugs/duckdbs-newer-tests-showed-more-faults.md),
-and eleven are in [the known issues](../../docs/reference/known-issues.md#wrong-answers-in-sql). These rarer ones are also open, and were seen only with the library:
+and [most of the others](../bugs/eleven-forms-stayed-wrong.md) too. Six are in [the known issues](../../docs/reference/known-issues.md#wrong-answers-in-sql). These rarer ones are also open, and were seen only with the library:
 
-- `COLUMNS` with a lambda leaves out the key of a `FULL JOIN ... USING`, and `COLUMNS([x FOR x IN t.*])` takes other tables' columns.
 - A filter that tells 0.0 from -0.0 passes an `EXCEPT`, or moves along an equality. Two aggregates that differ in `1 month` and `30 days` inside a struct are taken for one.
-- `< ALL` and `> ANY` over structs whose fields are in another order, and `entropy` of equal intervals that are spelt differently.
-- `TRY_CAST` of a date beyond the timestamps' range in a comparison, quantiles between infinite timestamps, and quarters before the year 1.
-- `strptime` with `%z` takes 30 February, and misreads a format that has `%Z` too. `prefix`, `suffix` and `ends_with` ignore a collation.
-- `fill` of small integers, `round_even` of doubles, `strip_accents` beside a NUL, JSON keys that hold quotes, and the evenness of reservoir samples.
-- Corners of `USING KEY`, `recurring`, `EXPORT_STATE`, `UNION`, `VARIANT`, `BIGNUM`, `UHUGEINT` and the types with nanoseconds.
+- `< ALL` and `> ANY` over structs whose fields are in another order.
+- `TRY_CAST` of a date beyond the timestamps' range in a comparison, and quantiles between infinite timestamps.
+- `strip_accents` beside a NUL, `->` with a key that holds both a quote and a slash, and the evenness of reservoir samples.
+- `regexp_extract` with names ignores the option `k`, `uuid_extract_version` misreads versions above 9, and an `AT` clause on a `WITH` query is ignored.
+- Corners of `recurring`, `UNION`, `VARIANT`, `BIGNUM`, `UHUGEINT` and the types with nanoseconds.
+
+`round_even(45.55::DOUBLE, 1)` is no fault: it gives 45.5, and that double lies just below 45.55.
+
+Later we ran 825 of the other 854 files, which is all but the slow ones and those on extensions and secrets. The runner skipped 26, and 62 differed. Nine of those are on CSV,
+and we read the first difference of the rest. They need DuckDB's own tables, macros or settings, or several connections, or they fix a sample's rows or a type's name.
+Of the 4,040 commits that touch the parser, planner, optimizer, operators, functions, types, ICU, JSON or Parquet, we read about 1,100 subjects, having dropped the others by keywords.
+Some 35 queries written from those subjects were mostly right. They showed the `n` least intervals, a list of JSON with a NULL, and the three in the last item but one above.
 
 Two faults looked serious and were not ours. Directly over `read_parquet`, `t::DATE = ...` loses the last hour of a day of 25, and a filter on `t::TIMETZ` loses rows.
 We wrote a fix, but its tests passed without it: the faults vanish behind a projection, and our scans always have one. The fix went, and the tests stayed.

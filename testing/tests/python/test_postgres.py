@@ -376,3 +376,10 @@ def test_a_long_numeric_can_be_compared_with_a_large_number(url: str) -> None:
         query = "SELECT n > %(third)s::numeric, %(third)s >= n FROM unnest([123456789012, 0, -123456789012]) t(n)"
         found = db.execute(query, {"third": Decimal(1) / 3}).fetchall()
         assert found == [(True, False), (False, True), (False, True)]
+
+
+@pytest.mark.xfail(strict=True, raises=pd.errors.DatabaseError, reason="with its parameters, it takes over 256 KiB")
+def test_to_sql_can_put_ten_thousand_values_in_one_insert(url: str) -> None:
+    address = url.replace("postgresql:", "postgresql+psycopg:")
+    engine = sa.create_engine(address, poolclass=sa.NullPool, isolation_level="AUTOCOMMIT")
+    pd.DataFrame({f"c{n}": range(500) for n in range(20)}).to_sql("t", engine, index=False, method="multi")

@@ -58,6 +58,12 @@ class SqlFaultsIT extends SqlTest {
             3     @ SELECT count(*) FROM t ASOF JOIN generate_series(DATE '2020-01-01', current_date, INTERVAL 1 MONTH) g(m) ON day >= m
             3     @ SELECT count(*) FROM t ASOF JOIN range((SELECT max(id) FROM t)) r(n) ON id >= n
             true  @ SELECT least(INTERVAL 36 HOUR, INTERVAL 1 DAY) = INTERVAL 1 DAY
+            0|0   @ SELECT count(list_select([{a: id}], [2])[1].a), count(list_where([{a: id}], [false, true])[1].a) FROM t
+            {}|{} @ SELECT json_merge_patch('5', ('{"a": null}'))::VARCHAR, json_merge_patch('{}', '1', '{"a": null}')::VARCHAR
+            2|3   @ SELECT count(b.*), count(t.*) FROM t LEFT JOIN t b ON b.id = t.id + 1 AND true
+            true  @ SELECT median(id::DECIMAL(18, 2)) = 2 AND median(90071992547409.93::DECIMAL(38, 2)) = 90071992547409.93 FROM t
+            1|5   @ SELECT (MAP {'0': 1})['0'], ('[4, 5]'::JSON)[1]::INTEGER
+            6     @ SELECT count(*) FROM (SELECT unnest([1, 2]), (SELECT sum(b.id) FROM t b WHERE b.id = t.id) FROM t)
             """)
     void isAnsweredRightly(String right, String sql) {
         assertRows(sql, right);
@@ -91,6 +97,29 @@ class SqlFaultsIT extends SqlTest {
             parentheses   @ SELECT 5 + ~id & 12 FROM t
             in a subquery @ SELECT unnest({a: 1, b: id}), v FROM t UNION ALL SELECT 1, 2, 'a' ORDER BY t.v
             use EXPLAIN   @ SELECT system.main.JSON_serialize_plan('FROM duckdb_settings()')
+            DOUBLE first  @ SELECT '0.00123e3'::DECIMAL(4, 2)
+            DOUBLE first  @ SELECT ('0.00123e' || id)::DECIMAL(4, 2) FROM t
+            json ->       @ SELECT ('{"0": 1}'::JSON)['0']
+            json ->       @ SELECT to_json(s)['x"."y'] FROM t
+            never NULL    @ SELECT count(b.*) FROM t LEFT JOIN (SELECT NULL::INTEGER AS x) b ON true
+            never NULL    @ SELECT count(s.*) FROM range(3) r(n) LEFT JOIN t ON id = n
+            outside the   @ SELECT (SELECT unnest([coalesce(sum(b.id), 0)]) FROM t b WHERE b.id = t.id + 9) FROM t WHERE id = 1
+            write +05:30  @ SELECT ['2027-01-05 12:00:00 UTC+05:30']::TIMESTAMPTZ[]
+            write +05:30  @ SELECT {a: moment || ' ' || zone}::STRUCT(a TIMESTAMPTZ) FROM t WHERE id = 1
+            write +05:30  @ SELECT coalesce(late, '2027-01-05 12:00:00 UTC+05:30') FROM t
+            DECIMAL(38    @ SELECT median(x) FROM (SELECT 90071992547409.93::DECIMAL(18, 2) AS x FROM t WHERE id < 3)
+            to a list     @ SELECT list(a) OVER (ROWS UNBOUNDED PRECEDING) FROM (VALUES ([1]::INT[1]), ([2]::INT[1])) v(a)
+            in a subquery @ SELECT COLUMNS(lambda c: c = 'id') FROM t FULL JOIN t b USING (id)
+            in a subquery @ SELECT COLUMNS([c FOR c IN b.* IF c = 'id']) FROM t, t b
+            their epoch   @ SELECT entropy(took::INTERVAL) OVER () FROM t
+            their epoch   @ SELECT min(took::INTERVAL, 2) FROM t
+            to BIGINT     @ SELECT fill(id::TINYINT) OVER (ORDER BY id) FROM t
+            TIMESTAMP fir @ SELECT TRY_CAST(TIMESTAMP_NS '2025-01-01' AS TIMESTAMP_S)
+            use LIKE      @ SELECT ends_with(v COLLATE NOCASE, 'O') FROM t
+            WITHIN GROUP  @ SELECT quantile(id, 0.25 ORDER BY id DESC) FROM t
+            zone's name   @ SELECT strptime(v, '%z %Z') FROM t
+            in one step   @ SELECT finalize(approx_top_k(v, 1) EXPORT_STATE) FROM t
+            sort it       @ WITH RECURSIVE r(k, v) USING KEY (k, min(v, 3)) AS (SELECT 0, 1 UNION ALL SELECT 0, 2 FROM r WHERE false) FROM r
             """)
     void isRefusedWithTheWayRound(String wayRound, String sql) {
         assertThatThrownBy(() -> run(sql)).hasMessageContaining(wayRound);
@@ -121,15 +150,12 @@ class SqlFaultsIT extends SqlTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
-            1.23  @ SELECT '0.00123e3'::DECIMAL(4, 2)
-            true  @ SELECT ('{"0": 1}'::JSON)['0'] IS NOT NULL
-            3     @ SELECT count(b.*) FROM t LEFT JOIN (SELECT NULL::INTEGER AS x) b ON true
-            0     @ SELECT (SELECT unnest([coalesce(sum(b.id), 0)]) FROM t b WHERE b.id = t.id + 9) FROM t WHERE id = 1
-            30    @ SELECT minute((['2027-01-05 12:00:00 UTC+05:30']::TIMESTAMPTZ[])[1])
-            true  @ SELECT median(x) = min(x) FROM (SELECT 90071992547409.93::DECIMAL(18, 2) AS x FROM t WHERE id < 3)
-            0     @ SELECT count(list_select([{a: id}], [2])[1].a) FROM t
-            2     @ SELECT max(l[-1][1]) FROM (SELECT list(a) OVER (ROWS UNBOUNDED PRECEDING) AS l FROM (VALUES ([1]::INT[1]), ([2]::INT[1])) v(a))
-            {}    @ SELECT json_merge_patch('5', '{"a": null}')::VARCHAR
+            1     @ SELECT count(*) FROM t WHERE id = 1 AND TIMESTAMPTZ '2027-01-05 06:30Z' = '2027-01-05 12:00:00 ' || zone
+            true  @ SELECT json_valid([NULL, '1']::JSON[]::JSON)
+            true  @ SELECT try_strptime('2023-02-30 +0000', ['%Y-%m-%d %z', '%d %z']) IS NULL
+            1969  @ SELECT year(n) FROM (VALUES ('1969-12-31 23:59:59.999999999'::TIMESTAMP_NS)) v(n)
+            0     @ SELECT date_diff('quarter', DATE '0002-10-01 (BC)', DATE '0002-11-01 (BC)')
+            true  @ SELECT 10::BIGNUM + 1.5::FLOAT < 12
             """)
     void isStillAnsweredWrongly(String right, String sql) {
         List<String> answer = rows(sql);
@@ -164,6 +190,17 @@ class SqlFaultsIT extends SqlTest {
         run("INSERT INTO w SELECT id, moment || ' ' || zone FROM t WHERE id = 1");
         run("UPDATE w SET happened = '2027-01-05 12:00:00 UTC+05:30' WHERE id = 9");
         assertRows("SELECT count(*) FROM w WHERE happened = '2027-01-05 06:30Z'", "3");
+    }
+
+    @Test
+    void aWriteStoresNoMisreadText() {
+        run("CREATE TABLE w (times TIMESTAMPTZ[], price DECIMAL(4, 2))");
+        assertRefused(INVALID, "+05:30", "INSERT INTO w (times) SELECT ['2027-01-05 12:00:00 UTC+05:30']");
+        assertRefused(INVALID, "DOUBLE first", "INSERT INTO w (price) SELECT '0.00123e3'");
+        run("INSERT INTO w VALUES (['2027-01-05 12:00:00+05:30'], '1.23e0'), (NULL, NULL), ([], DEFAULT)");
+        run("INSERT INTO w SELECT NULL, NULL");
+        run("UPDATE w SET price = 2, times = [] WHERE price IS NULL");
+        assertRows("SELECT sum(price), max(minute(times[1])) FROM w", "7.23|30");
     }
 
     @Test

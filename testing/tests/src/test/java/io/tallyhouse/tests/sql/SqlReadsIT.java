@@ -12,9 +12,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.model.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.types.Types;
@@ -297,6 +300,19 @@ class SqlReadsIT extends SqlTest {
                 List.of(dataFile(table, DataFiles.builder(table.spec(0)), "FROM range(3) r(id)", "id: 1"))));
 
         assertRows("SELECT count(*) FROM t", "3");
+    }
+
+    @Test
+    void boundsThatACommitStatedWronglyHideNoRow() throws IOException {
+        run("CREATE TABLE t (id BIGINT)" + UNCOMPACTED);
+        Table table = table("t");
+        Map<Integer, ByteBuffer> zero = Map.of(1, ByteBuffer.allocate(Long.BYTES));
+        DataFiles.Builder stated = DataFiles.builder(table.spec(0))
+                .withMetrics(new Metrics(3L, null, Map.of(1, 3L), Map.of(1, 0L), null, zero, zero));
+        table.commit(Commit.append(List.of(dataFile(table, stated, "FROM range(3) r(id)", "id: 1"))));
+
+        List<String> found = rows("FROM t WHERE id = 2");
+        KnownBug.stillFails("to contain exactly", () -> assertThat(found).containsExactly("2"));
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.tallyhouse.query.engine.syntax.FaultyForms;
 import io.tallyhouse.query.engine.syntax.ListTests;
 import io.tallyhouse.query.engine.syntax.Numerics;
 import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.TextCasts;
 import io.tallyhouse.query.engine.syntax.ZoneMinutes;
 import java.time.Instant;
 import java.util.List;
@@ -62,6 +63,11 @@ final class Dialect {
             regex LIKE '%(?%' AND regex NOT SIMILAR TO '(?s)([*+?]|[{][0-9]+,?[0-9]*[}]).*'
             THEN '()' || regex ELSE regex END""");
 
+    /** Beyond a list's end, these give a NULL struct whose fields are another element's. A copy has none. */
+    private static final String SELECTION = """
+            CREATE MACRO %1$s(items, wanted) AS
+                list_transform(system.main.%1$s(items, wanted), lambda tallyhouse_each: coalesce(tallyhouse_each, NULL))""";
+
     /** The settings keep the meaning that stored views were written with. */
     private static final List<String> SETTINGS = List.of(
             "SET GLOBAL TimeZone = 'UTC'",
@@ -76,7 +82,11 @@ final class Dialect {
                     truncations(TRUNCATION),
                     FaultyForms.DRAWS.stream().map(Dialect::draw),
                     ZoneMinutes.MACROS.stream(),
-                    Stream.of(MATCHING, ELEMENTS, FaultyCalls.MACRO, Numerics.MACRO, StrayFields.MACRO))
+                    TextCasts.MACROS.stream(),
+                    FaultyCalls.MACROS.stream(),
+                    Stream.of("list_select", "array_select", "list_where", "array_where")
+                            .map(SELECTION::formatted),
+                    Stream.of(MATCHING, ELEMENTS, Numerics.MACRO, StrayFields.MACRO))
             .toList();
 
     private Dialect() {}

@@ -6,8 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.syntax.SyntaxTree;
+import io.tallyhouse.query.engine.syntax.TextCasts;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -17,8 +20,14 @@ import java.util.stream.IntStream;
  */
 final class TypedForms {
     private static final int MAX_COMPARED = 16;
+    private static final String EXTREMES = "(arg_?)?(min|max)(_by)?";
 
     private final Sandbox sandbox;
+
+    /** The JSON paths that DuckDB would make of this statement's keys, and that mean something else. */
+    private final Set<String> wrongPaths = new HashSet<>();
+
+    private boolean unnestsAValue;
     private boolean isSuspect;
     private boolean comparesByValue;
     private int asofJoins;
@@ -29,7 +38,23 @@ final class TypedForms {
 
     void notice(JsonNode tree) {
         for (JsonNode node : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(tree)) {
+            if (!node.has("type")) {
+                continue;
+            }
             asofJoins += node.path("ref_type").asText().equals("ASOF") ? 1 : 0;
+            if (node.path("type").asText().equals("ARRAY_EXTRACT")
+                    && node.at("/children/1/literal/kind").asText().equals("STRING")) {
+                String key = node.at("/children/1/literal/text").asText();
+                if (key.matches("\\d+") || key.contains("\"")) {
+                    wrongPaths.add((key.contains("\"") ? "$.\"%s\"" : "$[%s]")
+                            .formatted(key.replaceFirst("^0+(?=\\d+$)", "")));
+                }
+            }
+            unnestsAValue |= SyntaxTree.function(node).equals("unnest")
+                    && node.has("query_location")
+                    && !node.at("/arguments/0/expression").has("column_names")
+                    && !SyntaxTree.function(node.at("/arguments/0/expression")).matches("list|array_agg");
+            isSuspect |= isSuspect(node);
             if (SyntaxTree.function(node).matches("least|greatest")) {
                 isSuspect = true;
                 // Intervals that are compared are folded before there is any plan.
@@ -41,7 +66,7 @@ final class TypedForms {
     }
 
     boolean needsPlan() {
-        return isSuspect || asofJoins > 0;
+        return isSuspect || unnestsAValue || asofJoins > 0 || !wrongPaths.isEmpty();
     }
 
     void avoid(JsonNode plan) {
@@ -52,12 +77,83 @@ final class TypedForms {
                         && plan.findValuesAsText("ctename").stream().anyMatch(name -> name.contains("delim")),
                 "an ASOF JOIN whose right side reads its left; use JOIN LATERAL with ORDER BY and LIMIT 1");
         for (JsonNode node : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(plan)) {
-            if (node.at("/qname/path/2").asText().matches("least|greatest")
-                    && node.path("return_type").findValuesAsText("id").stream()
-                            .anyMatch(id -> id.matches("INTERVAL|TIME WITH TIME ZONE"))) {
-                compareByValue();
+            if (node.has("return_type")) {
+                checkCall(node);
             }
+            JsonNode below = node.at("/children/0/children");
+            refuseIf(
+                    unnestsAValue
+                            && node.path("type").asText().equals("LOGICAL_UNNEST")
+                            && below.at("/0/bound_columns/0").asText().contains("delim")
+                            && below.at("/1/type").asText().equals("LOGICAL_AGGREGATE_AND_GROUP_BY"),
+                    "an unnest beside an aggregate in a correlated subquery; unnest outside the subquery");
         }
+    }
+
+    private static boolean isSuspect(JsonNode node) {
+        String function = SyntaxTree.function(node);
+        return function.matches("entropy|fill")
+                || (function.matches(EXTREMES) && node.path("arguments").size() > (function.matches("min|max") ? 1 : 2))
+                || (node.path("try_cast").asBoolean()
+                        && node.at("/type_expr/type_name").asText().equalsIgnoreCase("timestamp_s"))
+                || isRunning(node)
+                || (node.has("literal")
+                        && TextCasts.mayBeMisread(node.at("/literal/text").asText()));
+    }
+
+    private static boolean isRunning(JsonNode window) {
+        return window.path("end").asText().equals("CURRENT_ROW_ROWS")
+                && window.path("start").asText().equals("UNBOUNDED_PRECEDING")
+                && window.path("orders").isEmpty()
+                && window.path("partitions").isEmpty();
+    }
+
+    private void checkCall(JsonNode call) {
+        String name = call.at("/qname/path/2").asText();
+        JsonNode operands = call.path("children");
+        List<String> result = typesIn(call);
+        if (name.matches("least|greatest") && (result.contains("INTERVAL") || result.contains("TIME WITH TIME ZONE"))) {
+            compareByValue();
+        }
+        refuseIf(
+                name.equals("json_extract")
+                        && wrongPaths.contains(operands.at("/1/value/value").asText()),
+                "a subscript of JSON whose key is a number or has a quote; write json -> 'key', or json[0] for an array");
+        refuseIf(
+                isRunning(call)
+                        && operands.valueStream()
+                                .anyMatch(operand -> typesIn(operand).contains("ARRAY")),
+                "a fixed-length array in a running window with no order; cast it to a list");
+        refuseIf(
+                name.equals("entropy") && typesIn(operands.path(0)).contains("INTERVAL"),
+                "the entropy of intervals; use their epoch");
+        int key = name.matches("min|max") ? 0 : 1;
+        refuseIf(
+                name.matches(EXTREMES)
+                        && operands.size() == key + 2
+                        && typesIn(operands.path(key)).contains("INTERVAL"),
+                "the n least or greatest intervals; use arg_min or arg_max by their epoch");
+        refuseIf(
+                call.path("type").asText().equals("WINDOW_FILL")
+                        && result.stream().anyMatch(type -> type.matches("U?(TINY|SMALL)INT")),
+                "fill of small integers; cast them to BIGINT");
+        if (call.path("type").asText().equals("OPERATOR_CAST")) {
+            String constant = operands.at("/0/value/value").asText();
+            if (result.contains("DECIMAL")) {
+                TextCasts.EXPONENT.refuse(constant);
+            }
+            if (result.contains("TIMESTAMP WITH TIME ZONE")) {
+                TextCasts.ZONE.refuse(constant);
+            }
+            refuseIf(
+                    result.contains("TIMESTAMP_S") && typesIn(operands.path(0)).contains("TIMESTAMP_NS"),
+                    "a cast from TIMESTAMP_NS to TIMESTAMP_S; cast to TIMESTAMP first");
+        }
+    }
+
+    private static List<String> typesIn(JsonNode expression) {
+        return (expression.has("return_type") ? expression.path("return_type") : expression.at("/value/type"))
+                .findValuesAsText("id");
     }
 
     private static boolean mentionsAnInterval(JsonNode call) {

@@ -18,6 +18,7 @@ final class FaultyPlans {
     private boolean collates;
     private boolean quantifiesAnOrder;
     private boolean countsValues;
+    private boolean testsEnds;
     private boolean subtractsRows;
     private boolean filtersByDraws;
     private boolean unnests;
@@ -37,6 +38,7 @@ final class FaultyPlans {
             }
             quantifiesAnOrder |= node.path("comparison_type").asText().contains("THAN");
             countsValues |= BLIND_TO_COLLATIONS.contains(SyntaxTree.function(node));
+            testsEnds |= SyntaxTree.function(node).matches("prefix|suffix|ends_with");
             subtractsRows |= node.path("setop_type").asText().matches("EXCEPT|INTERSECT");
             filtersByDraws |= node.has("where_clause") && SyntaxTree.draws(node.path("where_clause"));
             unnests |= SyntaxTree.function(node).equals("unnest");
@@ -48,6 +50,7 @@ final class FaultyPlans {
         refuseIf(
                 collates && countsValues,
                 "approx_count_distinct, approx_top_k, entropy, histogram or mode in a statement that has COLLATE; use GROUP BY, or lower()");
+        refuseIf(collates && testsEnds, "prefix, suffix or ends_with in a statement that has COLLATE; use LIKE");
         if ((collates && subtractsRows) || (filtersByDraws && unnests)) {
             // It would filter the rows before they are matched, or before they are multiplied.
             sandbox.leaveOut("filter_pushdown");

@@ -7,7 +7,7 @@ import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
-import io.tallyhouse.query.engine.syntax.ZoneMinutes;
+import io.tallyhouse.query.engine.syntax.TextCasts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,10 +82,9 @@ final class NewRow {
 
     private String value(Types.NestedField column, Function<Types.NestedField, String> otherwise) {
         String given = values.get(column.fieldId());
-        if (given != null && column.type().equals(Types.TimestampType.withZone())) {
-            given = ZoneMinutes.mended(given);
-        }
-        return Sql.cast(given == null ? otherwise.apply(column) : typed(given, column), column.type());
+        return Sql.cast(
+                given == null ? otherwise.apply(column) : typed(TextCasts.checked(given, column.type()), column),
+                column.type());
     }
 
     private void set(String name, String expression) {

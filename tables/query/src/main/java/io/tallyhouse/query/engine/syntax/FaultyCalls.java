@@ -7,11 +7,15 @@ import java.util.stream.Collectors;
 
 /** Respells the calls that DuckDB gets wrong, and that no macro can stand in for, since a macro takes no FILTER. */
 public final class FaultyCalls {
-    /** Passes a value on, unless its type matches the pattern. */
-    public static final String MACRO = """
+    /** Each passes a value on: unless its type matches the pattern, or unless it is a decimal that a double has rounded. */
+    public static final List<String> MACROS = List.of("""
             CREATE MACRO tallyhouse_unless(pattern, value) AS [value][CASE WHEN typeof(value) SIMILAR TO pattern THEN error(
                 'DuckDB gives wrong rows if a struct is unnested beside DISTINCT, or under such an order; '
-                || 'unnest it in a subquery') ELSE 1 END]""";
+                || 'unnest it in a subquery') ELSE 1 END]""", """
+            CREATE MACRO tallyhouse_exact(value) AS CASE WHEN typeof(value) NOT SIMILAR TO 'DECIMAL[(]1[678],.*' THEN value
+                WHEN replace(value::VARCHAR, '.', '') SIMILAR TO '.*([1-9][0-9]|[4-9])[0-9]{15}.*' THEN error(
+                    'DuckDB gives wrong last digits for a quantile of such long decimals; cast them to DECIMAL(38, n) first')
+                ELSE value END""");
 
     private final Respelling text;
     /** Each aggregate of a PIVOT must stay one call. */
@@ -28,6 +32,9 @@ public final class FaultyCalls {
         switch (call.path("export_state").asBoolean() ? "" : SyntaxTree.function(call)) {
             case "approx_quantile" -> capQuantile(call);
             case "count_if", "countif" -> countNoneAsZero(call);
+            case "median", "quantile_cont", "percentile_cont", "mad", "list_median", "list_mad" ->
+                text.replace(call, "tallyhouse_exact(%s)".formatted(text.operand(call)));
+            case "json_merge_patch" -> patchAnObject(call);
             default -> {}
         }
     }
@@ -115,6 +122,14 @@ public final class FaultyCalls {
                         .matches("to_(year|quarter|month|week|day|hour|minute|(milli|micro)?second)s")
                 || (SyntaxTree.function(term).matches("[-+]")
                         && SyntaxTree.arguments(term).stream().allMatch(FaultyCalls::isInterval));
+    }
+
+    /** DuckDB keeps a patch's nulls if what it patches is no object. An empty patch first makes it one. */
+    private void patchAnObject(JsonNode call) {
+        List<JsonNode> arguments = SyntaxTree.arguments(call);
+        for (JsonNode patch : arguments.subList(arguments.size() > 1 ? 1 : 0, arguments.size())) {
+            text.replace(text.withParentheses(patch), "'{}', " + text.operand(patch));
+        }
     }
 
     private void countNoneAsZero(JsonNode call) {

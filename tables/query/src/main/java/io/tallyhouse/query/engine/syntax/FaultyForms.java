@@ -18,9 +18,6 @@ public final class FaultyForms {
     /** The functions that draw random numbers. */
     public static final List<String> DRAWS = List.of("random", "uuid", "uuidv4", "uuidv7", "gen_random_uuid");
 
-    private static final String TREE_OF_ITEM = """
-            {"statements": [{"node": {"type": "SELECT_NODE", "cte_map": {}, "select_list": [%s],
-                "from_table": {"type": "EMPTY"}, "aggregate_handling": "STANDARD_HANDLING"}}]}""";
     private static final Pattern INFINITY = Pattern.compile("(?i)\\s*[+-]?inf(inity)?\\s*");
 
     private final Respelling text;
@@ -83,6 +80,7 @@ public final class FaultyForms {
             calls.respell(node);
             numerics.respell(node);
             ZoneMinutes.respell(node, text);
+            TextCasts.respell(node, text);
         }
     }
 
@@ -100,8 +98,9 @@ public final class FaultyForms {
                 ((ObjectNode) part).set("expression", part.at("/expression/arguments/0/expression"));
             }
         }
-        String printed =
-                duckDb.apply("SELECT json_deserialize_sql(%s)".formatted(Sql.string(TREE_OF_ITEM.formatted(written))));
+        String printed = duckDb.apply("SELECT json_deserialize_sql(%s)".formatted(Sql.string("""
+            {"statements": [{"node": {"type": "SELECT_NODE", "cte_map": {}, "select_list": [%s],
+                "from_table": {"type": "EMPTY"}, "aggregate_handling": "STANDARD_HANDLING"}}]}""".formatted(written))));
         return Optional.of(
                 Sql.name(printed.substring("SELECT ".length()).replace("\"system\".main.numeric", "DECIMAL")));
     }

@@ -6,7 +6,6 @@ import com.google.common.graph.Traverser;
 import io.tallyhouse.model.Failure;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Fits PostgreSQL's {@code numeric}, which has any number of digits, into DuckDB's decimals, which have 38. */
@@ -23,10 +22,6 @@ public final class Numerics {
                 THEN error('as a numeric, ' || digits || ' would keep only ' || most
                     || ' decimals; give the cast a precision and scale, as in NUMERIC(38, 9)') ELSE digits END)[1]""";
 
-    private static final String CAST = """
-            list_transform(%s, lambda tallyhouse_each: CASE WHEN typeof(tallyhouse_each) SIMILAR TO '.*INT.*|BOOLEAN'
-                THEN %2$s(tallyhouse_each AS %3$s) ELSE %2$s(tallyhouse_digits(tallyhouse_each, %4$s) AS %3$s) END)""";
-
     private static final int DIGITS = 38;
 
     /** It leaves room for any BIGINT. */
@@ -36,7 +31,7 @@ public final class Numerics {
     private static final int LONG_SCALE = 23;
 
     private final Respelling text;
-    private final Map<JsonNode, Integer> scales = new IdentityHashMap<>();
+    private final IdentityHashMap<JsonNode, Integer> scales = new IdentityHashMap<>();
     private final Set<JsonNode> rounded = Sets.newIdentityHashSet();
 
     Numerics(Respelling text, JsonNode tree) {
@@ -66,11 +61,13 @@ public final class Numerics {
         }
         int scale = scales.getOrDefault(cast, SCALE);
         String value = text.operand(cast.path("child"));
-        String values = CAST.formatted(
-                isList ? value + "::VARCHAR[]" : "[" + value + "]",
-                cast.path("try_cast").asBoolean() ? "TRY_CAST" : "CAST",
-                "DECIMAL(%d, %d)".formatted(DIGITS, scale),
-                scale == SCALE && rounded.contains(cast) ? "NULL" : scale);
+        String values = """
+            list_transform(%s, lambda tallyhouse_each: CASE WHEN typeof(tallyhouse_each) SIMILAR TO '.*INT.*|BOOLEAN'
+                THEN %2$s(tallyhouse_each AS %3$s) ELSE %2$s(tallyhouse_digits(tallyhouse_each, %4$s) AS %3$s) END)""".formatted(
+                        isList ? value + "::VARCHAR[]" : "[" + value + "]",
+                        cast.path("try_cast").asBoolean() ? "TRY_CAST" : "CAST",
+                        "DECIMAL(%d, %d)".formatted(DIGITS, scale),
+                        scale == SCALE && rounded.contains(cast) ? "NULL" : scale);
         text.replace(cast, isList ? values : values + "[1]");
     }
 

@@ -1,7 +1,9 @@
 package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import io.tallyhouse.model.Failure;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Rare forms that the pinned DuckDB answers wrongly. Each is refused with the way round it. */
@@ -10,6 +12,20 @@ public final class RefusedForms {
 
     static void check(JsonNode node, Respelling text) {
         checkCall(node);
+        if (SyntaxTree.type(node.path("from_table")).equals("JOIN")) {
+            SyntaxTree.parts(node).forEach(part -> checkStar(part, node.path("from_table")));
+        }
+        refuseIf(
+                node.path("export_state").asBoolean()
+                        && SyntaxTree.function(node).matches("approx_(quantile|top_k)"),
+                "EXPORT_STATE of approx_quantile or approx_top_k; aggregate the rows in one step");
+        refuseIf(
+                node.path("key_targets")
+                        .valueStream()
+                        .anyMatch(key -> SyntaxTree.function(key).matches("(arg_?)?(min|max)(_by)?")
+                                && key.path("arguments").size()
+                                        > (SyntaxTree.function(key).matches("min|max") ? 1 : 2)),
+                "the n least or greatest values in USING KEY; use list, and sort it afterwards");
         refuseIf(
                 SyntaxTree.function(node).matches("&|\\||<<|>>") && isMisgrouped(node, text),
                 "a ~ between an arithmetic and a bitwise operator; add parentheses");
@@ -38,7 +54,20 @@ public final class RefusedForms {
                         "a rank with its own ORDER BY in a frame whose start moves; count the lesser rows with a join");
             case "arg_min_nulls_last", "arg_max_nulls_last" ->
                 refuseIf(true, SyntaxTree.function(call) + "; use first(value ORDER BY key NULLS LAST)");
-            case "strptime", "try_strptime" ->
+            case "quantile", "quantile_cont", "quantile_disc" -> {
+                JsonNode order = call.at("/order_bys/orders/0");
+                refuseIf(
+                        SyntaxTree.type(order).equals("DESCENDING")
+                                && call.path("arguments").size() == 2
+                                && (SyntaxTree.function(call).equals("quantile")
+                                        || !order.findValues("column_names")
+                                                .equals(call.at("/arguments/0").findValues("column_names"))),
+                        "this quantile in descending order; use percentile_disc or percentile_cont WITHIN GROUP");
+            }
+            case "strptime", "try_strptime" -> {
+                refuseIf(
+                        SyntaxTree.strings(call).anyMatch(format -> format.contains("%z") && format.contains("%Z")),
+                        "a format that has both %z and %Z; cut the zone's name off the text");
                 refuseIf(
                         call.has("arguments")
                                 && SyntaxTree.strings(SyntaxTree.arguments(call).getLast())
@@ -48,8 +77,71 @@ public final class RefusedForms {
                                                 .count()
                                         > 1,
                         "formats of which only some have %z; use coalesce over one try_strptime for each");
+            }
             default -> {}
         }
+    }
+
+    private static void checkStar(JsonNode part, JsonNode from) {
+        String counted = part.at("/arguments/0/expression/relation_name").asText();
+        refuseIf(
+                SyntaxTree.function(part).equals("count")
+                        && !counted.isEmpty()
+                        && joins(from).anyMatch(join -> mayKeepARowOfNulls(join, has(from, counted) ? counted : "")),
+                "count(t.*) behind this outer join; count a column of t that is never NULL");
+        if (part.path("columns").asBoolean()) {
+            List<JsonNode> stars = SyntaxTree.parts(part.path("expr"))
+                    .filter(inner -> SyntaxTree.type(inner).equals("STAR"))
+                    .toList();
+            refuseIf(
+                    stars.stream()
+                            .anyMatch(star -> star.has("relation_name")
+                                    || joins(from)
+                                            .anyMatch(join -> join.path("join_type")
+                                                            .asText()
+                                                            .equals("FULL")
+                                                    && !join.has("condition"))),
+                    "COLUMNS with a lambda over t.*, or over a FULL JOIN with USING; put it or the join in a subquery");
+        }
+    }
+
+    /**
+     * DuckDB takes a row that has only NULLs for one that an outer join made up. No such row passes a comparison of its columns.
+     *
+     * @param table empty for a struct, which can be all NULL in any row
+     */
+    private static boolean mayKeepARowOfNulls(JsonNode join, String table) {
+        String kind = join.path("join_type").asText();
+        if (table.isEmpty() || !kind.matches("LEFT|RIGHT")) {
+            return kind.matches("LEFT|RIGHT|FULL") && (table.isEmpty() || has(join, table));
+        }
+        return has(join.path(kind.equals("LEFT") ? "right" : "left"), table)
+                && join.has("condition")
+                && !failsOnNulls(join.path("condition"), table);
+    }
+
+    private static boolean failsOnNulls(JsonNode test, String table) {
+        JsonNode names = test.path("column_names");
+        if (!names.isEmpty()) {
+            return names.size() == 1
+                    || names.valueStream().anyMatch(name -> Ascii.equalsIgnoreCase(name.asText(), table));
+        }
+        if (SyntaxTree.type(test).equals("CONJUNCTION_OR")) {
+            return test.path("children").valueStream().allMatch(term -> failsOnNulls(term, table));
+        }
+        return !SyntaxTree.type(test).matches(".*(DISTINCT_FROM|IS_NULL|COALESCE|CASE_EXPR|SUBQUERY)")
+                && test.valueStream().anyMatch(part -> failsOnNulls(part, table));
+    }
+
+    private static Stream<JsonNode> joins(JsonNode from) {
+        return SyntaxTree.parts(from).filter(part -> part.has("join_type"));
+    }
+
+    private static boolean has(JsonNode from, String table) {
+        return from.has("join_type")
+                ? has(from.path("left"), table) || has(from.path("right"), table)
+                : Ascii.equalsIgnoreCase(
+                        from.path("alias").asText(from.path("table_name").asText()), table);
     }
 
     /** The parser reads {@code 5 + ~2 & 12} as {@code 5 + (~2 & 12)}. */

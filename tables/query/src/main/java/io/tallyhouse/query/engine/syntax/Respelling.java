@@ -159,12 +159,17 @@ final class Respelling {
                         : source.substring(token.start(), token.end()));
     }
 
-    /** Gives an alias to an item of a select list. The tree also has select lists that the parser made up. */
-    void alias(JsonNode item, String alias) {
+    Span withParentheses(JsonNode item) {
         Span span = span(item);
         while (is(span.from() - 1, "(") && is(span.to(), ")")) {
             span = new Span(span.from() - 1, span.to() + 1);
         }
+        return span;
+    }
+
+    /** Gives an alias to an item of a select list. The tree also has select lists that the parser made up. */
+    void alias(JsonNode item, String alias) {
+        Span span = withParentheses(item);
         int before = span.from() - (is(span.from() - 1, "ALL") ? 2 : 1);
         if (Stream.of("SELECT", "DISTINCT", ",", ")").anyMatch(word -> is(before, word))
                 && !text(span).strip().startsWith(alias + ":")) {

@@ -20,7 +20,7 @@ public final class ZoneMinutes {
 
     private static final Pattern TIME =
             Pattern.compile("\\s*\\d+-\\d+-\\d+[ T][\\d:.]+ UTC[+-]\\d{1,2}:?(?!00)\\d\\d\\s*");
-    private static final Pattern ZONED_TYPE = Pattern.compile("(?i)timestamptz(_ns)?|timestamp with time zone");
+    static final Pattern ZONED_TYPE = Pattern.compile("(?i)timestamptz(_ns)?|timestamp with time zone");
 
     private ZoneMinutes() {}
 
@@ -63,7 +63,7 @@ public final class ZoneMinutes {
         }
     }
 
-    private static boolean mayBeText(JsonNode value) {
+    static boolean mayBeText(JsonNode value) {
         return value.has("type_expr")
                 ? value.at("/type_expr/type_name").asText().matches("(?i).*(char|text|string).*")
                 : !value.has("literal") && !SyntaxTree.function(value).matches("[-+]|" + MENDED);
