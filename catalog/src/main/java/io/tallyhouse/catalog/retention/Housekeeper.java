@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,7 @@ public final class Housekeeper implements AutoCloseable {
     private final Map<Integer, Survey> surveys = new ConcurrentHashMap<>();
     private final Map<Integer, Long> calmUntilNanos = new ConcurrentHashMap<>();
     private final Set<Integer> surveying = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> walking = ConcurrentHashMap.newKeySet();
     private final Set<Integer> tidying = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("housekeeper").factory());
@@ -117,14 +119,17 @@ public final class Housekeeper implements AutoCloseable {
             calmUntilNanos.put(shard, System.nanoTime() + calm.toNanos());
         }
         if (survey.getBacklogsList().stream().anyMatch(due -> due.getQueue() == Queue.TIDY && due.getTables() > 0)) {
-            begin(tidying, shard, () -> tidy(shard));
+            begin(tidying, shard, () -> repeat(shard, shards::tidyBacklog));
+        }
+        if (UpgradeWalk.isDue(survey.getCensus())) {
+            begin(walking, shard, () -> repeat(shard, shards::walkAfterUpgrade));
         }
     }
 
-    private void tidy(int shard) {
+    private void repeat(int shard, IntPredicate step) {
         do {
             pace.await(stepRows);
-        } while (!threads.isShutdown() && groups.ledHere().contains(shard) && shards.tidyBacklog(shard));
+        } while (!threads.isShutdown() && groups.ledHere().contains(shard) && step.test(shard));
     }
 
     /** Runs the work on a thread of its own, so that a shard which is down holds up no other, unless it is running. */

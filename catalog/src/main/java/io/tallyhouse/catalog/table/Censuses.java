@@ -23,7 +23,7 @@ public final class Censuses {
         write(rows, census);
     }
 
-    static void write(WritableRows rows, Census.Builder census) {
+    public static void write(WritableRows rows, Census.Builder census) {
         rows.put(key(), census.build());
     }
 

@@ -15,6 +15,7 @@ import io.tallyhouse.catalog.retention.RenderingRows;
 import io.tallyhouse.catalog.retention.StepBudget;
 import io.tallyhouse.catalog.retention.Sweeps;
 import io.tallyhouse.catalog.retention.Tidying;
+import io.tallyhouse.catalog.retention.UpgradeWalk;
 import io.tallyhouse.catalog.table.proto.HoldRequest;
 import io.tallyhouse.catalog.table.proto.Queue;
 import io.tallyhouse.catalog.table.proto.TableCommand;
@@ -54,6 +55,7 @@ final class TableCommands {
                 Rebuilds.record(Duration.ZERO, now, rows);
                 yield TableReply.newBuilder();
             }
+            case WALK_AFTER_UPGRADE -> UpgradeWalk.step(command, now, rows);
             case SETTLE_NAME -> TableQueries.naming(command.getTarget(), now, rows);
             default -> applyToTable(command.getTarget());
         };

@@ -110,6 +110,13 @@ public final class TableShards {
         return upkeep.tidy(shard) == ShardUpkeep.Step.MORE_DUE;
     }
 
+    /** One step. False once every table has been visited. */
+    public boolean walkAfterUpgrade(int shard) {
+        return !shards.execute(ShardClient.command(ShardClient.wholeShard(shard))
+                        .setWalkAfterUpgrade(Nothing.getDefaultInstance()))
+                .getTold();
+    }
+
     public Survey survey(int shard) {
         return upkeep.survey(shard);
     }
