@@ -6,7 +6,7 @@
 
 **Cause.** A default limit bound only a tenant whose requests had queued for a second. The flood's 256 callers never wait that long. Most of a create's cost falls on the shards, where the scheduler cannot see it.
 
-**Fix.** While another tenant is active, DDL is delayed to its limit's rate after half a second's worth, and refused if it would wait for over 20 s. We chose a delay, since not every stock client resends a create.
+**Fix.** While another tenant is active, DDL is delayed to its limit's rate after half a second's worth, and refused once it has waited for 20 s. We chose a delay, since not every stock client resends a create.
 
 We ran the old and the new code alternately, three times each, on 16 idle cores:
 
@@ -22,6 +22,9 @@ We ran the old and the new code alternately, three times each, on 16 idle cores:
 
 The aim was 1.5 times the quiet p99, plus 1 ms. Two runs meet it against the first quiet window, and only one against the last. The nodes were still warming up, so the true quiet value lies between those two.
 The new code also had a first form of the change to the window for short requests.
+
+Those runs had our first form, which gave each request its time as it arrived. An independent tester (a model) showed that it charged every copy that the Java client sends while it waits,
+and that a credential's flood could hold off its own revocation. `DdlQueues` now charges a request as it begins, and drops one whose client has left. Changes of credentials do not queue there. We did not time this form.
 
 **Cost.** Beside others, a tenant creates 100 tables a second unless its limit is raised. A crowd of tenants, and huge commits, [still raise the p99](noisy-neighbours.md).
 

@@ -30,8 +30,6 @@ final class Account {
     private static final long LONGEST_HOLD_NANOS = 2_000_000_000;
 
     private static final Duration DDL_AT_ONCE = Duration.ofMillis(500);
-    /** Clients give up after 30 s. */
-    private static final long LONGEST_DDL_DELAY_NANOS = 20_000_000_000L;
 
     /**
      * @param configured those that the operator has given in the settings
@@ -120,20 +118,15 @@ final class Account {
         pay(limit, cost, nowNanos);
     }
 
-    /**
-     * How long to put DDL off, so that it comes at its limit's rate while others are active. Most of its cost falls on
-     * the shards that apply their commits, so it delays them long before any queue of this node holds its tenant back.
-     */
-    synchronized long paceDdlNanos(long cost, long nowNanos) {
-        if (!active.anyBut(tenant, nowNanos)) {
-            return 0;
+    /** Charges DDL that may begin now. Returns false if others are active, and it would be ahead of its limit's rate. */
+    synchronized boolean tryBeginDdl(long cost, long nowNanos) {
+        boolean isPaced = active.anyBut(tenant, nowNanos);
+        if (isPaced && ddlPace.waitNanos(nowNanos) > 0) {
+            return false;
         }
-        long delayNanos = ddlPace.waitNanos(nowNanos);
-        if (delayNanos > LONGEST_DDL_DELAY_NANOS) {
-            throw overLimit(Limit.DDL, delayNanos - LONGEST_DDL_DELAY_NANOS);
-        }
-        ddlPace.spend((double) cost / ddlPerSecond(), nowNanos);
-        return delayNanos;
+        checkAndSpend(Limit.DDL, cost, nowNanos);
+        ddlPace.spend(isPaced ? (double) cost / ddlPerSecond() : 0, nowNanos);
+        return true;
     }
 
     /** Spaces out the replies to commits that were rejected. That slows a writer in a loop, and no commit that lands. */
@@ -217,7 +210,7 @@ final class Account {
         return Math.max(allowed(Limit.DDL), Limit.DDL.defaultValue());
     }
 
-    private RequestException overLimit(Limit limit, long waitNanos) {
+    synchronized RequestException overLimit(Limit limit, long waitNanos) {
         String reason = slowdownOf(limit) > 1 ? ", lowered until its expiry and collection catch up" : "";
         return OverLimit.refusal(
                 "this tenant is over its limit '" + limit.key() + "' of " + allowed(limit) / slowdownOf(limit)

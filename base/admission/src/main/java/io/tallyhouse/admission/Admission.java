@@ -24,6 +24,7 @@ public final class Admission {
     private final RecentRefusals refusals;
     private final Scheduler scheduler;
     private final Intake intake;
+    private final DdlQueues ddl = new DdlQueues();
     private final CoreWaits coreWaits = new CoreWaits();
     private final ChargedPass.Shared shared;
     private final LongSupplier nanoTime;
@@ -95,9 +96,12 @@ public final class Admission {
             // A post ends in a commit, and its tenant needs the same protection as one that sends its own.
             account.checkAndSpend(Limit.COMMITS, 1, nowNanos);
         }
-        long delayNanos = work == Work.DDL ? account.paceDdlNanos(work.cost(requestBytes), nowNanos) : 0;
+        if (work == Work.DDL) {
+            return new ChargedPass(
+                    shared, tenant, account, work, length, ddl.enter(account, work.cost(requestBytes), nowNanos));
+        }
         account.checkAndSpend(work.limit(), work.cost(requestBytes), nowNanos);
-        return new ChargedPass(shared, tenant, account, work, length, delayNanos);
+        return new ChargedPass(shared, tenant, account, work, length, Pass.FREE.turn());
     }
 
     /** @param fingerprint the same for a request that is sent again */
@@ -106,7 +110,7 @@ public final class Admission {
             return Pass.FREE;
         }
         int group = -1 - Math.floorMod(fingerprint, STRANGER_GROUPS);
-        return new ChargedPass(shared, group, null, Work.SIGN_IN, Work.Length.LONG, 0);
+        return new ChargedPass(shared, group, null, Work.SIGN_IN, Work.Length.LONG, Pass.FREE.turn());
     }
 
     /** Charges a stranger who has proved to be a tenant. Any earlier, and others could use up that tenant's limit. */
@@ -130,6 +134,7 @@ public final class Admission {
         // A tenant that is alone has nobody to give way to.
         scheduler.tick(isCrowded && accounts.severalAreActive());
         intake.tick(nowNanos);
+        ddl.tick(nowNanos);
     }
 
     private boolean holdsBack(int tenant) {

@@ -3,8 +3,6 @@ package io.tallyhouse.admission;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.runtime.scheduler.WorkLine;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,17 +22,23 @@ final class ChargedPass implements Pass {
     private final @Nullable Account account;
     private final Work work;
     private final Work.Length length;
-    private final long delayNanos;
+    private final CompletableFuture<Void> charged;
     private volatile Intake.@Nullable Ticket ticket;
 
     /** @param account null for a stranger, who is not charged */
-    ChargedPass(Shared node, int caller, @Nullable Account account, Work work, Work.Length length, long delayNanos) {
+    ChargedPass(
+            Shared node,
+            int caller,
+            @Nullable Account account,
+            Work work,
+            Work.Length length,
+            CompletableFuture<Void> charged) {
         this.node = node;
         this.caller = caller;
         this.account = account;
         this.work = work;
         this.length = length;
-        this.delayNanos = delayNanos;
+        this.charged = charged;
     }
 
     @Override
@@ -55,12 +59,8 @@ final class ChargedPass implements Pass {
     @Override
     public <T> CompletableFuture<T> submit(Supplier<T> job) {
         WorkLine line = new WorkLine(caller, work == Work.RENDERING ? WorkLine.RENDERING : work.name());
-        if (delayNanos > 0) {
-            Executor later = CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run);
-            return FREE.turn().thenComposeAsync(_ -> node.scheduler().submit(line, job), later);
-        }
         return length == Work.Length.LONG
-                ? node.scheduler().submit(line, job)
+                ? charged.thenCompose(_ -> node.scheduler().submit(line, job))
                 : node.scheduler().proceed(line, job);
     }
 

@@ -10,6 +10,8 @@ public enum Work {
     RESTORE(Limit.LARGE_COMMITS, 100, 0, 0),
     /** It takes four commands. */
     DDL(Limit.DDL, 1, 16 << 10, 0),
+    /** A change of credentials. It must not wait behind the DDL of one that it revokes. */
+    ACCESS(Limit.DDL, 1, 16 << 10, 0),
     READ(Limit.READS, 1, 4 << 10, 4 << 10),
     LISTING(Limit.READS, 1, 4 << 10, 4 << 10),
     /** Most of its reply is history that is already encoded. */
@@ -74,7 +76,7 @@ public enum Work {
             case COMMIT, READ, PIN, FILE, UPLOAD -> isSmall ? Length.SHORT : Length.LONG;
             case INGEST, QUERY, QUERY_STATE -> isSmall ? Length.WAITING : Length.STREAM;
             case STORE, RESULT -> Length.STREAM;
-            case LARGE_COMMIT, ENGINE_COMMIT, RESTORE, DDL, LISTING, LOAD, RENDERING, SIGN_IN -> Length.LONG;
+            case LARGE_COMMIT, ENGINE_COMMIT, RESTORE, DDL, ACCESS, LISTING, LOAD, RENDERING, SIGN_IN -> Length.LONG;
         };
     }
 

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tallyhouse.admission.proto.UsageReport;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.runtime.Patience;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -21,20 +24,25 @@ class LimitsTest {
 
     @Test
     void aFloodOfDdlIsSpacedOutBesideAnotherTenantAndRefusedOnlyWhenFarAhead() {
-        TestAdmission shared = TestAdmission.with(Map.of());
-        assertThat(shared.run(1, Work.DDL, 0, 5000)).as("alone").isEqualTo(5000);
-        shared.run(2, Work.COMMIT, 0, 1);
-        assertThat(shared.run(1, Work.DDL, 0, 100)).isEqualTo(100);
+        assertThat(node.run(TENANT, Work.DDL, 0, 5000)).as("alone").isEqualTo(5000);
+        node.run(OTHER, Work.COMMIT, 0, 1);
+        List<CompletableFuture<Integer>> creates = new ArrayList<>();
+        for (int create = 0; create < 3000; create++) {
+            creates.add(node.admission().admit(TENANT, Work.DDL, 0).submit(() -> 1));
+            var _ = new Patience(() -> false, () -> true)
+                    .call(() -> node.admission().admit(TENANT, Work.DDL, 0));
+        }
 
-        long sentNanos = System.nanoTime();
-        long beganNanos = shared.admission()
-                .admit(1, Work.DDL, 0)
-                .submit(System::nanoTime)
-                .join();
-
-        assertThat(Duration.ofNanos(beganNanos - sentNanos)).isGreaterThan(Duration.ofMillis(450));
-        assertThat(shared.run(1, Work.DDL, 0, 5000)).isBetween(1900, 2000);
-        assertThat(shared.run(2, Work.DDL, 0, 100)).isEqualTo(100);
+        assertThat(node.admission().admit(TENANT, Work.ACCESS, 0).submit(() -> 1))
+                .succeedsWithin(Duration.ofSeconds(30));
+        assertThat(node.admission().admit(OTHER, Work.DDL, 0).submit(() -> 1)).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(creates.subList(100, 3000)).noneMatch(CompletableFuture::isDone);
+        for (int tenth = 1; tenth <= 210; tenth++) {
+            node.run(OTHER, Work.COMMIT, 0, 1);
+            node.advanceMs(100);
+            assertThat(creates.get(Math.min(2000, 10 * tenth))).succeedsWithin(Duration.ofSeconds(30));
+        }
+        assertThat(creates.subList(2100, 3000)).allMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     @Test

@@ -39,6 +39,10 @@ final class HttpExchange {
     /** A client that sends and closes at once, with no interest in the reply, is served unless there is a backlog. */
     private static final long WAIT_WITHOUT_CLIENT_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** Otherwise the copies that a client sends of delayed DDL would use up its tenant's rate. */
+    private static final long DDL_WAIT_WITHOUT_CLIENT_NANOS =
+            Duration.ofMillis(250).toNanos();
+
     private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(60).toNanos();
 
     private final long startNanos = System.nanoTime();
@@ -111,7 +115,7 @@ final class HttpExchange {
     void enter(Admission admission) {
         enteredNanos = System.nanoTime();
         if (client != null) {
-            pass = admission.admit(client.tenant().id(), route.work(), body.size());
+            pass = patience().call(() -> admission.admit(caller(), route.work(), body.size()));
         } else if (route.work() == Work.SIGN_IN) {
             pass = admission.admitStranger(
                     Objects.hash(Arrays.hashCode(body.bytes()), head.headers().get(HttpHeaderNames.AUTHORIZATION)));
@@ -133,7 +137,8 @@ final class HttpExchange {
     }
 
     private boolean isAbandoned() {
-        return wire.hasClientLeft() && System.nanoTime() - enteredNanos > WAIT_WITHOUT_CLIENT_NANOS;
+        long graceNanos = route.work() == Work.DDL ? DDL_WAIT_WITHOUT_CLIENT_NANOS : WAIT_WITHOUT_CLIENT_NANOS;
+        return wire.hasClientLeft() && System.nanoTime() - enteredNanos > graceNanos;
     }
 
     int bodyBytes() {
