@@ -11,4 +11,4 @@ A detour also ended with a new handshake, which is small too.
 
 **Cost.** A node that has open calls to a peer sends it up to 60 KB of pings a second, and gets as much back. While the fault lasts, the direct connections are made anew about once a second.
 
-**Test.** Both cases of `LargePacketsTest` failed before the fix.
+**Test.** Both cases of `LargePacketsTest` failed before the fix. The tester's case now passes on real nodes: in three faults the longest wait was 2.1 s, and no commit failed.
