@@ -176,8 +176,9 @@ class PowerLossTest {
         assertThat(contents()).containsOnlyKeys("a");
     }
 
-    @Test
-    void aDamagedLogLeavesAnOldDiskThatKnowsIt() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDamagedLogLeavesAnOldDiskThatKnowsIt(boolean reboots) throws IOException {
         open(image);
         vote(List.of(put("a", 1_000)));
         Map<String, Proposal> old = acknowledged;
@@ -186,6 +187,9 @@ class PowerLossTest {
         disk.close();
         Path log = directory().resolve("redo/0");
         Files.writeString(log, Files.readString(log, ISO_8859_1).replace("damaged", "DAMAGED"), ISO_8859_1);
+        if (reboots) {
+            Files.delete(DiskMark.fileFor(directory()));
+        }
 
         open(image);
 

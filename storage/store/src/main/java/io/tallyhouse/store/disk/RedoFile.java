@@ -38,8 +38,12 @@ final class RedoFile implements Closeable {
     static final class UnreadableException extends IOException {
         private static final long serialVersionUID = 1;
 
-        UnreadableException(Path path, IOException cause) {
+        /** Whether a later try could succeed. */
+        final boolean mayPass;
+
+        UnreadableException(Path path, IOException cause, boolean mayPass) {
             super("cannot read " + path + ": " + cause.getMessage(), cause);
+            this.mayPass = mayPass;
         }
     }
 
@@ -101,11 +105,16 @@ final class RedoFile implements Closeable {
             return Optional.empty();
         }
         ByteBuffer record = read(at.offset(), HEADER_BYTES + length);
-        return checksum != checksum(record, length)
-                ? Optional.empty()
-                : Optional.of(new Found(
-                        Redo.parseFrom(record.position(HEADER_BYTES)),
-                        new Position(at.offset() + padded(length), header.getLong())));
+        Position end = new Position(at.offset() + padded(length), header.getLong());
+        if (checksum == checksum(record, length)) {
+            return Optional.of(new Found(Redo.parseFrom(record.position(HEADER_BYTES)), end));
+        }
+        // A record is begun only once the one before it has been synced, so that one was no torn write.
+        if (end.offset() + HEADER_BYTES <= size
+                && read(end.offset(), HEADER_BYTES).getLong(2 * Integer.BYTES) == end.id()) {
+            throw new UnreadableException(path, new IOException("a record is damaged"), false);
+        }
+        return Optional.empty();
     }
 
     void sync() throws IOException {
@@ -128,7 +137,7 @@ final class RedoFile implements Closeable {
                 return readOnce(offset, length);
             } catch (IOException problem) {
                 if (tries == READ_TRIES) {
-                    throw new UnreadableException(path, problem);
+                    throw new UnreadableException(path, problem, true);
                 }
             }
         }

@@ -82,7 +82,7 @@ public record StoreDisk(
         PackFiles packFiles = new PackFiles(packDirectory, syncer);
         RedoLog log = resources.register(
                 new RedoLog(directory.resolve("redo"), settings.get(StoreSettings.LOG_BYTES), overlay, packFiles));
-        Optional<IOException> unreadable = replay(log);
+        Optional<RedoFile.UnreadableException> unreadable = replay(log);
         Index index = new Index(database, overlay, log);
         IndexCheck check = new IndexCheck(database, log, index);
         boolean hasGap = check.findsGap();
@@ -99,7 +99,7 @@ public record StoreDisk(
         DiskMark mark = resources.register(new DiskMark(directory));
         boolean proved = mark.proves(found.getStamp());
         boolean cutShort = unreadable.isPresent() && !proved;
-        if (cutShort && coordinator.partners().isEmpty()) {
+        if (cutShort && unreadable.get().mayPass && coordinator.partners().isEmpty()) {
             // No other node has the rest, so it stays for a later try.
             throw unreadable.get();
         }
@@ -163,7 +163,7 @@ public record StoreDisk(
     }
 
     /** Returns the error that ended the replay early, if any. */
-    private static Optional<IOException> replay(RedoLog log) throws IOException {
+    private static Optional<RedoFile.UnreadableException> replay(RedoLog log) throws IOException {
         try {
             log.replay();
             return Optional.empty();
