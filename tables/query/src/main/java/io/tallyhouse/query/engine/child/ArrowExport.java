@@ -116,7 +116,11 @@ final class ArrowExport implements AutoCloseable {
                     options, types, names, (long) columns.size(), MemorySegment.ofAddress(schema.memoryAddress())));
             try {
                 return Data.importSchema(ALLOCATOR, schema, dictionaries).getFields();
-            } catch (BufferUnderflowException | IllegalStateException _) {
+            } catch (BufferUnderflowException | IllegalStateException failed) {
+                // Arrow unpacks its native library at this first use.
+                if (failed.getCause() instanceof IOException disk) {
+                    throw new DuckException("Disk Error: " + disk.getMessage());
+                }
                 throw new DuckException("a column of the result is nested over 64 levels deep,"
                         + " or has a field whose name is over 32 KB; cast it to JSON");
             }

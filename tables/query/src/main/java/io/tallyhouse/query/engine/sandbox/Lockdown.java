@@ -49,6 +49,9 @@ final class Lockdown {
         if (message.contains("No space left on device") && message.startsWith("IO Error")) {
             return Failure.UNAVAILABLE.because("the worker's disk is full");
         }
+        if (message.startsWith("Disk Error")) {
+            return Failure.UNAVAILABLE.because("the worker cannot use its disk: " + message);
+        }
         if (message.contains("File too large") && message.startsWith("IO Error")) {
             return Limits.diskExceeded();
         }
