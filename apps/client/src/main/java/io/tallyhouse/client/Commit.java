@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -28,11 +29,16 @@ import org.apache.iceberg.util.UUIDUtil;
  */
 public final class Commit {
     private final List<ContentFile<?>> added;
+
+    /** As they were first sent. A later spec may have other types, or no longer be known. */
+    private final Map<Integer, String> described;
+
     private final ObjectNode fields;
     private final UUID key;
     private volatile boolean inDoubt;
 
-    private Commit(List<? extends ContentFile<?>> added, ObjectNode fields, UUID key) {
+    private Commit(List<? extends ContentFile<?>> added, Map<Integer, String> described, ObjectNode fields, UUID key) {
+        this.described = described;
         this.added = List.copyOf(added);
         this.fields = fields;
         this.key = key;
@@ -83,7 +89,7 @@ public final class Commit {
 
     /** For a writer that saves its keys, to resend after a crash of its own. Call it last. A refusal then speaks only of this object's sends. */
     public Commit withKey(UUID savedKey) {
-        return new Commit(added, fields, savedKey);
+        return new Commit(added, described, fields, savedKey);
     }
 
     public UUID key() {
@@ -113,11 +119,13 @@ public final class Commit {
     ObjectNode toJson(UUID table, IntFunction<PartitionSpec> specs, Function<String, Optional<String>> receipts) {
         ObjectNode json = fields.deepCopy().put("table-uuid", table.toString()).put("hex-bounds", true);
         ArrayNode files = json.putArray("add-files");
-        for (ContentFile<?> file : added) {
-            String described = ContentFileParser.toJson(file, specs.apply(file.specId()));
+        for (int index = 0; index < added.size(); index++) {
+            ContentFile<?> file = added.get(index);
+            String text =
+                    described.computeIfAbsent(index, _ -> ContentFileParser.toJson(file, specs.apply(file.specId())));
             files.addRawValue(new RawValue(receipts.apply(file.location())
-                    .map(receipt -> withReceipt(described, receipt))
-                    .orElse(described)));
+                    .map(receipt -> withReceipt(text, receipt))
+                    .orElse(text)));
         }
         return json;
     }
@@ -131,11 +139,14 @@ public final class Commit {
     private static Commit of(String operation, List<? extends ContentFile<?>> added, List<String> removedPaths) {
         ObjectNode fields = RestJson.MAPPER.createObjectNode().put("operation", operation);
         removedPaths.forEach(path -> fields.withArrayProperty("remove-files").add(path));
-        return new Commit(added, fields, UUIDUtil.generateUuidV7());
+        return new Commit(added, new ConcurrentHashMap<>(), fields, UUIDUtil.generateUuidV7());
     }
 
     private Commit with(String name, Object value) {
         return new Commit(
-                added, fields.deepCopy().set(name, RestJson.MAPPER.valueToTree(value)), UUIDUtil.generateUuidV7());
+                added,
+                described,
+                fields.deepCopy().set(name, RestJson.MAPPER.valueToTree(value)),
+                UUIDUtil.generateUuidV7());
     }
 }

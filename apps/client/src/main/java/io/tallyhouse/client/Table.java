@@ -169,16 +169,42 @@ public final class Table {
 
     /** Writes and commits rows, and returns the new snapshot's id. If they make one small file, that takes one request. */
     public long append(Iterable<? extends Record> rows) {
-        try (RowUploads uploads = new RowUploads(layout, storage)) {
+        Layout written = layout;
+        try (RowUploads uploads = new RowUploads(written, storage)) {
             uploads.add(rows);
             Optional<byte[]> small = uploads.takeSmallFile();
             return small.isPresent()
                     ? post(rest, route.to("files").with("trust-footer", true), small.get(), UUIDUtil.generateUuidV7())
                             .snapshotId()
-                    : commit(Commit.append(uploads.finish()));
+                    : commitWhileItFits(Commit.append(uploads.finish()), written.schema());
         } catch (IOException failed) {
             throw unwritable(failed);
         }
+    }
+
+    private long commitWhileItFits(Commit append, Schema written) {
+        for (int schemaId = written.schemaId(); ; ) {
+            try {
+                return commit(append.onSchema(schemaId));
+            } catch (RequestException refused) {
+                int present = refused.failure() == Failure.CONFLICT ? presentSchemaIdFor(written) : schemaId;
+                if (present == schemaId) {
+                    throw refused;
+                }
+                schemaId = present;
+            }
+        }
+    }
+
+    /** For {@link Commit#onSchema}. It fails if the table has lost a column of the schema that files were written with. */
+    public int presentSchemaIdFor(Schema written) {
+        Schema present = Head.parse(rest.get(route.to("head"))).schema();
+        written.idToName().forEach((id, column) -> {
+            if (present.findField(id) == null) {
+                throw Failure.INVALID.because("%s no longer has the column %s".formatted(name, column));
+            }
+        });
+        return present.schemaId();
     }
 
     /**

@@ -116,6 +116,13 @@ public final class ExportCommand extends ClientCommand {
 
     private void exportQuery(Tenant tenant, FileStorage target) throws IOException {
         try (Foreground foreground = new Foreground()) {
+            checkArgument(
+                    foreground
+                                    .submit(() -> tenant.queries().describe(sql))
+                                    .await()
+                                    .rowsChanged()
+                            == null,
+                    "only a query can be exported, and this statement writes");
             QueryExport result =
                     new QueryExport(foreground.submit(() -> tenant.queries().submit(sql)));
             ExportFiles files =

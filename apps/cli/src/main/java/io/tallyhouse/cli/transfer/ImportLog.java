@@ -33,13 +33,15 @@ final class ImportLog implements AutoCloseable {
      * @param pieces the ids of the source's files that it holds
      * @param files as Iceberg's JSON, so that a resend has the same body
      * @param headBefore the table's snapshot before it was sent; null in the log of an earlier release
+     * @param schemaId of a schema that has all its files' columns; likewise null there
      */
     record Attempt(
             UUID key,
             List<String> pieces,
             int specId,
             List<String> files,
-            @Nullable Long headBefore) {}
+            @Nullable Long headBefore,
+            @Nullable Integer schemaId) {}
 
     private final UUID table;
     private final Path path;

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.util.UUIDUtil;
 
@@ -174,6 +175,7 @@ final class ImportRun {
     }
 
     private ImportLog.Attempt upload() {
+        Schema schema = table.schema();
         PartitionSpec spec = table.spec();
         Map<String, List<ImportSource.Piece>> batches = batchesByName();
         requireFewFiles(batches.size());
@@ -206,7 +208,8 @@ final class ImportRun {
                 pieces,
                 spec.specId(),
                 FileTexts.shortened(files, spec, MAX_COMMIT_CHARS),
-                table.head().snapshotId());
+                table.head().snapshotId(),
+                table.presentSchemaIdFor(schema));
     }
 
     private static void requireFewFiles(int count) {
@@ -243,8 +246,9 @@ final class ImportRun {
     private Map<String, Number> commit(ImportLog.Attempt attempt) {
         List<DataFile> files = FileTexts.parse(attempt.files(), table.spec(attempt.specId()));
         String sample = attempt.pieces().stream().sorted().limit(SAMPLED_PIECES).collect(Collectors.joining(" "));
-        long snapshotId = table.commit(
-                Commit.append(files).withSummary(Map.of(IMPORTED, sample)).withKey(attempt.key()));
+        Commit append = Commit.append(files).withSummary(Map.of(IMPORTED, sample));
+        Integer schemaId = attempt.schemaId();
+        long snapshotId = table.commit((schemaId == null ? append : append.onSchema(schemaId)).withKey(attempt.key()));
         UnfinishedException.guard("the rows were imported", () -> log.addSuccess(snapshotId));
         return totals(
                 snapshotId, files.stream().mapToLong(DataFile::recordCount).sum());

@@ -86,6 +86,20 @@ class CommandOutcomesIT {
     }
 
     @Test
+    void anImportIsRefusedIfItsColumnsWereReplacedMeanwhile() {
+        exportTwoRows();
+        relay.at(
+                "/credentials",
+                () -> table.updateSchema(
+                        schema -> schema.deleteColumn("name").addColumn("title", Types.StringType.get())));
+
+        run("import app.t", files.resolve("out"), "--progress-dir", files.resolve("progress"))
+                .failsWith(1, "no longer has the column name");
+
+        assertThat(Clicks.readIds(table)).hasSize(2);
+    }
+
+    @Test
     void anImportGivesWayToAnOverlappingOneThatOvertookIt() {
         exportTwoRows();
         Path progress = files.resolve("progress");
@@ -104,6 +118,15 @@ class CommandOutcomesIT {
         run("import app.t", files.resolve("out"), "--progress-dir", progress).failsWith(1, "already imported");
 
         assertThat(Clicks.readIds(table)).hasSize(4);
+    }
+
+    @Test
+    void anExportRunsNoWrite() {
+        table.append(Clicks.rows(1));
+
+        run("export --query", "DELETE FROM app.t", "--to", files.resolve("out")).failsWith(1, "only a query");
+
+        assertThat(Clicks.readIds(table)).hasSize(1);
     }
 
     @Test

@@ -98,6 +98,46 @@ class JavaClientIT {
     }
 
     @Test
+    void anAppendOfSeveralFilesOutlivesOtherChangesButNotTheLossOfItsColumns() {
+        Table table = partitionedById();
+        List<Record> rows = List.of(row(table, 1), row(table, 2));
+
+        tenant.table(name("t"))
+                .updateSchema(update -> update.renameColumn("amount", "sum").updateColumn("id", Types.LongType.get()));
+        table.append(rows);
+        table.append(rows);
+        tenant.queries().run("CREATE OR REPLACE TABLE app.t PARTITIONED BY (id) AS SELECT id, sum AS cents FROM app.t");
+
+        assertFails(Failure.INVALID, () -> table.append(rows));
+        assertThat(table.head().totalRecords()).isEqualTo(4);
+    }
+
+    @Test
+    void aCommitCanBeResentAfterItsPartitionColumnWasWidened() {
+        Table table = partitionedById();
+        Commit commit = Commit.append(table.write(List.of(row(table, 7))));
+        long first = table.commit(commit);
+
+        table.updateSchema(update -> update.updateColumn("id", Types.LongType.get()));
+
+        assertThat(table.commit(commit)).isEqualTo(first);
+    }
+
+    private Table partitionedById() {
+        Schema schema =
+                new Schema(optional(1, "id", Types.IntegerType.get()), optional(2, "amount", Types.LongType.get()));
+        return tenant.createTable(
+                name("t"),
+                schema,
+                PartitionSpec.builderFor(schema).identity("id").build(),
+                UNCOMPACTED);
+    }
+
+    private static Record row(Table table, int id) {
+        return GenericRecord.create(table.schema()).copy("id", id, "amount", 5L);
+    }
+
+    @Test
     void nullsAndNaNsMatchNoRangeWhicheverFileTheyAreIn() throws IOException {
         Table table = tenant.createTable(name("t"), new Schema(optional(1, "x", Types.DoubleType.get())));
         table.append(Stream.of(1.0, 9.0, null, Double.NaN)

@@ -1,0 +1,13 @@
+# An import beside CREATE OR REPLACE succeeded, and its values were NULL
+
+**Found by** an independent tester (a model).
+
+**How it showed.** While `import` uploaded, another client replaced the table with one that called a column otherwise. The import exited with 0, and that column was NULL in all its 1,600,000 rows.
+
+**Cause.** The commit did not say which schema its files were written for, and the server takes ids that it no longer has for dropped columns. The Java client's `append` had the same gap if its rows made more than one small file.
+
+**Fix.** Both now commit on a schema that still has all their columns, and are refused if there is none. Refreshing the handle to find that schema would have changed it under a caller's next rows, so the check leaves it alone. We did not put the rule in the server, which cannot tell a replaced column from a dropped one, and must let a streaming engine outlive a drop.
+
+**Cost.** A plain `DROP COLUMN` during such a write now refuses it too. Each large append of a handle with an old schema takes two more requests. Engines' appends, and commits that a program builds without `onSchema`, land as they do in any Iceberg catalog.
+
+**Test.** `CommandOutcomesIT#anImportIsRefusedIfItsColumnsWereReplacedMeanwhile` and `JavaClientIT#anAppendOfSeveralFilesOutlivesOtherChangesButNotTheLossOfItsColumns` failed before.
