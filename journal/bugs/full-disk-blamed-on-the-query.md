@@ -6,8 +6,8 @@
 
 **Cause.** Arrow unpacks its native library at its first use, and reports a failure with the exception that it also uses for deep nesting.
 
-**Fix.** If the cause is an I/O error, the worker hands the query on.
+**Fix.** The library is loaded in a step of its own, whose failure hands the query on. A first fix looked for an I/O error as the exception's cause. Arrow sets none, and the tester's script still failed.
 
 **Cost.** None.
 
-**Test.** `SqlGuardsIT#aDiskThatFailsBeforeTheFirstResultIsNotBlamedOnTheQuery`, which takes the process's temporary directory away, and fails without the fix. Our first test set a tiny `sql.disk-bytes`, and passed with no fix.
+**Test.** `LockdownTest#aDiskThatFailsAsAProcessStartsIsNotBlamedOnTheQuery`, which takes the process's temporary directory away, and fails without the fix. Our first tests struck too late, since a process loads the library as it warms up.

@@ -11,8 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.io.MoreFiles;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Timeouts;
@@ -39,7 +37,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -156,23 +153,6 @@ class SqlGuardsIT extends SqlTest {
 
             assertFails(NO_SUCH_TABLE, "app.t", () -> fresh.run(other, "FROM t"));
             assertThat(fresh.children()).hasSize(3);
-        }
-    }
-
-    @Test
-    void aDiskThatFailsBeforeTheFirstResultIsNotBlamedOnTheQuery(@TempDir Path disk) {
-        run("CREATE TABLE t (n INTEGER)");
-        try (TestEngine fresh = new TestEngine(disk, Map.of())) {
-            TestEngine.Query query = fresh.query(tenant, "FROM t");
-            query.afterSave =
-                    () -> ImmutableList.copyOf(MoreFiles.fileTraverser().breadthFirst(disk)).stream()
-                            .filter(path -> path.endsWith("scratch"))
-                            .forEach(path -> assertThat(path.toFile()
-                                            .renameTo(
-                                                    path.resolveSibling("gone").toFile()))
-                                    .isTrue());
-
-            assertThatThrownBy(query::finish).hasMessageContaining("the worker cannot use its disk");
         }
     }
 

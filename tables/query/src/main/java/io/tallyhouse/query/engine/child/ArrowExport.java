@@ -13,6 +13,7 @@ import org.apache.arrow.c.ArrowArray;
 import org.apache.arrow.c.ArrowSchema;
 import org.apache.arrow.c.CDataDictionaryProvider;
 import org.apache.arrow.c.Data;
+import org.apache.arrow.c.jni.JniLoader;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorLoader;
@@ -104,6 +105,12 @@ final class ArrowExport implements AutoCloseable {
     }
 
     private List<Field> unnamedFields(List<Result.Column> columns) {
+        try {
+            // The first use unpacks Arrow's native library.
+            JniLoader.get().ensureLoaded();
+        } catch (IllegalStateException unwritten) {
+            throw new DuckException("Disk Error: " + unwritten.getMessage());
+        }
         try (Arena arena = Arena.ofConfined();
                 ArrowSchema schema = ArrowSchema.allocateNew(ALLOCATOR)) {
             MemorySegment types = arena.allocate(ADDRESS, columns.size());
@@ -116,11 +123,7 @@ final class ArrowExport implements AutoCloseable {
                     options, types, names, (long) columns.size(), MemorySegment.ofAddress(schema.memoryAddress())));
             try {
                 return Data.importSchema(ALLOCATOR, schema, dictionaries).getFields();
-            } catch (BufferUnderflowException | IllegalStateException failed) {
-                // Arrow unpacks its native library at this first use.
-                if (failed.getCause() instanceof IOException disk) {
-                    throw new DuckException("Disk Error: " + disk.getMessage());
-                }
+            } catch (BufferUnderflowException | IllegalStateException _) {
                 throw new DuckException("a column of the result is nested over 64 levels deep,"
                         + " or has a field whose name is over 32 KB; cast it to JSON");
             }

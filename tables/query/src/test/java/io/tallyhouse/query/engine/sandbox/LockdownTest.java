@@ -6,7 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
 import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.query.engine.child.ChildMain;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -130,6 +132,25 @@ class LockdownTest {
         return Integer.parseInt(Splitter.on(' ')
                 .splitToList(stat.substring(stat.lastIndexOf(')')))
                 .get(17));
+    }
+
+    @Test
+    void aDiskThatFailsAsAProcessStartsIsNotBlamedOnTheQuery() throws IOException {
+        Limits limits = new Limits(64 << 20, 1, 1 << 20, new ScratchDisk(directory, 0), false);
+        new Launcher(directory, limits).start().close();
+        Path home = directory.resolve("home");
+        ProcessBuilder child = Launcher.command(
+                home, false, ChildMain.class, directory.resolve(Sandbox.LIBRARY).toString());
+        Files.delete(home.resolve(Sandbox.SCRATCH));
+        Files.createFile(home.resolve(Sandbox.SCRATCH));
+
+        Sandbox sandbox = new Sandbox(child.start(), home, limits);
+        try {
+            assertThatThrownBy(() -> sandbox.export("SELECT 1", OutputStream.nullOutputStream()))
+                    .hasMessageContaining("the worker cannot use its disk");
+        } finally {
+            sandbox.close();
+        }
     }
 
     private Sandboxes sandboxes(boolean confined) {
