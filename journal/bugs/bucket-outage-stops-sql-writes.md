@@ -11,3 +11,5 @@
 **Cost.** A short query uses its 20 attempts up sooner, so it outlasts a shorter outage, though still at least the five minutes that the manual states. The worker's beat and the query's row each have a new field, which old logs lack, so those replay as before.
 
 **Test.** `BucketTierIT#pinsSqlBackupsCollectionAndCheckReachThem`. Before the fix, its write was still queued after two minutes.
+
+**What a tester then found.** A write that had begun to commit went to the end too, where its key could expire. It now keeps its place, as `QueryLedgerTest#aQueryThatFailedGoesLastUnlessItIsCommitting` checks.

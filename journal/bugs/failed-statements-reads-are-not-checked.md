@@ -11,3 +11,5 @@
 **Cost.** The ledger's problem has a new field. An HTTP client that goes on with its older token stays unchecked, as before.
 
 **Test.** `PostgresTransactionsIT#whatAFailedStatementReadIsCheckedToo`. All three cases failed before.
+
+**What a tester then found.** A client that rolled back with its older token left the failed statement's pins behind. Those are now released, and the token keeps only the snapshot that was read, as it does after DDL. Such a table counts as read whole.

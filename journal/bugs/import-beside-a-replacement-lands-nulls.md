@@ -11,3 +11,5 @@
 **Cost.** A plain `DROP COLUMN` during such a write now refuses it too. Each large append of a handle with an old schema takes two more requests. Engines' appends, and commits that a program builds without `onSchema`, land as they do in any Iceberg catalog.
 
 **Test.** `CommandOutcomesIT#anImportIsRefusedIfItsColumnsWereReplacedMeanwhile` and `JavaClientIT#anAppendOfSeveralFilesOutlivesOtherChangesButNotTheLossOfItsColumns` failed before.
+
+**What a tester then found.** An import failed with 409 if posted events added a column just before its commit. It now sends the same files again on the newer schema.

@@ -20,3 +20,5 @@ So another machine still adds rows twice if that snapshot has expired, if it see
 A complete cure needs a record of every imported file in the catalog, which would grow without end.
 
 `CommandOutcomesIT#anImportGivesWayToAnOverlappingOneThatOvertookIt` and a new line in the test above failed before. Each import now lists the table's snapshots twice.
+
+**What a tester then found.** A job in a fresh container that emptied its table and loaded it again was refused, so the check now stops at the last deletion. An outage during the second listing also made the import forget its uploads, so that listing now comes before the attempt is logged.

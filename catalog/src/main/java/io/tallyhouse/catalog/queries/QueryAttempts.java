@@ -44,8 +44,11 @@ final class QueryAttempts {
                     .find(held.getId())
                     .filter(row -> QueryStates.isHeld(row, held.getAttempt()))
                     .map(Query::toBuilder)
-                    .ifPresent(query ->
-                            requeue(held.getHasFailed() ? query.setFailedAtMs(now.wallTimeMs()) : query, edits));
+                    .ifPresent(query -> requeue(
+                            held.getHasFailed() && !query.getCommitting()
+                                    ? query.setFailedAtMs(now.wallTimeMs())
+                                    : query,
+                            edits));
         }
         edits.read().due(Kind.TIMER, MAX_TIMERS).forEach(query -> fireTimer(query, beat.getMaxLostLeases(), edits));
         edits.read()

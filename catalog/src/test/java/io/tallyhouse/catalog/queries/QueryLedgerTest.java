@@ -31,6 +31,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryLedgerTest {
     private static final Duration LEASE = Duration.ofSeconds(10);
@@ -77,6 +79,23 @@ class QueryLedgerTest {
         finish(rerun.getQuery());
         finish(rerun.getQuery());
         assertThat(state(id)).isEqualTo(Query.State.FINISHED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aQueryThatFailedGoesLastUnlessItIsCommitting(boolean isCommitting) {
+        QueryId failed = submit(1);
+        ledger.save(save(take(Room.FOR_ANYONE).orElseThrow().getQuery(), 1, isCommitting));
+        QueryId later = submit(1);
+        groups.advance(Duration.ofSeconds(1));
+
+        ledger.beat(QueryCommand.Beat.newBuilder()
+                .addGivenUp(QueryCommand.Beat.Held.newBuilder()
+                        .setId(failed)
+                        .setAttempt(1)
+                        .setHasFailed(true)));
+
+        assertThat(take(Room.FOR_ANYONE).orElseThrow().getQuery().getId()).isEqualTo(isCommitting ? failed : later);
     }
 
     @Test

@@ -19,11 +19,13 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expressions;
@@ -43,6 +45,7 @@ final class ImportRun {
 
     private final ImportSource source;
     private final Table table;
+    private final Schema schema;
     private final ImportLog log;
     private final ThreadsOption threads;
     private final PrintWriter progress;
@@ -53,6 +56,7 @@ final class ImportRun {
     ImportRun(ImportSource source, Table table, ImportLog log, ThreadsOption threads, PrintWriter progress) {
         this.source = source;
         this.table = table;
+        this.schema = table.schema();
         this.log = log;
         this.threads = threads;
         this.progress = progress;
@@ -79,17 +83,21 @@ final class ImportRun {
         }
         if (!again) {
             requireNew();
+            requireNotInTable();
         }
         ImportLog.Attempt attempt = upload();
         if (attempt.files().isEmpty()) {
             return totals(table.head().snapshotId(), 0);
+        }
+        if (!again) {
+            requireNotInTable();
         }
         log.addAttempt(attempt);
         if (!again) {
             requireStillNew();
         }
         try {
-            return commit(attempt);
+            return commitWhileItFits(attempt);
         } catch (RequestException failed) {
             if (Resend.WITH_KEY.isSettledBy(failed.failure())) {
                 log.addFailure();
@@ -164,8 +172,14 @@ final class ImportRun {
                     "%d of the %d files were already imported, in snapshot %d; to add all the files a second time, give --again"
                             .formatted(snapshots.size(), pieces.size(), Collections.max(snapshots)));
         }
+    }
+
+    /** A job that starts afresh each time may well have deleted the rows in order to load them again. */
+    private void requireNotInTable() {
         Set<String> ids = Set.copyOf(pieces);
-        table.snapshots()
+        table.snapshots().toList().reversed().stream()
+                .takeWhile(snapshot ->
+                        Set.of(DataOperations.APPEND, DataOperations.REPLACE).contains(snapshot.operation()))
                 .forEach(snapshot -> checkArgument(
                         Splitter.on(' ')
                                 .splitToStream(snapshot.summary().getOrDefault(IMPORTED, ""))
@@ -175,7 +189,6 @@ final class ImportRun {
     }
 
     private ImportLog.Attempt upload() {
-        Schema schema = table.schema();
         PartitionSpec spec = table.spec();
         Map<String, List<ImportSource.Piece>> batches = batchesByName();
         requireFewFiles(batches.size());
@@ -241,6 +254,23 @@ final class ImportRun {
                     batch);
         }
         return named;
+    }
+
+    private Map<String, Number> commitWhileItFits(ImportLog.Attempt first) {
+        for (ImportLog.Attempt attempt = first; ; log.addAttempt(attempt)) {
+            try {
+                return commit(attempt);
+            } catch (RequestException refused) {
+                Integer present = refused.failure() == Failure.CONFLICT
+                        ? Integer.valueOf(table.presentSchemaIdFor(schema))
+                        : attempt.schemaId();
+                if (Objects.equals(present, attempt.schemaId())) {
+                    throw refused;
+                }
+                attempt = new ImportLog.Attempt(
+                        UUIDUtil.generateUuidV7(), pieces, first.specId(), first.files(), first.headBefore(), present);
+            }
+        }
     }
 
     private Map<String, Number> commit(ImportLog.Attempt attempt) {

@@ -78,10 +78,7 @@ final class Tidier implements AutoCloseable {
             return;
         }
         if (!checkpoint.isEmpty()) {
-            String transaction = query.hasProblem()
-                    ? query.getProblem().getTransaction()
-                    : query.getResult().getTransaction();
-            release(query, Checkpoints.withoutPinsOf(transaction, checkpoint));
+            release(query, Checkpoints.withoutPinsOf(query.getResult().getTransaction(), checkpoint));
         }
         // An attempt that fails erases its own pages, but not if its worker dies or cannot reach the store.
         if (query.getAttempt() > (query.hasResult() ? 1 : 0)) {

@@ -3,6 +3,7 @@ package io.tallyhouse.tests.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AutoClose;
@@ -83,6 +85,17 @@ class CommandOutcomesIT {
 
         run("import app.t --again", places).lines();
         assertThat(Clicks.readIds(table)).hasSize(6);
+
+        table.commit(Commit.delete(List.of(), table.files().paths())
+                .onBase(table.head().snapshotId()));
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        relay.at("/commits", () -> {
+            if (isFirst.getAndSet(false)) {
+                table.updateSchema(schema -> schema.addColumn("at_last", Types.LongType.get()));
+            }
+        });
+        run("import app.t", places[0], places[1], files.resolve("afresh")).lines();
+        assertThat(Clicks.readIds(table)).hasSize(2);
     }
 
     @Test

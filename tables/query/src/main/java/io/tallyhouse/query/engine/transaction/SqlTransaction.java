@@ -46,6 +46,7 @@ public final class SqlTransaction {
     private final TransactionState before;
     private final TransactionState.Builder after;
     private boolean isOpen;
+    private boolean hasFailed;
 
     private final Set<TableIdentifier> redefined = new HashSet<>();
     private final Set<String> unnamedUuids = new HashSet<>();
@@ -106,8 +107,9 @@ public final class SqlTransaction {
         unnamedUuids.clear();
     }
 
-    /** Only what the statement read is kept. */
+    /** Only what the statement read is kept. Its pins go, since its client may never take the token. */
     public void failed() {
+        hasFailed = true;
         changedNothing();
         after.clear().mergeFrom(before).clearCommitsByItself();
     }
@@ -247,7 +249,7 @@ public final class SqlTransaction {
     /** What was read of a redefined table stays on record, once for each table, with its earliest snapshot. */
     private void giveUpOutdatedPins() {
         Map.copyOf(after.getPinsMap()).forEach((key, pinId) -> {
-            if (redefined.contains(SourceKeys.name(key))) {
+            if (redefined.contains(SourceKeys.name(key)) || (hasFailed && !before.containsPins(key))) {
                 RowsRead read = after.getReadsMap().get(pinId);
                 after.removePins(key).removeReads(pinId);
                 if (read != null) {

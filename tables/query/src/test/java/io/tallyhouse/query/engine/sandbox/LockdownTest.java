@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.query.engine.child.ChildMain;
 import java.io.IOException;
@@ -137,7 +138,7 @@ class LockdownTest {
     @Test
     void aDiskThatFailsAsAProcessStartsIsNotBlamedOnTheQuery() throws IOException {
         Limits limits = new Limits(64 << 20, 1, 1 << 20, new ScratchDisk(directory, 0), false);
-        new Launcher(directory, limits).start().close();
+        new Launcher(directory, limits).start().kill(Failure.UNAVAILABLE.because("it has unpacked the library"));
         Path home = directory.resolve("home");
         ProcessBuilder child = Launcher.command(
                 home, false, ChildMain.class, directory.resolve(Sandbox.LIBRARY).toString());
@@ -149,7 +150,7 @@ class LockdownTest {
             assertThatThrownBy(() -> sandbox.export("SELECT 1", OutputStream.nullOutputStream()))
                     .hasMessageContaining("the worker cannot use its disk");
         } finally {
-            sandbox.close();
+            sandbox.kill(Failure.UNAVAILABLE.because("the test is over"));
         }
     }
 
