@@ -91,6 +91,20 @@ class LimitsTest {
     }
 
     @Test
+    void soDoesTheDefaultForDdl() {
+        CompletableFuture<Void> shard = new CompletableFuture<>();
+        for (int create = 0; create < 1000; create++) {
+            var _ = node.admission().admit(TENANT, Work.DDL, 0).submit(shard::join);
+        }
+        node.advanceMs(1100);
+        assertThat(node.run(TENANT, Work.DDL, 0, 200)).isEqualTo(200);
+        node.run(OTHER, Work.READ, 0, 1);
+
+        assertThatThrownBy(() -> node.admission().admit(TENANT, Work.DDL, 0)).hasMessageContaining("'ddl' of 100");
+        shard.complete(null);
+    }
+
+    @Test
     void aLimitInTheSettingsAlwaysBinds() {
         assertThat(TestAdmission.with(Map.of("limit.ddl", "10")).run(TENANT, Work.DDL, 0, 5000))
                 .isEqualTo(101);

@@ -10,7 +10,7 @@ final class HeldLayouts {
     private static final long TENANT_BYTES = 128 << 20;
 
     private final SharedBudget budget =
-            SharedBudget.withShare(TENANT_BYTES, "posts to too many of this tenant's tables are in progress");
+            SharedBudget.withShare(TENANT_BYTES, "this node has posts to too many tables in progress");
     private final IdentityHashMap<TableLayout, Integer> holders = new IdentityHashMap<>();
 
     <T> T holding(int tenant, TableLayout layout, Supplier<T> work) {

@@ -78,8 +78,7 @@ class BatchingTest {
         TableLayout same = another.get();
         HeldLayouts held = new HeldLayouts();
 
-        assertThatThrownBy(() -> holdAtOnce(held, 100, another))
-                .hasMessageContaining("too many of this tenant's tables");
+        assertThatThrownBy(() -> holdAtOnce(held, 100, another)).hasMessageContaining("too many tables");
         assertThat(holdAtOnce(held, 100, () -> same)).isEqualTo(100);
         assertThat(holdAtOnce(held, 20, another)).isEqualTo(20);
     }

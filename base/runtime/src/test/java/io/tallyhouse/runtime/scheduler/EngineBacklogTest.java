@@ -2,6 +2,7 @@ package io.tallyhouse.runtime.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.runtime.scheduler.ModelledNode.Sender;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ class EngineBacklogTest {
     private static final int TENANTS = 300;
 
     private final ModelledNode machine = new ModelledNode();
+    private final Sender readerInTheBurst = load(1).at(1);
     private final List<Sender> commits = new ArrayList<>();
 
     @BeforeEach
@@ -23,6 +25,7 @@ class EngineBacklogTest {
             commits.add(new Sender(tenant, "engine's commit", 15));
             loads.add(load(tenant).at(1 + 60 / tenant).then(list(tenant).then(commits.getLast())));
         }
+        loads.add(readerInTheBurst);
         machine.step(4000, loads);
     }
 
@@ -50,6 +53,18 @@ class EngineBacklogTest {
 
         assertThat(loads).allMatch(load -> load.done >= 7 && load.longestWaitMs <= 100);
         assertThat(lists).allMatch(list -> list.done >= 7 && list.longestWaitMs <= 100);
+    }
+
+    @Test
+    void soDoesAReaderThatCameDuringTheBurst() {
+        machine.step(30_000, commits);
+
+        assertThat(readerInTheBurst.done).isPositive();
+        KnownBug.stillFails(
+                "the reader's wait",
+                () -> assertThat(readerInTheBurst.longestWaitMs)
+                        .as("the reader's wait")
+                        .isLessThanOrEqualTo(100));
     }
 
     @Test
