@@ -9,6 +9,8 @@
 **Fix.** The guesses are gone. Every disk of 0.4.0 counts as a possible copy, and owns a place that is in use only after a takeover. If it finds the place unused, it keeps the files that it does not know, since the original heeds no marks and may move some later.
 A block-level copy of this release is now also recognised by a change of any one of its secret, address and path. It took both of the first two before.
 
+A second tester showed that such a copy still swept the original's copies of the writes that both knew. A sweep in doubt now keeps those too.
+
 **What remains.** A copy that differs in nothing, and starts first, is the same thing as a cluster whose volumes were moved.
 
 **Cost.** An upgraded cluster moves and erases nothing in its bucket until an operator gives one node a code. The same follows a change of the secret, or of all addresses or paths at once. `status` says so.

@@ -8,6 +8,8 @@
 
 **Fix.** We first expired all snapshots but the last, and undid that: a second tester showed that a new Spark stream then read only the last batch, 20 rows of 520, with no error. Now the command stores each batch's entries as an object, and a node stages them one after another for a single commit. One request with all the entries would not fit a node's heap for a large table.
 
+A tester then ran the new command against nodes of 0.4.0, which passed over the batches and made an empty table. It now refuses such a cluster. Only the tester's script checks that.
+
 **What remains.** Staged parts last ten minutes, so a commit takes at most 250,000 data files, and a larger table still gets several snapshots.
 
 **Cost.** One short-lived object for every 500 files. No table of more than 520 files was tried.

@@ -4,6 +4,7 @@ import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.repository.Repository;
 import io.tallyhouse.backup.repository.ShardPacks;
 import io.tallyhouse.backup.wire.NewTableStep;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.home.proto.CredentialRow;
 import io.tallyhouse.catalog.names.NameRepairs;
 import io.tallyhouse.catalog.names.NameRules;
@@ -64,7 +65,7 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
                     .findAny()
                     .orElseThrow(() -> Failure.NOT_FOUND.because("in backup %s, tenant %s has no table %s"
                             .formatted(backup.name(), tenant, NameRules.dotted(name))));
-            cluster.describe();
+            requireThisRelease();
             NewTableStep owner = NewTableStep.newBuilder()
                     .setTenant(into.orElse(tenant))
                     .setTenantId(into.isPresent() ? 0 : saved.account().id())
@@ -83,6 +84,7 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
     public TenantResult tenant(String tenant, String newName) {
         return backup.refusingDamage(() -> {
             SavedTenant saved = SavedTenant.find(backup, tenant);
+            requireThisRelease();
             TenantCredentials first = cluster.admin().createTenant(newName);
             try {
                 copyRetention(saved, newName);
@@ -100,6 +102,13 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
                 throw failure;
             }
         });
+    }
+
+    /** An earlier node would pass over the batches of a commit, and leave the table empty. */
+    private void requireThisRelease() {
+        if (cluster.describe().getRules() < CommandRules.CURRENT) {
+            throw Failure.INVALID.because("the cluster runs an earlier release; use that release's command line");
+        }
     }
 
     private void copyRetention(SavedTenant saved, String newName) {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
@@ -151,6 +152,18 @@ class AbsenceTest {
         cluster.awaitRepaired();
         cluster.stop("a");
         assertAllThere();
+    }
+
+    @Test
+    void evenIfThatDiskHadJustBegunToKeepTheLaggardOut() throws IOException {
+        start(3, 200);
+        cluster.stop("c");
+        awaitKeptOutBy("a", "b");
+        cluster.stop("b");
+        cluster.wipe("b");
+        List.of("b", "c").forEach(cluster::start);
+
+        KnownBug.stillFails("too few", () -> cluster.put("a", "k", new byte[1]));
     }
 
     @Test

@@ -97,7 +97,7 @@ public record StatusReport(ClusterStatus status) {
                                 .count(),
                         status.movingPlacementGroups(),
                         status.settled() ? "settled" : "not settled"));
-        if (total("store.bucket.bytes") > 0 && total("store.bucket.owned") == 0) {
+        if (total("store.bucket.bytes") + total("store.bucket.backlog.bytes") > 0 && total("store.bucket.owned") == 0) {
             lines.addAll(List.of("", NO_OWNER));
         }
         status.stopped().forEach(explanation -> lines.addAll(List.of("", explanation)));

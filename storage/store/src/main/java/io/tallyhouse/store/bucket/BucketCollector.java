@@ -112,13 +112,13 @@ public final class BucketCollector {
     /** False if the copy must be looked at again. */
     boolean collect(Index.Claim claim) {
         if (duties.bucket().find(duties.nameOf(claim)).isPresent()) {
-            return collectSeen(claim);
+            return collectSeen(claim, true);
         }
         duties.bucket().abortUploads(duties.nameOf(claim));
         return true;
     }
 
-    private boolean collectSeen(Index.Claim claim) {
+    private boolean collectSeen(Index.Claim claim, boolean mayDelete) {
         Write write = duties.decided(claim.key());
         if (claim.equals(Index.Claim.of(claim.key(), write))) {
             return true;
@@ -135,7 +135,7 @@ public final class BucketCollector {
             }
             return false;
         }
-        if (!ownership.isOwner()) {
+        if (!mayDelete || !ownership.isOwner()) {
             return false;
         }
         duties.bucket().delete(duties.nameOf(claim));
@@ -199,12 +199,8 @@ public final class BucketCollector {
         if (copy.key().isEmpty() || !duties.nameOf(claim).equals(name)) {
             return false;
         }
-        // If the holders know the write, they have not forgotten it.
-        if ((!ownership.isOwner() || forgotten.mayInclude(copy))
-                && duties.decided(claim.key()).getId() != claim.writeId()) {
-            return false;
-        }
-        var _ = collectSeen(claim);
-        return true;
+        // Even if the holders know the write, another cluster that shares it may have made this copy.
+        boolean mayDelete = ownership.isOwner() && !forgotten.mayInclude(copy);
+        return collectSeen(claim, mayDelete) || mayDelete;
     }
 }

@@ -146,10 +146,13 @@ class BucketOwnershipTest extends BucketCase {
         cluster.holders.forEach(cluster::start);
         awaitOwners();
 
-        CopyName originals = new CopyName(new Placement(cluster.map()).groupOf("k"), 1, 1);
+        StoredObject shared = put("k", JUST_LARGE);
+        awaitMoved(1);
+        CopyName originals = new CopyName(new Placement(cluster.map()).groupOf("k"), 1, shared.writeId());
         bucket.put("cold/ours/" + originals, new Blob(ByteString.copyFromUtf8("rows"), Map.of("key", "aw==")));
         eventually(() -> assertThat(total("store.bucket.strays.kept")).isPositive());
-        staysSo(() -> assertThat(bucket.copies()).hasSize(1));
+        bucket.put("cold/ours/" + new CopyName(originals.group(), 2, 1), bucket.get("cold/ours/" + originals));
+        staysSo(() -> assertThat(bucket.copies()).hasSize(3));
     }
 
     @Test
