@@ -60,6 +60,7 @@ class SqlFaultsIT extends SqlTest {
             true  @ SELECT least(INTERVAL 36 HOUR, INTERVAL 1 DAY) = INTERVAL 1 DAY
             0|0   @ SELECT count(list_select([{a: id}], [2])[1].a), count(list_where([{a: id}], [false, true])[1].a) FROM t
             {}|{} @ SELECT json_merge_patch('5', ('{"a": null}'))::VARCHAR, json_merge_patch('{}', '1', '{"a": null}')::VARCHAR
+            {}    @ SELECT to_json(5).json_merge_patch('{"a": null}')::VARCHAR
             2|3   @ SELECT count(b.*), count(t.*) FROM t LEFT JOIN t b ON b.id = t.id + 1 AND true
             true  @ SELECT median(id::DECIMAL(18, 2)) = 2 AND median(90071992547409.93::DECIMAL(38, 2)) = 90071992547409.93 FROM t
             1|5   @ SELECT (MAP {'0': 1})['0'], ('[4, 5]'::JSON)[1]::INTEGER

@@ -159,9 +159,10 @@ final class Respelling {
                         : source.substring(token.start(), token.end()));
     }
 
+    /** Those of a call such as {@code a.f(item)} are not its own. */
     Span withParentheses(JsonNode item) {
         Span span = span(item);
-        while (is(span.from() - 1, "(") && is(span.to(), ")")) {
+        while (is(span.from() - 1, "(") && is(span.to(), ")") && !is(span.from() - 3, ".")) {
             span = new Span(span.from() - 1, span.to() + 1);
         }
         return span;
