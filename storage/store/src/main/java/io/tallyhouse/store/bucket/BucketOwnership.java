@@ -128,17 +128,11 @@ public final class BucketOwnership {
                         coordinator.timeout().toNanos());
     }
 
-    /** Release 0.4.0 recorded no identity, so any of its directories may be one. */
-    private boolean mayBeCopy() {
-        return !duties.disk().index().state().getOwningDirectory().equals(directory);
-    }
-
+    /** Release 0.4.0 recorded no identity, so any of its directories may be a copy. Its original heeds no marks. */
     private BucketTitle judge(DiskState state) {
-        boolean copied = mayBeCopy();
+        boolean copied = !state.getOwningDirectory().equals(directory);
         if (mark.isEmpty()) {
-            return copied && new BucketCheck(duties.bucket(), false).isInUse()
-                    ? BucketTitle.UNPROVEN
-                    : BucketTitle.NO_TITLE;
+            return copied ? BucketTitle.UNPROVEN : BucketTitle.NO_TITLE;
         }
         if (mark.get().directory().equals(directory) && mark.get().count() <= state.getBucketMarks()) {
             return BucketTitle.MARKED;
@@ -172,13 +166,11 @@ public final class BucketOwnership {
                         && becomeFirstOwner());
     }
 
-    /** Release 0.4.0 neither leaves marks nor heeds them, so its files may be there, or may yet arrive. */
+    /** Release 0.4.0 left files but no marks. */
     private boolean becomeFirstOwner() {
         placeIsTaken = !duties.bucket().marksUnder(MARKS).isEmpty()
                 || (new BucketCheck(duties.bucket(), false).isInUse() && !wasEmptied());
-        if (!placeIsTaken && mayBeCopy()) {
-            doubtUnknownCopies();
-        }
+
         return !placeIsTaken;
     }
 

@@ -134,7 +134,7 @@ class BucketOwnershipTest extends BucketCase {
 
     /** That release heeds no marks, so it may begin to move files after its copy has claimed the place. */
     @Test
-    void aCopyOfRelease040ThatFindsThePlaceUnusedSweepsNothingUnknown() throws IOException {
+    void aCopyOfRelease040OwnsNotEvenAnUnusedPlace() throws IOException {
         set(StoreSettings.ERASE, 1);
         cluster.settings.remove(StoreSettings.BUCKET.key());
         cluster.startAll();
@@ -144,7 +144,9 @@ class BucketOwnershipTest extends BucketCase {
         }
         set(StoreSettings.BUCKET, "s3://bucket/cold");
         cluster.holders.forEach(cluster::start);
-        awaitOwners();
+        cluster.holders.forEach(cluster::awaitCaughtUp);
+        staysSo(() -> assertThat(total("store.bucket.owned")).isZero());
+        takeOver("a");
 
         StoredObject shared = put("k", JUST_LARGE);
         awaitMoved(1);
