@@ -16,6 +16,7 @@
 Nine rarer forms are now [refused](../../docs/reference/sql.md#forms-that-are-refused) in the same ways.
 
 **What failed.** We expected the plan before optimization to show every `least`, but the binder already folds intervals that are compared.
+The macros first called `error`, which is volatile. A tester showed that no median or cast to a decimal could then be used by its alias or in a window, so they now fail by a cast.
 
 **What is left.** A text column that is cast implicitly passes no macro, and refusing every such comparison would break sound ones. The plan's checks miss a statement whose plan has no form in JSON.
 `list_aggregate(l, 'median')` is not checked, nor is a small `mad` of very long decimals. For `count(t.*)`, a name with no table in the condition is taken for one of `t`.

@@ -8,6 +8,7 @@
 
 **Fix.** It has a cast's type only if its first place has that cast and no other cast differs. Otherwise it stays text, each cast reads that text, and
 a first cast is copied to the bare places behind it. Leaving all bare places as text was the earlier mistake: `$1::float8 IS NULL OR n >= $1` then rounds 9.4.
+We made it again for the other order, as another tester showed, so a cast to a double or a numeric types every place.
 
 Two errors went with it. An empty or null list of no stated type was a list of text, so `n = ANY(%s)` failed. And `$1::int` was described as text, since we knew only `integer` and `int4`.
 

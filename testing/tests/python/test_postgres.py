@@ -334,6 +334,7 @@ def test_a_cast_narrows_neither_an_earlier_place_nor_another_cast(url: str) -> N
         db.execute("INSERT INTO t VALUES ($1, $1::date)", [evening])
         query = "SELECT $1::date = day, $1::timestamp = seen, $1 = day, hour(seen) FROM t"
         assert db.execute(query, [evening]).fetchall() == [(True, True, True, 18)]
+        assert db.execute("SELECT 2 >= $1 AND $1::float8 > 0", ["2.4"]).fetchall() == [(False,)]
         query = "FROM t WHERE $1::timestamptz IS NULL OR (seen < $1 AND day = $1::date)"
         assert db.execute(query, ["2024-01-31 20:00:00+05"]).fetchall() == []
 
@@ -364,15 +365,21 @@ def test_an_expression_keeps_its_digits_as_a_numeric(url: str) -> None:
             "round((f / 7e9)::numeric * 100, 10)": "0.0000000176",
             "(0.1::float8 + 0.2)::numeric": "0.3",
             "n::numeric * f::numeric": "12349000000000000",
-            "ln (10)::numeric": "2.30258509299405",
+            "round(ln (10)::numeric, 14)": "2.30258509299405",
+            "(SELECT a * a * a FROM (SELECT (d * 100)::numeric AS a))": "1883195.344549",
+            "round((f / 7)::numeric, 2) * d::numeric": "0.222282",
+            "(1234567890123456 / 100)::numeric": "12345678901234.56",
+            "rank() OVER (ORDER BY f::numeric)": "1",
         }.items():
             assert db.execute(f"SELECT {expression} FROM t".encode()).fetchall() == [(Decimal(right),)], expression
+        assert db.execute("SELECT ARRAY[1.23456]::numeric[]").fetchall() == [([Decimal("1.23456")],)]
         with pytest.raises(psycopg.Error, match="precision and scale"):
             db.execute("SELECT (f / 7e9)::numeric FROM t")
 
 
 def test_a_long_numeric_can_be_compared_with_a_large_number(url: str) -> None:
     with psycopg.connect(url, autocommit=True) as db:
+        assert db.execute("SELECT 123456789012 > %s::numeric", [Decimal(1) / 3]).fetchall() == [(True,)]
         query = "SELECT n > %(third)s::numeric, %(third)s >= n FROM unnest([123456789012, 0, -123456789012]) t(n)"
         found = db.execute(query, {"third": Decimal(1) / 3}).fetchall()
         assert found == [(True, False), (False, True), (False, True)]

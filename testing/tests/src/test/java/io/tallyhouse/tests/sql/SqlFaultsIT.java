@@ -61,6 +61,9 @@ class SqlFaultsIT extends SqlTest {
             0|0   @ SELECT count(list_select([{a: id}], [2])[1].a), count(list_where([{a: id}], [false, true])[1].a) FROM t
             {}|{} @ SELECT json_merge_patch('5', ('{"a": null}'))::VARCHAR, json_merge_patch('{}', '1', '{"a": null}')::VARCHAR
             {}    @ SELECT to_json(5).json_merge_patch('{"a": null}')::VARCHAR
+            2|1   @ SELECT median(id)::INTEGER m, rank() OVER (ORDER BY median(id)) FROM t HAVING m > 1
+            3     @ SELECT count(*) FROM (SELECT dbm::DECIMAL(9, 2) a, a * 2, try(v::DECIMAL(9, 2)), rank() OVER (ORDER BY id::DECIMAL(9, 2)) FROM t)
+            3     @ WITH k AS (SELECT count(c.*) m FROM t c) SELECT max(m) FROM t LEFT JOIN k ON m = id
             2|3   @ SELECT count(b.*), count(t.*) FROM t LEFT JOIN t b ON b.id = t.id + 1 AND true
             true  @ SELECT median(id::DECIMAL(18, 2)) = 2 AND median(90071992547409.93::DECIMAL(38, 2)) = 90071992547409.93 FROM t
             1|5   @ SELECT (MAP {'0': 1})['0'], ('[4, 5]'::JSON)[1]::INTEGER

@@ -13,7 +13,7 @@ public final class FaultyCalls {
                 'DuckDB gives wrong rows if a struct is unnested beside DISTINCT, or under such an order; '
                 || 'unnest it in a subquery') ELSE 1 END]""", """
             CREATE MACRO tallyhouse_exact(value) AS CASE WHEN typeof(value) NOT SIMILAR TO 'DECIMAL[(]1[678],.*' THEN value
-                WHEN replace(value::VARCHAR, '.', '') SIMILAR TO '.*([1-9][0-9]|[4-9])[0-9]{15}.*' THEN error(
+                WHEN replace(value::VARCHAR, '.', '') SIMILAR TO '.*([1-9][0-9]|[4-9])[0-9]{15}.*' THEN tallyhouse_fail(value,
                     'DuckDB gives wrong last digits for a quantile of such long decimals; cast them to DECIMAL(38, n) first')
                 ELSE value END""");
 

@@ -13,18 +13,24 @@ public final class Numerics {
     /** What {@code pg_catalog.numeric} becomes, so that the syntax tree tells it from DuckDB's, which has three decimals. */
     static final String TYPE = "system.main.numeric";
 
-    /** A value as text, unless it has too many decimals. As in PostgreSQL, a double has 15 digits. */
+    /** A value as text, unless it has too many decimals. As in PostgreSQL, a small double is cut to 15 digits, which drops its noise. */
     public static final String MACRO = """
             CREATE MACRO tallyhouse_digits(value, most) AS list_transform(
-                [CASE WHEN typeof(value) = 'DOUBLE' THEN printf('%.15g', value::DOUBLE) ELSE trim(value::VARCHAR, '"') END],
-                lambda digits: CASE WHEN length(rtrim(regexp_extract(digits, '[.]([0-9]*)', 1), '0'))
+                [CASE WHEN typeof(value) = 'JSON' THEN trim(nullif(value::VARCHAR, 'null'), '"')
+                    WHEN typeof(value) <> 'DOUBLE' THEN value::VARCHAR
+                    WHEN abs(value::DOUBLE) < 1e7 THEN printf('%.15g', value::DOUBLE) ELSE value::VARCHAR END],
+                lambda digits: CASE WHEN TRY_CAST(digits AS DOUBLE) IS NOT NULL
+                    AND length(rtrim(regexp_extract(digits, '[.]([0-9]*)', 1), '0'))
                     - coalesce(TRY_CAST(regexp_extract(digits, '[eE]([+-]?[0-9]+)', 1) AS INTEGER), 0) > most
-                THEN error('as a numeric, ' || digits || ' would keep only ' || most
-                    || ' decimals; give the cast a precision and scale, as in NUMERIC(38, 9)') ELSE digits END)[1]""";
+                THEN tallyhouse_fail(digits, 'as a numeric, ' || digits || ' would keep only ' || most
+                    || ' decimals; give the cast a precision and scale, as in NUMERIC(38, 18)') ELSE digits END)[1]""";
 
     private static final int DIGITS = 38;
 
-    /** It leaves room for any BIGINT. */
+    /** It leaves room for a product of three, wherever that is computed. */
+    private static final int KEPT_SCALE = 9;
+
+    /** For a value that is about to be rounded. It leaves room for any BIGINT. */
     private static final int SCALE = 18;
 
     /** A constant with more decimals leaves less room than DuckDB's own numeric has. */
@@ -39,8 +45,8 @@ public final class Numerics {
         for (JsonNode node : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(tree)) {
             if (SyntaxTree.function(node).equals("*")) {
                 casts(node).forEach(cast -> scales.computeIfAbsent(cast, _ -> SCALE / factors(node)));
-            } else if (SyntaxTree.function(node).matches("round|trunc")
-                    && node.at("/arguments/1/expression/literal/text").asInt() < SCALE) {
+            } else if (SyntaxTree.function(node).matches("round|trunc|floor|ceil(ing)?")
+                    || node.at("/type_expr/children/1").has("literal")) {
                 rounded.addAll(casts(node));
             }
         }
@@ -59,7 +65,7 @@ public final class Numerics {
         if (isList && !isNumeric(cast.at("/type_expr/children/0"))) {
             throw Failure.UNSUPPORTED.because("give this numeric a precision and scale, as in NUMERIC(38, 9)");
         }
-        int scale = scales.getOrDefault(cast, SCALE);
+        int scale = rounded.contains(cast) ? Math.max(KEPT_SCALE, scales.getOrDefault(cast, SCALE)) : KEPT_SCALE;
         String value = text.operand(cast.path("child"));
         String values = """
             list_transform(%s, lambda tallyhouse_each: CASE WHEN typeof(tallyhouse_each) SIMILAR TO '.*INT.*|BOOLEAN'
@@ -67,7 +73,7 @@ public final class Numerics {
                         isList ? value + "::VARCHAR[]" : "[" + value + "]",
                         cast.path("try_cast").asBoolean() ? "TRY_CAST" : "CAST",
                         "DECIMAL(%d, %d)".formatted(DIGITS, scale),
-                        scale == SCALE && rounded.contains(cast) ? "NULL" : scale);
+                        rounded.contains(cast) ? "NULL" : scale);
         text.replace(cast, isList ? values : values + "[1]");
     }
 

@@ -111,6 +111,10 @@ public final class Placeholders {
         if (casts.stream().anyMatch(cast -> cast.endsWith(IN_ANY))) {
             return stated.size() == 1 ? stated.getFirst() : "VARCHAR[]";
         }
+        // As text, a fraction would be rounded to the type of the column that it meets.
+        if (stated.size() == 1 && stated.getFirst().matches("DOUBLE|FLOAT8|NUMERIC|DECIMAL")) {
+            return stated.getFirst();
+        }
         return stated.size() == 1 ? casts.getFirst() : "";
     }
 

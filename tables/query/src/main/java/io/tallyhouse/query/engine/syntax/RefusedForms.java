@@ -13,7 +13,11 @@ public final class RefusedForms {
     static void check(JsonNode node, Respelling text) {
         checkCall(node);
         if (SyntaxTree.type(node.path("from_table")).equals("JOIN")) {
-            SyntaxTree.parts(node).forEach(part -> checkStar(part, node.path("from_table")));
+            // Its WITH queries, which are in a map, have their own FROM clauses.
+            node.valueStream()
+                    .filter(clause -> !clause.has("map"))
+                    .flatMap(SyntaxTree::parts)
+                    .forEach(part -> checkStar(part, node.path("from_table")));
         }
         refuseIf(
                 node.path("export_state").asBoolean()

@@ -22,7 +22,8 @@ public enum TextCasts {
             .map(fault -> """
                     CREATE MACRO tallyhouse_no_%s(value) AS CASE
                         WHEN typeof(value) NOT SIMILAR TO '(?s).*(VARCHAR|JSON).*' THEN value
-                        WHEN system.main.regexp_matches(value::VARCHAR, '%s') THEN error('DuckDB misreads %s')
+                        WHEN system.main.regexp_matches(value::VARCHAR, '%s')
+                            THEN tallyhouse_fail(value, 'DuckDB misreads %s')
                         ELSE value END""".formatted(fault, fault.pattern, fault.advice))
             .toList();
 
