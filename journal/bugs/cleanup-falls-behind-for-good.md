@@ -7,7 +7,7 @@
 **Fix.** `Arrears` keeps three debts in a table's row: how much its live files, its doomed objects and its history have grown since that chore last caught up.
 Five minutes after a debt passes 4,096, the shard answers the table's commits with 429 until the chore has paid some of it off. Rewrites, restores and replacements pass.
 
-We weighed a limit on the backlog itself, but a backfill would then stop a table's writers for hours. So a debt is capped, and a shrinking backlog slows nobody.
+We weighed a limit on the backlog itself, but a backfill would then stop a table's writers for hours. So a debt is capped, and writers wait for at most 4,096 to be worked off.
 One commit passes every 10 seconds in any case, so that a cluster with no worker is not stopped too. Our first draft counted snapshots by their ids, and `RebuiltShardTest` showed that a rebuild's gap then slowed the table.
 
 **Limits.** A backlog still grows if cleanup cannot match one commit to each table in 10 seconds, or if each commit has over 4,096 small files and they keep coming.

@@ -19,3 +19,7 @@ By reading, a Flink job that is refused sends the same files again from its chec
 
 **Tests.** `AncestryTest#anEqualityDeleteThatAMoveToAnotherSpecOvertookIsRefused` and the test after it failed before. `#aDeleteLandsIfItsCommitAlsoReachesTheMovedRows` guards the right use.
 `#aWriterThatReadBeforeTheMoveAndWroteAfterItIsRefusedThereToo` is expected to fail.
+
+**What the first fix got wrong,** as an independent tester (a model) showed with real Flink. It judged by bounds alone, so a job that wrote only new keys was stopped for good. `KeySearch` now reads the keys before a refusal,
+which costs such a commit a scan of up to 50 million rows for each group of deletes. It also passed over a moved row whose file had been rewritten again. And the manual advised restarting the job before the older files were rewritten,
+which doubles keys. `MovedRowsIT` covers the first two, and was not run before this change.

@@ -9,7 +9,7 @@
 **Fix.** Engines would misread the earlier files, so there is no right answer to give. While an earlier snapshot is retained, the replacement now follows a stand-in, an append of one file that does not exist.
 The file's name says what to do. The stand-in has the replacement's time, so a stream from that time on never meets it.
 
-**Cost.** A stream with no start fails on such a table too, and `all_files` lists the missing file. Once the earlier snapshots have expired, a stream begins at the oldest one left, as in any Iceberg table.
+**Cost.** A stream with no start fails on such a table too. So does a changelog, as an independent tester (a model) showed, where 0.4.0 began it at the replacement. We kept that, since it had left commits out, and `all_files` lists the missing file. Once the earlier snapshots have expired, a stream begins at the oldest one left, as in any Iceberg table.
 
 **Tests.** `SparkIT#aStreamDoesNotPassOverTheRowsThatAReplacementHides` runs real Spark, and was not run before the fix. The former expected failure in `SqlConflictsIT` loaded only the referenced snapshots,
 so it could never have passed. It and its neighbour now load the table as an engine does.

@@ -13,8 +13,8 @@ import io.tallyhouse.model.catalog.TotalsOrBuilder;
 import java.time.Duration;
 
 /**
- * Slows a table's writers to the pace of a chore that has fallen behind them. A debt is capped, so writers wait only while a
- * backlog grows, and never for a large one to be worked off.
+ * Slows a table's writers to the pace of a chore that has fallen behind them. A debt is capped, so writers never wait for
+ * all of a large backlog to be worked off.
  */
 public final class Arrears {
     private static final int LIMIT = 4096;

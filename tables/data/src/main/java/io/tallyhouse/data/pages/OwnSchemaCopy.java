@@ -19,6 +19,7 @@ import org.apache.parquet.io.DelegatingPositionOutputStream;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
 import org.apache.parquet.io.RecordReader;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 
 /** Copies a file's stored values under its own schema, so that they mean to each reader whatever they meant before. */
@@ -37,6 +38,10 @@ public final class OwnSchemaCopy {
         MessageType schema = footer.getSchema();
         Map<String, String> notes = new HashMap<>(footer.getKeyValueMetaData());
         notes.remove(ParquetWriter.OBJECT_MODEL_NAME_PROP);
+        // Spark misreads their bounds.
+        boolean hasUuids = schema.getColumns().stream()
+                .anyMatch(column -> LogicalTypeAnnotation.uuidType()
+                        .equals(column.getPrimitiveType().getLogicalTypeAnnotation()));
         try (ParquetWriter<Group> copy = ExampleParquetWriter.builder(new Sink(out))
                 .withConf(new Configuration(false))
                 .withType(schema)
@@ -45,6 +50,7 @@ public final class OwnSchemaCopy {
                 .withRowGroupSize(ROW_GROUP_BYTES)
                 .withRowGroupRowCountLimit(groupRows)
                 .withMinRowCountForPageSizeCheck(1)
+                .withStatisticsEnabled(!hasUuids)
                 .build()) {
             int position = 0;
             for (PageReadStore group : groups) {

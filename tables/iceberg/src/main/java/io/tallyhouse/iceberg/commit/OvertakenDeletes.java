@@ -17,6 +17,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +29,7 @@ import java.util.Set;
  * A partition's equality delete misses a row that has moved to another spec. An engine does not say what it read, but two things
  * show that it has not seen a move: its delete file is older, or is for a partition that has no such row any more.
  */
-record OvertakenDeletes(Tables tables, ObjectStore store, TableListing head, TableLayout layout) {
+record OvertakenDeletes(Tables tables, ObjectStore store, KeySearch keys, TableListing head, TableLayout layout) {
     void refuse(List<SnapshotDraft> drafts) {
         List<FileEntry> deletes = drafts.stream()
                 .filter(draft -> draft.getOperation() != Operation.REPLACE)
@@ -53,14 +54,20 @@ record OvertakenDeletes(Tables tables, ObjectStore store, TableListing head, Tab
 
         Set<String> removed = new HashSet<>();
         drafts.forEach(draft -> removed.addAll(draft.getRemoveList()));
+        Map<List<FileEntry>, List<FileEntry>> dataByDeletes = new HashMap<>();
         files().forEachAddedAfter(Collections.min(readUpTo.values()), data -> {
-            if (data.getAddedSnapshot() <= lastMove
-                    && mayHoldOlderRows(data)
-                    && !removed.contains(data.getPath())
-                    && isMissed(data, deletes, readUpTo)) {
+            List<FileEntry> missing = missing(data, deletes, readUpTo);
+            if (!missing.isEmpty() && mayHoldOlderRows(data) && !removed.contains(data.getPath())) {
+                dataByDeletes
+                        .computeIfAbsent(missing, _ -> new ArrayList<>())
+                        .add(data.toBuilder().clearColumns().build());
+            }
+        });
+        dataByDeletes.forEach((missing, data) -> {
+            if (keys.mayFind(head.table(), layout, missing, data)) {
                 throw Failure.CONFLICT.because(
-                        "rows that an equality delete is for may have moved to '%s', in another partition spec: write the delete again, for that partition or for an unpartitioned spec"
-                                .formatted(data.getPath()));
+                        "rows that '%s' deletes may have moved to another partition spec: write the delete again, for their new partition or for an unpartitioned spec"
+                                .formatted(missing.getFirst().getPath()));
             }
         });
     }
@@ -103,14 +110,17 @@ record OvertakenDeletes(Tables tables, ObjectStore store, TableListing head, Tab
                 .orElse(true);
     }
 
-    private boolean isMissed(FileEntry data, List<FileEntry> deletes, Map<FileEntry, Long> readUpTo) {
+    /** The deletes that may be meant for the file, and do not reach it. */
+    private List<FileEntry> missing(FileEntry data, List<FileEntry> deletes, Map<FileEntry, Long> readUpTo) {
         List<FileEntry> matching = deletes.stream()
                 .filter(new KeyBounds(layout.schema(), data)::mayMatch)
                 .toList();
-        return matching.stream().noneMatch(delete -> DeleteScope.applies(delete, data))
-                && matching.stream()
-                        .anyMatch(delete -> delete.getSpecId() != data.getSpecId()
-                                && readUpTo.getOrDefault(delete, Long.MAX_VALUE) < data.getAddedSnapshot());
+        return matching.stream().anyMatch(delete -> DeleteScope.applies(delete, data))
+                ? List.of()
+                : matching.stream()
+                        .filter(delete -> delete.getSpecId() != data.getSpecId()
+                                && readUpTo.getOrDefault(delete, Long.MAX_VALUE) < data.getAddedSnapshot())
+                        .toList();
     }
 
     private DeleteTargets files() {

@@ -45,6 +45,7 @@ public final class TableCommitter {
     private final RecentHolds holds;
     private final RecentManifests uploads;
     private final ImportMemory memory;
+    private final KeySearch keys;
 
     public TableCommitter(
             Catalog catalog,
@@ -63,6 +64,7 @@ public final class TableCommitter {
         this.holds = holds;
         this.uploads = uploads;
         this.memory = memory;
+        this.keys = new KeySearch(store);
     }
 
     public Applied commit(TableRef table, CommitRequest request) {
@@ -123,7 +125,7 @@ public final class TableCommitter {
         if (request.createsTable() && now.getHead().getState() != TableState.STAGED) {
             throw Failure.CONFLICT.because("Requirement failed: table already exists");
         }
-        return new Translation(head, request, store, layouts, lists).run(catalog.tables(), uploads, share);
+        return new Translation(head, request, store, layouts, lists).run(catalog.tables(), keys, uploads, share);
     }
 
     private Optional<TableDescription> propose(TableRef table, Translation.Result result) {

@@ -66,7 +66,7 @@ final class Translation {
         this.base = Suppliers.memoize(listing::parseDefinition);
     }
 
-    Result run(Tables tables, RecentManifests uploads, ImportMemory.Share memory) {
+    Result run(Tables tables, KeySearch keys, RecentManifests uploads, ImportMemory.Share memory) {
         SentManifests sent = new SentManifests(listing, lists, store, uploads, memory);
         Supplier<TableListing> seen = Suppliers.memoize(() -> seenBySender(sent));
         Optional<RebasedAppend> rebased = RebasedAppend.of(listing, request, tables, id -> manifests(seen.get(), id));
@@ -111,7 +111,7 @@ final class Translation {
                     () -> TypeChanges.keepsColumns(base.get().schema(), layout.schema())));
             if (!snapshots.replacesTable()) {
                 checkGuards(new GuardedCommits(seen.get(), layout), sent, commit.getSnapshotsList());
-                correctForWhatItMissed(commit, tables, layout, diff);
+                correctForWhatItMissed(commit, tables, keys, layout, diff);
             }
             new DroppedDeletes(tables, listing).requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
             if (request.pyIceberg().isPresent()) {
@@ -146,11 +146,12 @@ final class Translation {
         return listing.with(isGuarded ? SparkGuards.ALL : SparkGuards.NONE);
     }
 
-    private void correctForWhatItMissed(Commit.Builder commit, Tables tables, TableLayout layout, ManifestDiff diff) {
+    private void correctForWhatItMissed(
+            Commit.Builder commit, Tables tables, KeySearch keys, TableLayout layout, ManifestDiff diff) {
         MisjudgedDeletes misjudged = new MisjudgedDeletes(tables, listing);
         commit.getSnapshotsBuilderList().forEach(draft -> misjudged.keepThoseThatApply(draft, diff.formerDeletes()));
         commit.getSnapshotsBuilderList().forEach(new RepeatedBatches(tables, listing.table())::emptyIfRepeated);
-        new OvertakenDeletes(tables, store, listing, layout).refuse(commit.getSnapshotsList());
+        new OvertakenDeletes(tables, store, keys, listing, layout).refuse(commit.getSnapshotsList());
     }
 
     private void checkGuards(GuardedCommits guarded, SentManifests sent, List<SnapshotDraft> drafts) {

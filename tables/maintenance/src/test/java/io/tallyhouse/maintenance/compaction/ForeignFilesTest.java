@@ -288,7 +288,7 @@ class ForeignFilesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             make_timestamp_ns(range) AS seen                          | id: 1, seen: 3
-            range % 3 AS unmapped                                     | id: 1
+            md5(range::TEXT)::UUID AS unmapped                        | id: 1
             [[range::UBIGINT, NULL], [], NULL] AS unmapped            | id: 1
             {'m': MAP {range: '-0'::DOUBLE, -1: 'NaN'}} AS unmapped   | id: 1
             repeat('x', if(range = 5, 5000000, 1)) AS region          | id: 1, region: 2
@@ -309,6 +309,10 @@ class ForeignFilesTest {
         String after = "'%s'".formatted(downloadFirstFile());
         String schema = "SELECT list((name, type, field_id, repetition_type))[2:] FROM parquet_schema(%s)";
         String values = "SELECT typeof(first(t)) || md5(string_agg(t::VARCHAR ORDER BY id)) FROM %s t";
+        assertThat(ask("SELECT count(stats_min_value) FROM parquet_metadata(%s) WHERE type LIKE 'FIXED%%'"
+                        .formatted(after)))
+                .as("bounds of UUIDs")
+                .isEqualTo("0");
         assertThat(ask(schema.formatted(after))).isEqualTo(ask(schema.formatted(before)));
         assertThat(ask(values.formatted(after)))
                 .isEqualTo(ask(values.formatted(before) + " WHERE id NOT IN (0, 20000)"));
