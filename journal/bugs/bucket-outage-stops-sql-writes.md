@@ -13,3 +13,6 @@
 **Test.** `BucketTierIT#pinsSqlBackupsCollectionAndCheckReachThem`. Before the fix, its write was still queued after two minutes.
 
 **What a tester then found.** A write that had begun to commit went to the end too, where its key could expire. It now keeps its place, as `QueryLedgerTest#aQueryThatFailedGoesLastUnlessItIsCommitting` checks.
+
+**The first fix was too slow.** Our test had six reads and passed, but the tester's script has 30, and still failed. Statements that want one file take its lock in turn, and each waited out the outage by itself.
+A failed download is now remembered for five seconds, in which a cheap statement gives up at once. The test now has 30 reads.

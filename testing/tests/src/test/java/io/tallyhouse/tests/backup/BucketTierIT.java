@@ -84,7 +84,7 @@ class BucketTierIT {
 
     private static void assertThatWaitingReadsLetAWritePass(Tenant tenant) {
         Queries queries = tenant.queries().in(name("clicks").namespace().toString());
-        List<Query> reads = IntStream.range(0, 6)
+        List<Query> reads = IntStream.range(0, 30)
                 .mapToObj(_ -> queries.submit("SELECT max(name) FROM clicks"))
                 .toList();
 

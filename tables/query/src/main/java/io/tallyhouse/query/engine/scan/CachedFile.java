@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A place in the cache. Whoever first holds it fills it with the file, or with the footer of a sparse one. */
 final class CachedFile {
+    record Outage(String message, long atNanos) {}
+
+    /** Why it last could not be filled. The lock for filling guards it. */
+    @Nullable
+    Outage outage;
+
     record Key(Audience audience, UUID file) {}
 
     final Key key;

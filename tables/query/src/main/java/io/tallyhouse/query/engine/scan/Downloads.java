@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.micrometer.core.instrument.Counter;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.child.SparseInput;
 import io.tallyhouse.runtime.OutageRetries;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -30,6 +32,7 @@ final class Downloads {
 
     private static final int RANGES_AT_ONCE = 16;
     private static final int RANGES_OF_A_FILE = 4;
+    private static final Duration OUTAGE_MEMORY = Duration.ofSeconds(5);
     /** DuckDB remembers a file's footer only if the file has not changed lately. */
     private static final FileTime LONG_AGO = FileTime.fromMillis(86_400_000);
 
@@ -63,7 +66,7 @@ final class Downloads {
         cached.filling.lockInterruptibly();
         try {
             if (!cached.isFilled) {
-                download(cached, file, storage);
+                downloadUnlessHopeless(cached, file, storage);
                 cached.isFilled = true;
             }
         } finally {
@@ -91,6 +94,24 @@ final class Downloads {
                     }
                 },
                 isCheapToRerun);
+    }
+
+    /** Statements that want one file would otherwise each wait out the same outage, in turn. */
+    private void downloadUnlessHopeless(CachedFile cached, TableFile file, Storage storage) throws IOException {
+        CachedFile.Outage known = cached.outage;
+        if (known != null
+                && System.nanoTime() - known.atNanos() < OUTAGE_MEMORY.toNanos()
+                && isCheapToRerun.getAsBoolean()) {
+            throw Failure.UNAVAILABLE.because(known.message());
+        }
+        try {
+            download(cached, file, storage);
+        } catch (RequestException failed) {
+            if (failed.failure() == Failure.UNAVAILABLE) {
+                cached.outage = new CachedFile.Outage(failed.getMessage(), System.nanoTime());
+            }
+            throw failed;
+        }
     }
 
     private void download(CachedFile cached, TableFile file, Storage storage) throws IOException {
