@@ -13,3 +13,6 @@
 **Test.** `CommandOutcomesIT#anImportIsRefusedIfItsColumnsWereReplacedMeanwhile` and `JavaClientIT#anAppendOfSeveralFilesOutlivesOtherChangesButNotTheLossOfItsColumns` failed before.
 
 **What a tester then found.** An import failed with 409 if posted events added a column just before its commit. It now sends the same files again on the newer schema.
+
+**The server's rule after all.** That left the same loss to every engine. The server could not tell only because nobody had recorded it, so a replacement now notes the ids that it ends, up to 10,000, and a commit refuses a Parquet file that has one.
+Footers were already read for most replaced tables. A streaming job now stops if a replacement removes a column that it writes. Avro and ORC files, and files with no ids, are not checked. The test in `JavaClientIT` now also sends a bare commit.

@@ -273,6 +273,7 @@ final class ColumnChecks {
                 columns.requireNoReusedName(footer.root(), location);
             }
             NewFileIds.requireAllOrNone(footer.root(), location);
+            ids.requireNoneReplaced(footer.root(), location);
             if (definition.getGapsCount() > 0) {
                 ids.requireKnown(footer.root(), location);
             }

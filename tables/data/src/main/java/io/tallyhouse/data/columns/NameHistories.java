@@ -13,12 +13,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 
 /** How the names that a table remembers follow its definition. Adding columns changes nothing in them. */
 public final class NameHistories {
     /** Past this, the columns that were dropped longest ago are forgotten. */
     private static final int MAX_FORMER_BYTES = 512 << 10;
+
+    private static final int MAX_REPLACED_IDS = 10_000;
 
     private NameHistories() {}
 
@@ -28,12 +31,34 @@ public final class NameHistories {
         names.addAll(to);
         boolean hasUnfitSchema = history.getHasUnfitSchema() || !TypeChanges.canReadFiles(from, to);
         return names.beside(
-                to, history.toBuilder().setHasUnfitSchema(hasUnfitSchema).build());
+                to,
+                withReplaced(history, history.getReplacedIdsList().stream(), to)
+                        .setHasUnfitSchema(hasUnfitSchema)
+                        .build());
+    }
+
+    /** Notes that the move between these schemas was a replacement of the table. */
+    public static NameHistory replaced(NameHistory history, Schema from, Schema to) {
+        return withReplaced(
+                        history,
+                        Stream.concat(
+                                from.idToName().keySet().stream().sorted(), history.getReplacedIdsList().stream()),
+                        to)
+                .build();
+    }
+
+    private static NameHistory.Builder withReplaced(NameHistory history, Stream<Integer> latestFirst, Schema present) {
+        return history.toBuilder()
+                .clearReplacedIds()
+                .addAllReplacedIds(latestFirst
+                        .filter(id -> present.findField(id) == null)
+                        .limit(MAX_REPLACED_IDS)
+                        .toList());
     }
 
     /** Whether no file may be committed before its footer has been compared with this history and its schema. */
     public static boolean guardsNewFiles(NameHistory history) {
-        return history.getReusesNames() || history.getHasUnfitSchema();
+        return history.getReusesNames() || history.getHasUnfitSchema() || history.getReplacedIdsCount() > 0;
     }
 
     /** For a table that has never had a file, in which no name has meant anything yet. */

@@ -4,6 +4,8 @@ import io.tallyhouse.data.columns.NameIndex.Name;
 import io.tallyhouse.data.columns.NameIndex.Place;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.NameHistory;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 
@@ -11,9 +13,11 @@ import org.apache.iceberg.Schema;
 public final class NewFileIds {
     private final NameHistory history;
     private final NameIndex names;
+    private final Set<Integer> replacedIds;
 
     public NewFileIds(Schema schema, NameHistory history) {
         this.history = history;
+        this.replacedIds = new HashSet<>(history.getReplacedIdsList());
         this.names = new NameIndex(schema, history);
     }
 
@@ -26,6 +30,18 @@ public final class NewFileIds {
                                 .formatted(file, column.name()));
             });
         }
+    }
+
+    /** A write that a drop overtook could as well have come first, but not one that a replacement overtook. */
+    public void requireNoneReplaced(StoredColumn root, String file) {
+        descendants(root)
+                .filter(column -> replacedIds.contains(column.id()))
+                .findFirst()
+                .ifPresent(column -> {
+                    throw Failure.INVALID.because(
+                            "file '%s' has the column '%s', which went when the table was replaced; write its rows again with the table's present columns"
+                                    .formatted(file, column.name()));
+                });
     }
 
     /** A rebuild forgets the columns that lost commits added, and then issues their ids again. */

@@ -121,12 +121,15 @@ final class DefinitionEdit {
     }
 
     /** @param neverHadFiles the table is at snapshot zero, and stays there */
-    void applyNamesTo(Definition.Builder definition, boolean neverHadFiles) {
+    void applyNamesTo(Definition.Builder definition, boolean neverHadFiles, boolean replaces) {
         if (!request.has(AddSchema.class) && !request.has(SetCurrentSchema.class)) {
             NameEdit.alone(definition, next.schema());
             return;
         }
         NameHistory names = NameHistories.moved(definition.getNames(), base.schema(), next.schema());
+        if (replaces) {
+            names = NameHistories.replaced(names, base.schema(), next.schema());
+        }
         definition.setNames(neverHadFiles ? NameHistories.withPresentKeepers(names, next.schema()) : names);
         NameEdit.withSchema(definition, next.schema());
     }

@@ -179,9 +179,10 @@ final class Translation {
         TableMetadata parsed = base.get();
         return Optional.of(IcebergRefusals.checked("table change", () -> {
             DefinitionEdit edit = new DefinitionEdit(listing, parsed, request);
-            edit.applyTo(change, layout, snapshots.replacesTable() || replacesEmptyTable());
+            boolean replaces = snapshots.replacesTable() || replacesEmptyTable();
+            edit.applyTo(change, layout, replaces);
             Definition.Builder next = change.getNextBuilder();
-            edit.applyNamesTo(next, listing.snapshotId() == 0 && snapshots.isEmpty());
+            edit.applyNamesTo(next, listing.snapshotId() == 0 && snapshots.isEmpty(), replaces);
             if (snapshots.replacesTable() && next.getCurrentSchemaId() != parsed.currentSchemaId()) {
                 next.setRedefinedAfterSnapshot(listing.snapshotId());
             }

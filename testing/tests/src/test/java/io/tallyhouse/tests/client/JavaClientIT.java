@@ -109,6 +109,7 @@ class JavaClientIT {
         tenant.queries().run("CREATE OR REPLACE TABLE app.t PARTITIONED BY (id) AS SELECT id, sum AS cents FROM app.t");
 
         assertFails(Failure.INVALID, () -> table.append(rows));
+        assertFails(Failure.INVALID, () -> table.commit(Commit.append(table.write(rows))));
         assertThat(table.head().totalRecords()).isEqualTo(4);
     }
 
