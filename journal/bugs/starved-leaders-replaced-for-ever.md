@@ -17,3 +17,14 @@ Each figure is from one run, on a crowded machine.
 **Not shown.** We did not repeat the long torture run that ended in [many elections](restores-unanswered-during-a-drain.md), or time a change of members on starved cores.
 
 **Tests.** `StarvedNodesTest#theElectionsDieDown` fails without the fix. `#afterwardsALeaderIsReplacedAsFastAsEver` and `SilentLeaderTest` guard the ordinary failover.
+
+## That fix slowed the failover from one sick node
+
+**Found by** an independent tester (a model), who paused one node five times. It was handed its shards back each time, and the last two failovers took 3.1 and 5.1 s.
+
+**Cause.** The healthy followers counted those losses too, though either would have led well.
+
+**Fix.** A replica is patient only if it has itself stalled in the last 10 s.
+
+**Test.** `StarvedNodesTest#oneNodeThatKeepsStallingIsAlwaysReplacedPromptly`.
+In the tester's case every failover now takes 1.2 s or less. The counts of elections above are from before this change.

@@ -17,13 +17,16 @@ final class LeaderPatience {
 
     private @Nullable RaftEndpoint leader;
     private long calmTicks = CALM_TICKS;
+    private long runningTicks = CALM_TICKS;
     private int lost;
 
     /**
      * @param present null if there is no leader, or its connection has broken
      * @param stalled whether a living leader has been out of touch for half the timeout
+     * @param stalledItself whether this replica has just stood still for that long
      */
-    void tick(@Nullable RaftEndpoint present, boolean stalled) {
+    void tick(@Nullable RaftEndpoint present, boolean stalled, boolean stalledItself) {
+        runningTicks = stalledItself ? 0 : runningTicks + 1;
         calmTicks = stalled ? 0 : calmTicks + 1;
         if (leader != null && !leader.equals(present) && calmTicks < LATELY_TICKS) {
             lost = Math.min(lost + 1, FACTORS.length - 1);
@@ -33,7 +36,8 @@ final class LeaderPatience {
         leader = present;
     }
 
+    /** A replica that runs well would make a better leader, so it does not wait. */
     int factor() {
-        return FACTORS[lost];
+        return runningTicks < CALM_TICKS ? FACTORS[lost] : 1;
     }
 }

@@ -78,9 +78,8 @@ final class RaftTimers implements RaftNodeExecutor {
                 && !context.transport().isConnected(RaftModels.member(leader).getNode());
         long outOfTouchMs =
                 Math.max(realMs, follows ? (silentTicks + 1) * TICK.toMillis() : withoutMajority.toMillis());
-        patience.tick(
-                leaderIsGone ? null : leader,
-                !leaderIsGone && 2 * outOfTouchMs >= context.leaderTimeout().toMillis());
+        long stallMs = context.leaderTimeout().toMillis() / 2;
+        patience.tick(leaderIsGone ? null : leader, !leaderIsGone && outOfTouchMs >= stallMs, realMs >= stallMs);
         nowMs += leaderIsGone ? elapsedMs * SPEED * SPEED_WHEN_LEADER_IS_GONE : elapsedMs * SPEED / patience.factor();
         watchPunctuality(follows && elapsedMs < 2 * TICK.toMillis());
     }

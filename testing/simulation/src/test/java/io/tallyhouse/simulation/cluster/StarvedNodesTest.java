@@ -2,6 +2,7 @@ package io.tallyhouse.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +36,21 @@ class StarvedNodesTest extends ScriptedRun {
                 leader.process().pause(2 * SECOND);
             }
             assertThat(electionsIn(SECOND * 8 / 10)).isOne();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void oneNodeThatKeepsStallingIsAlwaysReplacedPromptly(long seed) {
+        run(seed, 3, () -> {
+            SimulatedMachine sick = leader();
+            for (int stall = 0; stall < 6; stall++) {
+                sick.process().pause(2 * SECOND);
+                assertThat(electionsIn(SECOND * 19 / 10)).isOne();
+                world.sleep(2 * SECOND);
+                world.await(sick.ask(node -> node.replicas().transferLeadership(1, sick.id()), Duration.ofSeconds(5)));
+                world.sleep(2 * SECOND);
+            }
         });
     }
 
