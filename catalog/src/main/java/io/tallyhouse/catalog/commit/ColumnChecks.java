@@ -269,7 +269,8 @@ final class ColumnChecks {
             NewFileIds ids) {
         /** False if readers refuse the file. */
         boolean check(Footers.Stored footer, NewFileTypes.Source source, FileEntry file, String location) {
-            if (definition.getNames().getReusesNames()) {
+            // In a copy that erasure made, a name means what it meant in the original.
+            if (definition.getNames().getReusesNames() && !file.getPath().startsWith(TablePaths.COMPACTED)) {
                 columns.requireNoReusedName(footer.root(), location);
             }
             NewFileIds.requireAllOrNone(footer.root(), location);

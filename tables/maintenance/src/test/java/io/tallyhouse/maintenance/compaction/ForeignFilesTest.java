@@ -318,6 +318,22 @@ class ForeignFilesTest {
                 .isEqualTo(ask(values.formatted(before) + " WHERE id NOT IN (0, 20000)"));
     }
 
+    @Test
+    void alsoIfItHasNoFieldIdsAndOneOfItsNamesHasBeenReused() throws Exception {
+        table.append(table.writer.bytes(
+                duckDb("SELECT range AS id, 'eu' AS region, 1 AS unmapped FROM range(3)", "COMPRESSION zstd"), 3));
+        table.evolve(SCHEMA.findField(1));
+        table.evolve(SCHEMA.findField(1), optional(6, "region", Types.StringType.get()));
+        table.deleteIds(0);
+        for (int step = 0; step < 5; step++) {
+            warehouse.advance(Duration.ofDays(3));
+            warehouse.maintain();
+        }
+
+        assertThat(table.layout().definition().getNames().getReusesNames()).isTrue();
+        assertThat(table.head().getTotals().getRecords()).isEqualTo(2);
+    }
+
     private Path downloadFirstFile() throws IOException {
         StoredObject merged = warehouse
                 .store
