@@ -88,11 +88,12 @@ final class TenantIdsTest {
     @ValueSource(ints = {1, 27, 28, 24 * 100, 24 * 1000})
     void aCopyOfAnyAgeThatIsBroughtBackTwiceIssuesNoIdAgain(int hoursOld) {
         rebuildAfter(Duration.ofDays(2));
-        Runnable bringBack = saveAndLaterWait();
+        Duration wait = hoursOld > 27 ? WAIT : Duration.ZERO;
+        Runnable bringBack = saveAndLaterWait(wait);
         cluster.groups.advance(Duration.ofHours(hoursOld));
         bringBack.run();
         int lost = cluster.newTenant("lost").id();
-        cluster.groups.advance(Duration.ofMinutes(1).minus(WAIT));
+        cluster.groups.advance(Duration.ofMinutes(1).minus(wait));
 
         bringBack.run();
 
@@ -102,7 +103,7 @@ final class TenantIdsTest {
     @Test
     void evenIfMoreTenantsThanSecondsCameBetweenTheTwo() {
         rebuildAfter(Duration.ofDays(2));
-        Runnable bringBack = saveAndLaterWait();
+        Runnable bringBack = saveAndLaterWait(WAIT);
         cluster.groups.advance(Duration.ofHours(30));
         bringBack.run();
         IntStream.range(0, 60).forEach(each -> cluster.newTenant("quick" + each));
@@ -175,16 +176,16 @@ final class TenantIdsTest {
     }
 
     private void rebuildAfter(Duration gap) {
-        Runnable rebuild = saveAndLaterWait();
+        Runnable rebuild = saveAndLaterWait(WAIT);
         cluster.groups.advance(gap);
         rebuild.run();
     }
 
-    private Runnable saveAndLaterWait() {
+    private Runnable saveAndLaterWait(Duration wait) {
         Runnable rebuild = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
         return () -> {
             rebuild.run();
-            cluster.groups.advance(WAIT);
+            cluster.groups.advance(wait);
         };
     }
 
