@@ -6,7 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.Streams;
 import io.tallyhouse.client.Pin;
@@ -20,6 +22,7 @@ import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.tests.iceberg.StockClient;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +93,9 @@ public record RecordedAnswers(
         Tenant tenant = cluster.client().tenant(credentials);
         for (Call call : calls) {
             JsonNode reply = call.request().sendAs(tenant);
+            if (reply.path("pins") instanceof ArrayNode pins) {
+                Iterables.removeIf(pins, pin -> isOfThisRun(pin, call.reply()));
+            }
             assertThat(agrees(reply, call.reply()))
                     .as("%s%nwas %s%nis  %s", call.request().route(), call.reply(), reply)
                     .isTrue();
@@ -137,6 +143,14 @@ public record RecordedAnswers(
                 .collect(MoreCollectors.onlyElement())
                 .snapshotId();
         return StockClient.readIds(IcebergGenerics.read(table).useSnapshot(shownId));
+    }
+
+    /** Maintenance takes pins of its own, and a node that is killed leaves them. */
+    private static boolean isOfThisRun(JsonNode pin, JsonNode recorded) {
+        return pin.path("kind").asText().equals("pin")
+                && pin.path("expires-at-ms").asLong()
+                        > ManagementFactory.getRuntimeMXBean().getStartTime()
+                && !recorded.findValues("pin-id").contains(pin.path("pin-id"));
     }
 
     /** A later release may add fields, and list things in another order. */
