@@ -26,6 +26,9 @@ The new code also had a first form of the change to the window for short request
 Those runs had our first form, which gave each request its time as it arrived. An independent tester (a model) showed that it charged every copy that the Java client sends while it waits,
 and that a credential's flood could hold off its own revocation. `DdlQueues` now charges a request as it begins, and drops one whose client has left. Changes of credentials do not queue there. We did not time this form.
 
+Another tester (a model) then showed that a job on one node kept the other nodes in debt for ever, and that a limit which the operator had set still refused a revocation.
+Each node now always has a tenth of the rate, and a revocation is charged but never refused. `LimitsTest#aFloodOfDdlOnAnotherNodeShutsOutNeitherThisNodesNorARevocation` covers both.
+
 **Cost.** Beside others, a tenant creates 100 tables a second unless its limit is raised. A crowd of tenants, and huge commits, [still raise the p99](noisy-neighbours.md).
 
 **Test.** `LimitsTest#aFloodOfDdlIsSpacedOutBesideAnotherTenantAndRefusedOnlyWhenFarAhead`. An older case there required that 50,000 creates pass beside another tenant. It now shows its rule with restores.

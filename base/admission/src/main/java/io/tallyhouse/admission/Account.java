@@ -29,6 +29,9 @@ final class Account {
     private static final double REJECTIONS_PER_SECOND = 50;
     private static final long LONGEST_HOLD_NANOS = 2_000_000_000;
 
+    /** A node always has one part in this many of the rate, or a job on another could keep it in debt for ever. */
+    private static final double DDL_SHARES = 10;
+
     private static final Duration DDL_AT_ONCE = Duration.ofMillis(500);
 
     /**
@@ -55,6 +58,7 @@ final class Account {
     private final Map<Limit, Meter> meters = new EnumMap<>(Limit.class);
     private final Bucket rejections;
     private final Bucket ddlPace;
+    private final Bucket ownDdlShare;
     private final Map<String, Connections> connectionsElsewhere = new HashMap<>();
     private Map<Limit, Long> overrides = Map.of();
     private long overridesVersion;
@@ -70,6 +74,7 @@ final class Account {
         this.defaults = defaults;
         this.active = active;
         this.rejections = new Bucket(Duration.ofSeconds(1), nowNanos);
+        this.ownDdlShare = new Bucket(Duration.ZERO, nowNanos);
         this.ddlPace = new Bucket(DDL_AT_ONCE, nowNanos);
         Limit.RATES.forEach(limit -> meters.put(limit, new Meter(limit, nowNanos)));
     }
@@ -122,7 +127,10 @@ final class Account {
     synchronized boolean tryBeginDdl(long cost, long nowNanos) {
         boolean isPaced = active.anyBut(tenant, nowNanos);
         if (isPaced && ddlPace.waitNanos(nowNanos) > 0) {
-            return false;
+            if (ownDdlShare.waitNanos(nowNanos) > 0) {
+                return false;
+            }
+            ownDdlShare.spend(DDL_SHARES * cost / ddlPerSecond(), nowNanos);
         }
         checkAndSpend(Limit.DDL, cost, nowNanos);
         ddlPace.spend(isPaced ? (double) cost / ddlPerSecond() : 0, nowNanos);

@@ -71,7 +71,7 @@ public final class Admission {
 
     /** Refuses a tenant that is over a limit, and charges nothing: for before a body is read. */
     public void check(int tenant, Work kind, long requestBytes) {
-        if (enabled) {
+        if (enabled && kind != Work.ACCESS) {
             accounts.of(tenant).check(kind.sized(requestBytes).limit(), nanoTime.getAsLong());
         }
     }
@@ -100,7 +100,11 @@ public final class Admission {
             return new ChargedPass(
                     shared, tenant, account, work, length, ddl.enter(account, work.cost(requestBytes), nowNanos));
         }
-        account.checkAndSpend(work.limit(), work.cost(requestBytes), nowNanos);
+        if (work == Work.ACCESS) {
+            account.spend(work.limit(), work.cost(requestBytes), nowNanos);
+        } else {
+            account.checkAndSpend(work.limit(), work.cost(requestBytes), nowNanos);
+        }
         return new ChargedPass(shared, tenant, account, work, length, Pass.FREE.turn());
     }
 

@@ -10,7 +10,7 @@ public enum Work {
     RESTORE(Limit.LARGE_COMMITS, 100, 0, 0),
     /** It takes four commands. */
     DDL(Limit.DDL, 1, 16 << 10, 0),
-    /** A change of credentials. It must not wait behind the DDL of one that it revokes. */
+    /** A revocation or rotation. The credential's own DDL must neither delay it nor get it refused. */
     ACCESS(Limit.DDL, 1, 16 << 10, 0),
     READ(Limit.READS, 1, 4 << 10, 4 << 10),
     LISTING(Limit.READS, 1, 4 << 10, 4 << 10),

@@ -42,7 +42,8 @@ class LimitsTest {
             node.advanceMs(100);
             assertThat(creates.get(Math.min(2000, 10 * tenth))).succeedsWithin(Duration.ofSeconds(30));
         }
-        assertThat(creates.subList(2100, 3000)).allMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(creates.subList(2100, 3000))
+                .allSatisfy(create -> assertThat(create.exceptionNow()).hasMessageContaining("'ddl' of 100"));
     }
 
     @Test
@@ -102,6 +103,21 @@ class LimitsTest {
 
         assertThatThrownBy(() -> node.admission().admit(TENANT, Work.DDL, 0)).hasMessageContaining("'ddl' of 100");
         shard.complete(null);
+    }
+
+    @Test
+    void aFloodOfDdlOnAnotherNodeShutsOutNeitherThisNodesNorARevocation() {
+        node.run(OTHER, Work.READ, 0, 1);
+        peer.run(TENANT, Work.DDL, 0, 3000);
+        peer.reportTo(node, Map.of());
+        assertThat(node.admission().admit(TENANT, Work.DDL, 0).submit(() -> 1)).succeedsWithin(Duration.ofSeconds(30));
+
+        node.set(TENANT, Limit.DDL, 5);
+        peer.run(TENANT, Work.DDL, 0, 3000);
+        peer.reportTo(node, Map.of());
+        assertThatThrownBy(() -> node.admission().check(TENANT, Work.DDL, 0)).hasMessageContaining("'ddl' of 5");
+        node.admission().check(TENANT, Work.ACCESS, 0);
+        assertThat(node.run(TENANT, Work.ACCESS, 0, 1)).isOne();
     }
 
     @Test

@@ -36,7 +36,7 @@ final class RouteWork {
             case "metrics" -> Work.READ;
             case "pins", "renew", "{pin-id}" -> Work.PIN;
             case "tokens" -> Work.SIGN_IN;
-            default -> template.contains("/credentials") ? Work.ACCESS : Work.DDL;
+            default -> template.contains("/credentials/") ? Work.ACCESS : Work.DDL;
         };
     }
 }
