@@ -20,3 +20,11 @@ The run never reached its restore of a backup.
 | The disk stalled, since CI was then running many cluster tests. | Ten minutes later, starting nodes were still seen waiting for the deletion of files. | It does not explain why only restores went unanswered. |
 
 The next step is to restore a table of many files on a quiet machine, with a client that gives up on each attempt early, and count the copies that run at once.
+
+## Two more runs of seed 4200
+
+Both shared the machine with other work, at load averages of up to 390. Neither finished its hour, and neither lost a commit.
+
+- On `ee98219c`, 602 restores were acknowledged, and elections mostly stayed under 25 a minute. The run stopped after 48 minutes and 44 faults, for [another bug](unfinished-pact-blocks-the-next.md).
+- On `8f65ceda`, it stopped after 29 minutes. A node's removal had ended, but one replica of a busy shard was still 5,581 entries behind when the wait ran out. Nothing slows a shard's writers for a follower that gets too little CPU.
+  Our bucket's server had failed to start, so this run moved no file. Its verdict also says that a dropped name reappeared. The look-up that we traced showed a new table, whose creation seems to have been under way, and so unrecorded, when the run stopped.
