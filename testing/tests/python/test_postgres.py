@@ -369,6 +369,8 @@ def test_an_expression_keeps_its_digits_as_a_numeric(url: str) -> None:
             "(SELECT a * a * a FROM (SELECT (d * 100)::numeric AS a))": "1883195.344549",
             "round((f / 7)::numeric, 2) * d::numeric": "0.222282",
             "(1234567890123456 / 100)::numeric": "12345678901234.56",
+            "floor((150000.05::float8 * 100)::numeric)": "15000005",
+            "try(('2.0000000001' || '')::numeric)": "2.0000000001",
             "rank() OVER (ORDER BY f::numeric)": "1",
         }.items():
             assert db.execute(f"SELECT {expression} FROM t".encode()).fetchall() == [(Decimal(right),)], expression

@@ -13,12 +13,13 @@ public final class Numerics {
     /** What {@code pg_catalog.numeric} becomes, so that the syntax tree tells it from DuckDB's, which has three decimals. */
     static final String TYPE = "system.main.numeric";
 
-    /** A value as text, unless it has too many decimals. As in PostgreSQL, a small double is cut to 15 digits, which drops its noise. */
+    /** A value as text, unless it has too many decimals. As in PostgreSQL, a small or nearly round double is cut to 15 digits, which drops its noise. */
     public static final String MACRO = """
             CREATE MACRO tallyhouse_digits(value, most) AS list_transform(
                 [CASE WHEN typeof(value) = 'JSON' THEN trim(nullif(value::VARCHAR, 'null'), '"')
                     WHEN typeof(value) <> 'DOUBLE' THEN value::VARCHAR
-                    WHEN abs(value::DOUBLE) < 1e7 THEN printf('%.15g', value::DOUBLE) ELSE value::VARCHAR END],
+                    WHEN abs(value::DOUBLE) < 1e7 OR printf('%.15g', value::DOUBLE) = printf('%.12g', value::DOUBLE)
+                        THEN printf('%.15g', value::DOUBLE) ELSE value::VARCHAR END],
                 lambda digits: CASE WHEN TRY_CAST(digits AS DOUBLE) IS NOT NULL
                     AND length(rtrim(regexp_extract(digits, '[.]([0-9]*)', 1), '0'))
                     - coalesce(TRY_CAST(regexp_extract(digits, '[eE]([+-]?[0-9]+)', 1) AS INTEGER), 0) > most
@@ -46,6 +47,7 @@ public final class Numerics {
             if (SyntaxTree.function(node).equals("*")) {
                 casts(node).forEach(cast -> scales.computeIfAbsent(cast, _ -> SCALE / factors(node)));
             } else if (SyntaxTree.function(node).matches("round|trunc|floor|ceil(ing)?")
+                    || SyntaxTree.type(node).equals("OPERATOR_TRY")
                     || node.at("/type_expr/children/1").has("literal")) {
                 rounded.addAll(casts(node));
             }
