@@ -16,3 +16,6 @@
 
 **The server's rule after all.** That left the same loss to every engine. The server could not tell only because nobody had recorded it, so a replacement now notes the ids that it ends, up to 10,000, and a commit refuses a Parquet file that has one.
 Footers were already read for most replaced tables. A streaming job now stops if a replacement removes a column that it writes. Avro and ORC files, and files with no ids, are not checked. The test in `JavaClientIT` now also sends a bare commit.
+
+A tester then found that a posted file with such an id got 429 for ever, since a post blames a refused commit on itself. Posts now check the ids first, and get 400. The same test has that case.
+Still open: a restore across a replacement notes no ids.

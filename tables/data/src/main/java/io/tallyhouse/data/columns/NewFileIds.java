@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** What a commit asks of a file's field ids, beyond what {@link TableColumns} needs to read it. Refusals are {@code INVALID}. */
 public final class NewFileIds {
@@ -34,14 +35,16 @@ public final class NewFileIds {
 
     /** A write that a drop overtook could as well have come first, but not one that a replacement overtook. */
     public void requireNoneReplaced(StoredColumn root, String file) {
-        descendants(root)
-                .filter(column -> replacedIds.contains(column.id()))
-                .findFirst()
-                .ifPresent(column -> {
-                    throw Failure.INVALID.because(
-                            "file '%s' has the column '%s', which went when the table was replaced; write its rows again with the table's present columns"
-                                    .formatted(file, column.name()));
-                });
+        String subject = "file '%s'".formatted(file);
+        descendants(root).forEach(column -> requireNotReplaced(column.id(), column.name(), subject));
+    }
+
+    public void requireNotReplaced(@Nullable Integer id, String column, String subject) {
+        if (replacedIds.contains(id)) {
+            throw Failure.INVALID.because(
+                    "%s has the column '%s', which went when the table was replaced; write its rows again with the table's present columns"
+                            .formatted(subject, column));
+        }
     }
 
     /** A rebuild forgets the columns that lost commits added, and then issues their ids again. */

@@ -4,6 +4,7 @@ import static io.tallyhouse.data.parquet.PostedFooter.refusal;
 
 import io.tallyhouse.data.columns.EscapedNames;
 import io.tallyhouse.data.columns.NameHistories;
+import io.tallyhouse.data.columns.NewFileIds;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.NameHistory;
@@ -81,6 +82,14 @@ final class ColumnFit {
                     .fromParquetMetadata(new FileMetaData(1, columns, 0, List.of()))
                     .getFileMetaData()
                     .getSchema();
+            if (layout.definition().getNames().getReplacedIdsCount() > 0) {
+                NewFileIds ids =
+                        new NewFileIds(layout.schema(), layout.definition().getNames());
+                columns.stream()
+                        .skip(1)
+                        .filter(SchemaElement::isSetField_id)
+                        .forEach(column -> ids.requireNotReplaced(column.field_id, column.name, "it"));
+            }
             TableColumns names = TableColumns.of(naming(columns, layout));
             MessageType identified = names.identify(stored, "the file");
             fit.withIds = identified;

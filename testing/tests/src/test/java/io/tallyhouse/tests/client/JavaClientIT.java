@@ -110,6 +110,7 @@ class JavaClientIT {
 
         assertFails(Failure.INVALID, () -> table.append(rows));
         assertFails(Failure.INVALID, () -> table.commit(Commit.append(table.write(rows))));
+        assertFails(Failure.INVALID, () -> table.append(rows.subList(0, 1)));
         assertThat(table.head().totalRecords()).isEqualTo(4);
     }
 
