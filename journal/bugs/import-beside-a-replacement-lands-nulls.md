@@ -18,4 +18,4 @@
 Footers were already read for most replaced tables. A streaming job now stops if a replacement removes a column that it writes. Avro and ORC files, and files with no ids, are not checked. The test in `JavaClientIT` now also sends a bare commit.
 
 A tester then found that a posted file with such an id got 429 for ever, since a post blames a refused commit on itself. Posts now check the ids first, and get 400. The same test has that case.
-Still open: a restore across a replacement notes no ids.
+[A later fix](append-across-a-replacement-lands-nulls.md) covers the other files, and restores.

@@ -4,7 +4,9 @@ import io.tallyhouse.catalog.table.proto.FileChanges.Addition;
 import io.tallyhouse.data.columns.Footers;
 import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.data.columns.NewFileIds;
+import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.data.columns.TableColumns;
+import io.tallyhouse.data.formats.StoredTypes;
 import io.tallyhouse.data.maps.RepeatedKeys;
 import io.tallyhouse.data.parquet.NewFileTypes;
 import io.tallyhouse.model.Failure;
@@ -195,8 +197,8 @@ final class ColumnChecks {
                         })
                         .orElse(Finding.NOTHING);
             }
-            if (isAvroOrOrc(file) && mayHaveHadOtherTypes(rules.definition())) {
-                rules.checkTypes(source, file, location);
+            if (isAvroOrOrc(file) && isDoubtful(rules.definition())) {
+                rules.check(NewFileTypes.read(source, file, location), file, location);
             }
             return Finding.NOTHING;
         }
@@ -269,15 +271,8 @@ final class ColumnChecks {
             NewFileIds ids) {
         /** False if readers refuse the file. */
         boolean check(Footers.Stored footer, NewFileTypes.Source source, FileEntry file, String location) {
-            // In a copy that erasure made, a name means what it meant in the original.
-            if (definition.getNames().getReusesNames() && !file.getPath().startsWith(TablePaths.COMPACTED)) {
-                columns.requireNoReusedName(footer.root(), location);
-            }
             NewFileIds.requireAllOrNone(footer.root(), location);
-            ids.requireNoneReplaced(footer.root(), location);
-            if (definition.getGapsCount() > 0) {
-                ids.requireKnown(footer.root(), location);
-            }
+            checkNames(footer.root(), file, location);
             try {
                 columns.identify(footer.root(), location);
             } catch (RequestException _) {
@@ -292,8 +287,24 @@ final class ColumnChecks {
             return true;
         }
 
-        void checkTypes(NewFileTypes.Source source, FileEntry file, String location) {
-            new NewFileTypes(schema, columns).requireFit(source, file, spec(file.getSpecId()), location);
+        void check(StoredTypes stored, FileEntry file, String location) {
+            checkNames(stored.root(), file, location);
+            if (mayHaveHadOtherTypes(definition)) {
+                new NewFileTypes(schema, columns).requireFit(stored, file, spec(file.getSpecId()), location);
+            }
+        }
+
+        private void checkNames(StoredColumn root, FileEntry file, String location) {
+            // A copy that erasure made has the columns of its original, and they mean what they meant there.
+            if (!file.getPath().startsWith(TablePaths.COMPACTED)) {
+                if (definition.getNames().getReusesNames()) {
+                    columns.requireNoReusedName(root, location);
+                }
+                ids.requireNoneReplaced(root, location);
+            }
+            if (definition.getGapsCount() > 0) {
+                ids.requireKnown(root, location);
+            }
         }
 
         private PartitionSpec spec(int id) {

@@ -12,6 +12,7 @@ import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.DefinitionPart;
 import io.tallyhouse.model.catalog.Definitions;
+import io.tallyhouse.model.catalog.NameHistory;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.Tables;
@@ -47,10 +48,11 @@ record RestoredColumns(Tables tables, TableId table, TableLayout now, Snapshot r
                 now.specs().values().stream().map(this::withSources).toList();
         Schema schema = widened(then, specs);
         Definition present = now.definition();
+        NameHistory names = NameHistories.moved(present.getNames(), now.schema(), schema);
         Definition.Builder next = present.toBuilder()
                 .setCurrentSchemaId(schema.schemaId())
                 .setRedefinedAfterSnapshot(head)
-                .setNames(NameHistories.bounded(NameHistories.moved(present.getNames(), now.schema(), schema), schema))
+                .setNames(NameHistories.bounded(NameHistories.replaced(names, now.schema(), schema), schema))
                 .clearSchemaIds()
                 .addAllSchemaIds(Definitions.listedSchemas(
                         Iterables.concat(present.getSchemaIdsList(), List.of(schema.schemaId())), schema.schemaId()));

@@ -293,6 +293,30 @@ class FormerTypesTest {
         assertThat(edition()).isGreaterThan(edition);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileOfAnyFormatIsRefusedIfAReplacementOrItsUndoingEndedItsColumn(boolean isUndone) throws IOException {
+        Schema renamed = new Schema(NestedField.optional(1, "kind", Types.IntegerType.get()));
+        create(isUndone ? renamed : NUMBER);
+        append(file(lake.engine(table).schema())).commit();
+        replaceWith(NUMBER);
+        Schema ended = lake.engine(table).schema();
+        DataFile withoutIds = file(new MessageType("t", optional(INT32).named("code")));
+        if (isUndone) {
+            lake.catalog.commits().restore(table, 1, List.of());
+        } else {
+            replaceWith(renamed);
+        }
+
+        for (DataFile late : List.of(file(ended), withoutIds, avroFile(ended), orcFile(ORC_INT))) {
+            assertThatThrownBy(append(late)::commit).hasMessageContaining("'code', which went");
+        }
+        append(file(new MessageType("t", optional(INT32).named("kind")))).commit();
+        replaceWith(NUMBER);
+        append(avroFile(lake.engine(table).schema())).commit();
+        assertThatThrownBy(append(orcFile(ORC_INT))::commit).hasMessageContaining("no field id for 'code'");
+    }
+
     @Test
     void aColumnThatARebuildForgotDoesNotComeBackAsAnother() throws IOException {
         create(NUMBER);

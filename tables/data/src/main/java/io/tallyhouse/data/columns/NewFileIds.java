@@ -8,18 +8,19 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
-import org.jspecify.annotations.Nullable;
 
 /** What a commit asks of a file's field ids, beyond what {@link TableColumns} needs to read it. Refusals are {@code INVALID}. */
 public final class NewFileIds {
     private final NameHistory history;
     private final NameIndex names;
+    private final Set<Name> present;
     private final Set<Integer> replacedIds;
 
     public NewFileIds(Schema schema, NameHistory history) {
         this.history = history;
         this.replacedIds = new HashSet<>(history.getReplacedIdsList());
         this.names = new NameIndex(schema, history);
+        this.present = NameIndex.in(schema);
     }
 
     /** In a file that has any id, Iceberg's Java reader gives null for a column without one, and a rewrite stores that. */
@@ -35,11 +36,26 @@ public final class NewFileIds {
 
     /** A write that a drop overtook could as well have come first, but not one that a replacement overtook. */
     public void requireNoneReplaced(StoredColumn root, String file) {
-        String subject = "file '%s'".formatted(file);
-        descendants(root).forEach(column -> requireNotReplaced(column.id(), column.name(), subject));
+        requireNoneReplaced(root, NameIndex.ROOT, "file '%s'".formatted(file));
     }
 
-    public void requireNotReplaced(@Nullable Integer id, String column, String subject) {
+    private void requireNoneReplaced(StoredColumn group, int parent, String subject) {
+        for (int position = 0; position < group.children().size(); position++) {
+            StoredColumn column = group.children().get(position);
+            Place place = new Place(parent, group.nameOfChild(position));
+            Integer id = column.id() == null ? names.keeper(place) : column.id();
+            if (column.id() == null && names.like(place).stream().noneMatch(present::contains)) {
+                // Its writer may mean any column that has had the name.
+                names.like(place).forEach(former -> requireNotReplaced(former.id(), column.name(), subject));
+            }
+            if (id != null) {
+                requireNotReplaced(id, column.name(), subject);
+                requireNoneReplaced(column, id, subject);
+            }
+        }
+    }
+
+    public void requireNotReplaced(int id, String column, String subject) {
         if (replacedIds.contains(id)) {
             throw Failure.INVALID.because(
                     "%s has the column '%s', which went when the table was replaced; write its rows again with the table's present columns"

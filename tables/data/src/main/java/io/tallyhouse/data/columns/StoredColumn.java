@@ -7,11 +7,11 @@ import java.util.ListIterator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A column as a Parquet file has it, or at the root all of them.
+ * A column as a file has it, or at the root all of them.
  *
  * @param type STRUCT, LIST or MAP, or else whatever its reader calls the type
  * @param children a struct's fields, a list's element, or a map's key and value
- * @param node its place among the footer's nodes
+ * @param node its place among a Parquet footer's nodes
  */
 public record StoredColumn(String name, @Nullable Integer id, String type, List<StoredColumn> children, int node) {
     public static final String STRUCT = "STRUCT";

@@ -181,15 +181,15 @@ final class OrcFooter {
             case LIST -> {
                 NestedField element = nextField("element", depth);
                 yield element.isRequired()
-                        ? Types.ListType.ofRequired(0, element.type())
-                        : Types.ListType.ofOptional(0, element.type());
+                        ? Types.ListType.ofRequired(element.fieldId(), element.type())
+                        : Types.ListType.ofOptional(element.fieldId(), element.type());
             }
             case MAP -> {
-                Type key = nextField("key", depth).type();
+                NestedField key = nextField("key", depth);
                 NestedField value = nextField("value", depth);
                 yield value.isRequired()
-                        ? Types.MapType.ofRequired(0, 1, key, value.type())
-                        : Types.MapType.ofOptional(0, 1, key, value.type());
+                        ? Types.MapType.ofRequired(key.fieldId(), value.fieldId(), key.type(), value.type())
+                        : Types.MapType.ofOptional(key.fieldId(), value.fieldId(), key.type(), value.type());
             }
             case STRUCT -> {
                 List<NestedField> fields = new ArrayList<>();

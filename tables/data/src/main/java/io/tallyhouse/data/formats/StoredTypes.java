@@ -3,10 +3,12 @@ package io.tallyhouse.data.formats;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tallyhouse.data.columns.Footers;
+import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.data.columns.TypeChanges;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Predicate;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.types.Type;
@@ -33,6 +35,18 @@ public record StoredTypes(StructType columns, boolean hasIds) {
         Ranges file = (offset, length) -> Footers.read(store, object, offset, length);
         checkArgument(object.size() > 0, "it is empty");
         return format == FileFormat.AVRO ? AvroHeader.types(object.size(), file) : OrcFooter.types(object.size(), file);
+    }
+
+    public StoredColumn root() {
+        return column("", null, columns);
+    }
+
+    private StoredColumn column(String name, @Nullable Integer id, Type type) {
+        List<NestedField> fields = type.isNestedType() ? type.asNestedType().fields() : List.of();
+        List<StoredColumn> children = fields.stream()
+                .map(field -> column(field.name(), hasIds ? field.fieldId() : null, field.type()))
+                .toList();
+        return new StoredColumn(name, id, type.typeId().name(), children, 0);
     }
 
     /**

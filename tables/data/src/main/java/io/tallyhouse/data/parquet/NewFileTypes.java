@@ -65,24 +65,32 @@ public record NewFileTypes(Schema schema, TableColumns columns) {
         }
     }
 
-    /** For an Avro or ORC file. One whose types cannot be read is refused too. */
-    public void requireFit(Source source, FileEntry entry, PartitionSpec spec, String file) {
-        boolean isData = entry.getKind() == FileKind.DATA;
-        Set<Integer> withoutNulls = withoutNulls(entry);
+    /** Refuses an Avro or ORC file whose types cannot be read. */
+    public static StoredTypes read(Source source, FileEntry entry, String file) {
         // However short they are, their schemas may unpack to megabytes.
         source.beforeLargeRead().run();
         try {
-            StoredTypes.read(source.store(), source.object(), FileEntries.format(entry))
-                    .requireReadAs(
-                            schema.asStruct(),
-                            field -> !isData || spec.identitySourceIds().contains(field.fieldId()),
-                            field -> !isData || withoutNulls.contains(field.fieldId()));
-            if (isData) {
-                requireNoNull(entry);
-            }
+            return StoredTypes.read(source.store(), source.object(), FileEntries.format(entry));
         } catch (RequestException ofTheStore) {
             throw ofTheStore;
         } catch (IOException | RuntimeException unfit) {
+            throw refusal(file, unfit);
+        }
+    }
+
+    /** For an Avro or ORC file. */
+    public void requireFit(StoredTypes stored, FileEntry entry, PartitionSpec spec, String file) {
+        boolean isData = entry.getKind() == FileKind.DATA;
+        Set<Integer> withoutNulls = withoutNulls(entry);
+        try {
+            stored.requireReadAs(
+                    schema.asStruct(),
+                    field -> !isData || spec.identitySourceIds().contains(field.fieldId()),
+                    field -> !isData || withoutNulls.contains(field.fieldId()));
+            if (isData) {
+                requireNoNull(entry);
+            }
+        } catch (RuntimeException unfit) {
             throw refusal(file, unfit);
         }
     }
