@@ -10,8 +10,8 @@
 
 A tester then ran the new command against nodes of 0.4.0, which passed over the batches and made an empty table. It now refuses such a cluster. Only the tester's script checks that.
 
-**What remains.** Staged parts last ten minutes, so a commit takes at most 250,000 data files, and a larger table still gets several snapshots.
+**Larger tables.** Staged parts lasted ten minutes, so that fix took at most 250,000 data files in a commit, and a larger table still got several snapshots. Now the parts last for ten minutes after the latest of them, and every table is one commit.
 
 **Cost.** One short-lived object for every 500 files. No table of more than 520 files was tried.
 
-**Test.** `PartialRestoreIT#aCopyOfManyFilesHasNoSnapshotWithOnlySomeOfThem` was an expected failure before.
+**Test.** `PartialRestoreIT#aCopyOfManyFilesHasNoSnapshotWithOnlySomeOfThem` was an expected failure before. `LargeCommitTest#oneFromABackupLandsWholeHoweverLongItsFilesTakeToCome` failed before the second fix.

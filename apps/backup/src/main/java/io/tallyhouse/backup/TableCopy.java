@@ -56,9 +56,6 @@ record TableCopy(
         ClusterSteps cluster, SavedTenant saved, NewTableStep owner, CopyProgress progress, Consumer<String> leftOut) {
     private static final int FILES_PER_BATCH = 500;
     private static final Duration TIME_PER_BATCH = Duration.ofSeconds(1);
-    /** A shard keeps the parts of a commit for ten minutes. */
-    private static final int BATCHES_PER_COMMIT = 500;
-
     private static final int ATTACHED_PER_STEP = ObjectParts.PART_BYTES / AttachedFiles.MAX_FILE_BYTES;
 
     void createNamespace(List<String> levels, Map<String, String> properties) {
@@ -190,21 +187,23 @@ record TableCopy(
             files.get().takeWhile(file -> file.getKind() != FileKind.DATA).forEach(deletes::add);
             Iterator<List<FileEntry>> batches = Iterators.partition(
                     files.get().filter(file -> file.getKind() == FileKind.DATA).iterator(), FILES_PER_BATCH);
-            for (long head = 0; batches.hasNext(); head++) {
-                NewTableStep.Builder commit = step.clone();
-                SnapshotDraft.Builder snapshot =
-                        commit.getCommitBuilder().setBaseSnapshotId(head).addSnapshotsBuilder();
-                Iterators.limit(batches, BATCHES_PER_COMMIT).forEachRemaining(some -> {
-                    SnapshotDraft batch = adding(some, copy, deletes);
-                    String path = "data/restoring-" + UUID.randomUUID();
-                    new ObjectReturn(cluster, progress).sendNew(TablePaths.key(copy, path), batch.toByteString());
-                    commit.addBatches(path);
-                    if (batch.getOperation() != Operation.APPEND) {
-                        snapshot.setOperation(batch.getOperation());
-                    }
-                });
-                take(commit);
+            if (!batches.hasNext()) {
+                return;
             }
+            // It is one commit, since a snapshot with only some of the files would give wrong answers.
+            NewTableStep.Builder commit = step.clone();
+            SnapshotDraft.Builder snapshot =
+                    commit.getCommitBuilder().setBaseSnapshotId(0).addSnapshotsBuilder();
+            batches.forEachRemaining(some -> {
+                SnapshotDraft batch = adding(some, copy, deletes);
+                String path = "data/restoring-" + UUID.randomUUID();
+                new ObjectReturn(cluster, progress).sendNew(TablePaths.key(copy, path), batch.toByteString());
+                commit.addBatches(path);
+                if (batch.getOperation() != Operation.APPEND) {
+                    snapshot.setOperation(batch.getOperation());
+                }
+            });
+            take(commit);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.commit;
 
 import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.retention.StepBudget;
 import io.tallyhouse.catalog.retention.TableTimers;
 import io.tallyhouse.catalog.table.Key;
@@ -41,11 +42,11 @@ public final class StagedCommitRows {
         }
         if (isOpen(stage) && table.get(key) == null) {
             table.put(key, part.getChanges().toByteArray());
-            table.put(
-                    key(table, part.getStage()),
-                    stage.toBuilder()
-                            .setPartsReceived(stage.getPartsReceived() + 1)
-                            .build());
+            StageRow.Builder next = stage.toBuilder().setPartsReceived(stage.getPartsReceived() + 1);
+            if (table.follows(CommandRules.RELEASE_0_5)) {
+                next.setKeptUntilMs(table.now.logTimeMs() + LIFETIME_MS);
+            }
+            table.put(key(table, part.getStage()), next.build());
         }
     }
 
@@ -91,6 +92,11 @@ public final class StagedCommitRows {
 
     /** The stage's row goes first, so that one with parts missing can never begin. */
     public static void discard(TableEdit table, long stageId, StepBudget budget) {
+        StageRow stage = find(table, stageId);
+        if (stage != null && stage.getKeptUntilMs() > table.now.logTimeMs()) {
+            endAt(table, stageId, stage.getKeptUntilMs());
+            return;
+        }
         table.delete(key(table, stageId));
         List<ScannedRow> parts = table.take(partsKey(table, stageId), 4);
         parts.forEach(table::delete);

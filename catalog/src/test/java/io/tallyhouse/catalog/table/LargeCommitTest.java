@@ -5,6 +5,7 @@ import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static io.tallyhouse.catalog.table.EventsTable.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Commit;
@@ -102,6 +103,25 @@ final class LargeCommitTest {
         };
         assertThat(answer.getSnapshotId()).isEqualTo(1);
         assertThat(table.head().getSnapshotId()).isEqualTo(1);
+    }
+
+    @Test
+    void oneFromABackupLandsWholeHoweverLongItsFilesTakeToCome() {
+        EventsTable table = new EventsTable(Map.of());
+        List<List<FileEntry>> batches = Lists.transform(List.of(0, 1, 2, 3), batch -> {
+            table.memory.advance(Duration.ofMinutes(6));
+            table.memory.tidy();
+            return IntStream.range(0, FILES / 2)
+                    .mapToObj(each -> table.data(batch + "-" + each))
+                    .toList();
+        });
+        Commit empty = Commit.newBuilder()
+                .addSnapshots(draft(Operation.APPEND, List.of()))
+                .build();
+
+        table.catalog.commits().commitFromBackup(table.id, empty, batches);
+
+        assertThat(table.paths(1)).hasSize(2 * FILES);
     }
 
     @Test
