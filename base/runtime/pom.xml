@@ -20,6 +20,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
       <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-model</artifactId>
       <version>${project.version}</version>

@@ -5,6 +5,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.RowBuffer;
 import io.tallyhouse.replication.WritableRows;
 import io.tallyhouse.runtime.FlushWatch;
+import io.tallyhouse.runtime.RocksWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
@@ -40,7 +41,7 @@ final class RocksDatabase implements Database {
     private final RocksView storedRows;
     private final RowBuffer rows;
     private final WriteBatch batch = new WriteBatch();
-    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final RocksWriter writer = new RocksWriter(new WriteOptions().setDisableWAL(true));
     private final FlushWatch flushes = new FlushWatch();
     /** The flag must have been set once for a running compaction to watch it. */
     private final CompactRangeOptions purging = new CompactRangeOptions()
@@ -73,7 +74,7 @@ final class RocksDatabase implements Database {
         try {
             rows.drainTo(this::addToBatch);
             addToBatch(reservedKey, value);
-            database.write(writeOptions, batch);
+            writer.write(database, batch);
         } catch (RocksDBException problem) {
             throw RocksErrors.unchecked(problem);
         } finally {
@@ -193,7 +194,7 @@ final class RocksDatabase implements Database {
         }
         database.close();
         batch.close();
-        writeOptions.close();
+        writer.close();
         readOptions.close();
         purging.close();
     }

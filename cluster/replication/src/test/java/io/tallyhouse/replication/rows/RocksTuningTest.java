@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,6 +101,34 @@ class RocksTuningTest {
 
         flushed.join();
         assertThat(isStuckAfter(FlushWatch.STUCK_AFTER)).isFalse();
+    }
+
+    @Test
+    void aWriteThatWaitsForAFlushFailsWithItOnAFullDisk(@TempDir Path directory) throws IOException {
+        database.close();
+        tuning.options().setWriteBufferSize(64 << 10);
+        database = (RocksDatabase) tuning.create(directory);
+        CompletableFuture<Void> writing;
+        Env threads = Env.getDefault();
+        int flushers = threads.getBackgroundThreads(Priority.HIGH);
+        int compactors = threads.getBackgroundThreads(Priority.LOW);
+        threads.setBackgroundThreads(0, Priority.HIGH).setBackgroundThreads(0, Priority.LOW);
+        try {
+            writing = CompletableFuture.runAsync(() -> IntStream.range(0, 20).forEach(_ -> write(128 << 10)));
+            await().atMost(PATIENCE)
+                    .until(() -> Files.readString(directory.resolve("LOG")).contains("Stopping writes"));
+            for (int number = 0; number < 100; number++) {
+                Files.createSymbolicLink(directory.resolve("%06d.sst".formatted(number)), Path.of("/dev/full"));
+            }
+        } finally {
+            threads.setBackgroundThreads(flushers, Priority.HIGH).setBackgroundThreads(compactors, Priority.LOW);
+        }
+
+        assertThat(writing)
+                .failsWithin(PATIENCE)
+                .withThrowableThat()
+                .havingRootCause()
+                .withMessageContaining("No space");
     }
 
     @ParameterizedTest

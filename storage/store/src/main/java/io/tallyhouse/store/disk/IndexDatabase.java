@@ -3,6 +3,7 @@ package io.tallyhouse.store.disk;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.runtime.FlushWatch;
+import io.tallyhouse.runtime.RocksWriter;
 import io.tallyhouse.store.format.Redo;
 import java.io.Closeable;
 import java.io.IOException;
@@ -63,7 +64,7 @@ public final class IndexDatabase implements Closeable {
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForce)
             .setExclusiveManualCompaction(false)
             .setCanceled(false);
-    private final WriteOptions synced = new WriteOptions().setSync(true);
+    private final RocksWriter synced = new RocksWriter(new WriteOptions().setSync(true));
     private final StampedLock closing = new StampedLock();
     private final FlushWatch flushes = new FlushWatch();
     private final Path directory;
@@ -162,7 +163,7 @@ public final class IndexDatabase implements Closeable {
                         batch.put(edit.key, edit.value);
                     }
                 }
-                rocks.write(synced, batch);
+                synced.write(rocks, batch);
             }
             return edits;
         });
@@ -170,7 +171,10 @@ public final class IndexDatabase implements Closeable {
 
     void deleteRange(byte[] from, byte[] to) {
         change(() -> {
-            rocks.deleteRange(synced, from, to);
+            try (WriteBatch batch = new WriteBatch()) {
+                batch.deleteRange(from, to);
+                synced.write(rocks, batch);
+            }
             return from;
         });
     }
