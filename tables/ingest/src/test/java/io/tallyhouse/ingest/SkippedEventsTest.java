@@ -65,6 +65,22 @@ class SkippedEventsTest {
         assertThat(table.ids()).containsExactlyElementsOf(good);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"[WARN] slow", "[12]", "[2027-01-05 10:00] {x}", "Starting, at last", "d':0,'n':5}"})
+    void aBrokenLineCostsNoOtherThoughItComesFirst(String broken) {
+        Receipt receipt = send(broken + "\n" + broken + "\n{'id':1,'region':'eu'}\n{'id':2}\n", SKIP);
+
+        assertThat(table.ids()).containsExactly(1L, 2L);
+        assertThat(receipt.rejected()).extracting(RejectedEvent::line).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void norDoesOneLineOfJsonInACsv() {
+        send("id,region\n1,eu\n{'error':'slow down'}\n", SKIP);
+
+        assertThat(table.ids()).containsExactly(1L);
+    }
+
     @Test
     void noPartOfABrokenEventOfSeveralLinesLands() {
         Receipt receipt = send("{\n 'id':1 'cart':[\n  {'id':7}\n ]\n}\n{\n 'id':2\n}\n{'id':3},", SKIP);
@@ -86,7 +102,7 @@ class SkippedEventsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Exported today", "Exported today,,\nPage 1"})
+    @ValueSource(strings = {"Exported today", "Exported today,,\nPage 1", "Exported:,2027-01-01,"})
     void aRowOfTotalsIsKnownAboveAFooter(String footer) {
         String report = "region,id,n\neu,1,5\nTotal,9,5\n" + footer;
         sender.refuses(table, Sender.bytes(report), SKIP, "line 3 looks like a row of totals");

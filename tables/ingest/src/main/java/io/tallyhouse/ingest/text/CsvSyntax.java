@@ -156,14 +156,15 @@ final class CsvSyntax implements EventReader.Syntax {
                 .formatted(record.line(), evidence, TITLE_ADVICE));
     }
 
-    /** A footer's lines have the wrong number of cells, or were padded with empty ones. */
+    /** A footer's lines have the wrong number of cells, were padded with empty ones, or start with a label. */
     private boolean onlyAFooterFollows() throws IOException {
         for (Event record = record(); record != null; record = record()) {
             readAhead.add(record);
             if (readAhead.size() > MAX_FOOTER_LINES
-                    || record.fields().stream()
-                            .skip(1)
-                            .anyMatch(cell -> !text(cell).isEmpty())) {
+                    || (record.fields().stream()
+                                    .skip(1)
+                                    .anyMatch(cell -> !text(cell).isEmpty())
+                            && !text(record.fields().getFirst()).endsWith(":"))) {
                 return false;
             }
         }

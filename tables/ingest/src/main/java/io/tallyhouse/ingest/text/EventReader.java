@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class EventReader implements AutoCloseable {
     /** How far to look for the start of the first event, and for the end of a CSV header. */
     private static final int HEAD_CHARS = 1 << 20;
+
+    private static final int PREAMBLE_CHARS = 4096;
+    private static final Pattern ONE_WORD = Pattern.compile("(?U)\\w++");
     /** It names options of the parser, which a sender cannot set. */
     private static final Pattern PARSER_ADVICE = Pattern.compile(": enable `.*");
 
@@ -54,7 +58,7 @@ public final class EventReader implements AutoCloseable {
                 skipLine(text);
             }
             TextHead head = new TextHead(text);
-            boolean isJson = !options.eventsPath().isEmpty() || isJson(head, options.format());
+            boolean isJson = !options.eventsPath().isEmpty() || isJson(head, options);
             Optional<Character> delimiter = isJson ? Optional.empty() : delimiter(head, options);
             // Empty lines in place of the skipped ones keep the others' numbers.
             Reader numbered = head.wholeAfter("\n".repeat(options.skippedLines()));
@@ -138,15 +142,31 @@ public final class EventReader implements AutoCloseable {
         }
     }
 
-    private static boolean isJson(TextHead text, EventOptions.Format format) throws IOException {
-        if (format != EventOptions.Format.AUTO) {
-            return format == EventOptions.Format.JSON;
+    private static boolean isJson(TextHead text, EventOptions options) throws IOException {
+        if (options.format() != EventOptions.Format.AUTO) {
+            return options.format() == EventOptions.Format.JSON;
         }
         int first = text.charAt(0);
         for (int read = 1; read < HEAD_CHARS && Character.isWhitespace(first); read++) {
             first = text.charAt(read);
         }
-        return first == '{' || first == '[';
+        return first == '{' || first == '[' || (options.delimiter().isEmpty() && hasALineOfJson(text));
+    }
+
+    /** A log may start with other text. Below a single word, though, such lines may be the cells of one column. */
+    private static boolean hasALineOfJson(TextHead text) throws IOException {
+        List<String> lines = text.linesStartingWithin(PREAMBLE_CHARS, HEAD_CHARS);
+        return !lines.isEmpty()
+                && !ONE_WORD.matcher(lines.getFirst()).matches()
+                && 2 * lines.stream().filter(EventReader::isObject).count() >= lines.size();
+    }
+
+    private static boolean isObject(String line) {
+        try {
+            return line.startsWith("{") && line.contains("\"") && JsonSyntax.parse(line) != null;
+        } catch (IllegalArgumentException other) {
+            return false;
+        }
     }
 
     /** The one that the header uses outside quotes, if it uses any. */

@@ -73,13 +73,17 @@ final class JsonEvents implements EventReader.Syntax {
                 isInArray = false;
             } else if (!isInArray && !path.isEmpty()) {
                 stepThroughEnvelope(token);
-            } else if (!isInArray && token == JsonToken.START_ARRAY) {
+            } else if (!isInArray && token == JsonToken.START_ARRAY && !opensATag()) {
                 isInArray = true;
             } else {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean opensATag() throws IOException {
+        return lines != null && lines.isInTag(parser.currentLocation().getCharOffset());
     }
 
     private void stepThroughEnvelope(JsonToken token) throws IOException {

@@ -52,6 +52,19 @@ final class RewindableLines extends Reader {
         return continues;
     }
 
+    /** Whether only plain text and a closing bracket follow this offset of the present parser, as in a log's {@code [WARN]}. */
+    boolean isInTag(long offset) throws IOException {
+        int parserPosition = position;
+        position = mark + (int) (offset - markOffset);
+        int first = nextOnLine();
+        int next = first;
+        while (next >= 0 && "[]{\"".indexOf(next) < 0) {
+            next = nextOnLine();
+        }
+        position = parserPosition;
+        return next == ']' && first != ']';
+    }
+
     long markedLine() {
         return markLine;
     }

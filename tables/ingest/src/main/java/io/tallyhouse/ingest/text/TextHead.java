@@ -2,6 +2,7 @@ package io.tallyhouse.ingest.text;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.util.List;
 import org.apache.commons.io.input.SequenceReader;
 
 /** Looks ahead in a text, and keeps only what it has looked at. A reader's mark would take memory for its whole limit. */
@@ -19,6 +20,15 @@ final class TextHead {
             seen.append((char) next);
         }
         return index < seen.length() ? seen.charAt(index) : -1;
+    }
+
+    /** Those that are not blank. The last is cut where the limit ends. */
+    List<String> linesStartingWithin(int chars, int limit) throws IOException {
+        int end = 0;
+        for (int next; end < limit && (next = charAt(end)) >= 0 && (end < chars || "\r\n".indexOf(next) < 0); ) {
+            end++;
+        }
+        return seen.substring(0, end).lines().filter(line -> !line.isBlank()).toList();
     }
 
     /** The text from its start. Look no further afterwards. */

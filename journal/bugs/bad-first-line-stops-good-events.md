@@ -1,0 +1,13 @@
+# A bad first line stopped all good events
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With `on-error=skip`, JSON Lines that began with `[WARN] slow request` got 400. After `Starting the server`, `ingest` read the file as CSV, skipped every event and exited with 0.
+
+**Cause.** A bracket opened an array until a whole event had been seen, and the format was chosen by the first character alone.
+
+**Fix.** A bracket that closes on its line after plain text opens no array. A text is JSON if at least half of its first lines are whole objects. Our first version asked for just one such line, which would have turned a CSV with one stray line into JSON. Below a first line of one word, the lines are still cells of one column.
+
+**Cost.** A CSV with no stated format has its first 4,096 characters looked at once more.
+
+**Test.** `SkippedEventsTest#aBrokenLineCostsNoOtherThoughItComesFirst` and the next.
