@@ -224,6 +224,16 @@ def test_a_partition_of_a_table_with_a_log_is_refused(commands: Commands, log: s
         commands.run("import", NAME, in_folder(tmp_path / "data/region=eu"))
 
 
+def test_so_is_a_folder_that_links_to_one(commands: Commands, tmp_path: Path) -> None:
+    (tmp_path / "delta/_delta_log").mkdir(parents=True)
+    (tmp_path / "delta/_delta_log/0.json").write_text("{}")
+    (tmp_path / "chosen").mkdir()
+    (tmp_path / "chosen/region=eu").symlink_to(in_folder(tmp_path / "delta/region=eu"))
+
+    with pytest.raises(AssertionError, match="has a log"):
+        commands.run("import", NAME, tmp_path / "chosen")
+
+
 def test_a_folders_number_is_kept_exactly_or_refused(commands: Commands, tmp_path: Path) -> None:
     table = commands.tenant.pyiceberg().create_table(NAME, pa.schema([("id", pa.int64()), ("k", pa.float64())]))
     table.update_spec().add_identity("k").commit()

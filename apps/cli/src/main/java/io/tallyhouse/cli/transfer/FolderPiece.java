@@ -42,7 +42,7 @@ record FolderPiece(SourceFooter footer, String version, Map<String, String> fold
         listed.stream()
                 .filter(TABLE_FORMAT.asPredicate())
                 .findFirst()
-                .or(() -> logAbove(files, location))
+                .or(() -> logAbove(files, location, listed))
                 .ifPresent(log -> {
                     throw Failure.INVALID.because(
                             "%s has a log that says which of its files count (%s); name an Iceberg table by its newest .metadata.json file, and export any other to plain Parquet first"
@@ -67,18 +67,28 @@ record FolderPiece(SourceFooter footer, String version, Map<String, String> fold
                 pieces.stream().filter(piece -> piece.footer.rows() > 0).toList());
     }
 
-    /** A partition, or one file, has its table's log in a folder above it. */
-    private static Optional<String> logAbove(SourceFiles files, String location) {
-        String path = SourceFiles.withoutLinks(location) + "/";
+    /** A partition, or one file, has its table's log in a folder above it. So has whatever a link in the source leads to. */
+    private static Optional<String> logAbove(SourceFiles files, String location, Set<String> listed) {
+        String source = SourceFiles.withoutLinks(location) + "/";
+        Stream<String> linked = listed.stream()
+                .filter(NOT_DATA.asPredicate().negate())
+                .map(path -> SourceFiles.withoutLinks(location + "/" + path))
+                .filter(path -> !path.startsWith(source));
+        return Stream.concat(Stream.of(source), linked)
+                .flatMap(FolderPiece::placesOfLogs)
+                .distinct()
+                .filter(log -> files.listIfAllowed(log).stream()
+                        .anyMatch(name -> TABLE_FORMAT.matcher(log + "/" + name).find()))
+                .findFirst();
+    }
+
+    private static Stream<String> placesOfLogs(String path) {
         return IntStream.range(path.startsWith("s3://") ? "s3://".length() : 0, path.length() - 1)
                 .filter(end -> path.charAt(end) == '/')
                 .boxed()
                 .flatMap(end -> Stream.of("_delta_log", "_spark_metadata", ".hoodie", "metadata")
                         .filter(log -> !log.equals("metadata") || path.startsWith("/data/", end))
-                        .map(log -> path.substring(0, end + 1) + log))
-                .filter(log -> files.listIfAllowed(log).stream()
-                        .anyMatch(name -> TABLE_FORMAT.matcher(log + "/" + name).find()))
-                .findFirst();
+                        .map(log -> path.substring(0, end + 1) + log));
     }
 
     /** Has the columns of all the files, and is partitioned as the folders are. */
