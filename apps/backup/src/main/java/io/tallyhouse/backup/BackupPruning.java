@@ -71,9 +71,11 @@ public final class BackupPruning {
         Map<Backup, BackupManifest> kept = new HashMap<>();
         Set<SavedObject> lacking = Set.of();
         for (Backup backup : all.reversed()) {
-            boolean wanted = kept.size() < count || backup.namedTime().isAfter(keptSince);
-            if ((wanted || !lacking.isEmpty()) && backup.isFinished()) {
+            boolean mayBeWanted = kept.size() < count || backup.namedTime().isAfter(keptSince);
+            if ((mayBeWanted || !lacking.isEmpty()) && backup.isFinished()) {
                 BackupManifest manifest = backup.refusingDamage(backup::manifest);
+                boolean wanted = kept.size() < count
+                        || Instant.ofEpochMilli(manifest.getMomentMs()).isAfter(keptSince);
                 Set<SavedObject> lost = Set.copyOf(manifest.getLostList());
                 if (wanted || !lost.containsAll(lacking)) {
                     kept.put(backup, manifest);

@@ -49,6 +49,19 @@ class BackupPruningTest {
         assertThat(prune()).containsExactly(mended);
     }
 
+    @Test
+    void oneBackupFromAFastClockDoesNotKeepThoseThatFollowIt() {
+        String ahead = backUp(1000);
+        backUp(1);
+        String recent = backUp(20);
+        String newest = backUp(30);
+
+        assertThat(new BackupPruning(repository, new CopyProgress(1 << 30, _ -> {}))
+                        .keep(1, Instant.ofEpochSecond(10))
+                        .kept())
+                .containsExactly(ahead, recent, newest);
+    }
+
     private String backUp(int second, String... lostKeys) {
         Instant moment = Instant.ofEpochSecond(second);
         Backup backup = repository.newBackup(moment, repository.backups());
