@@ -53,7 +53,10 @@ public final class Results {
                 ? query.getResult().getRun()
                 : query.getStream().getRun();
         StoredObject object = store.find(key(query.getId(), run, page))
-                .orElseThrow(() -> Failure.EXPIRED.because("the result has expired"));
+                // A worker that gives a query up erases its pages before the query's record says so.
+                .orElseThrow(() -> query.hasResult()
+                        ? Failure.EXPIRED.because("the result has expired")
+                        : Failure.UNAVAILABLE.because("the query's worker has given it up"));
         return memory.holding(query.getId().getTenant(), object.size(), () -> {
             byte[] bytes = bytesOf(object);
             return decoding(query, () -> decoder.apply(bytes));

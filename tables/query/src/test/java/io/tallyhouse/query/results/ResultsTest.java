@@ -1,11 +1,14 @@
 package io.tallyhouse.query.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.store.MemoryObjectStore;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
@@ -93,6 +96,17 @@ class ResultsTest {
         await().until(() -> begun.size() == 3);
         assertThat(begun).containsExactly(1, 1, 2);
         mayEnd.release(4);
+    }
+
+    @Test
+    void aReaderWhoseStreamWasJustGivenUpIsToldToAskAgain() {
+        Query.Builder running = Query.newBuilder().setState(Query.State.RUNNING);
+        running.getStreamBuilder().setRun("erased");
+
+        assertThatThrownBy(() -> new Results(store, Long.MAX_VALUE).read(running.build(), 0, page -> page))
+                .isInstanceOfSatisfying(
+                        RequestException.class,
+                        refusal -> assertThat(refusal.failure()).isEqualTo(Failure.UNAVAILABLE));
     }
 
     private Query finished(int tenant) {
