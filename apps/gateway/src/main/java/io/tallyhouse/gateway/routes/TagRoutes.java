@@ -139,7 +139,7 @@ public record TagRoutes(Backend backend) implements RouteSet {
     private long change(
             TableRef table, List<RequestKey> keys, long snapshotId, UnaryOperator<Definition.Builder> edit) {
         ByteString reply = ByteString.copyFrom(Longs.toByteArray(snapshotId));
-        for (int attempt = 1; ; attempt++) {
+        for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
             Definition present = tables().describe(table).getDefinition();
             Definition next = edit.apply(present.toBuilder()).build();
             Commit.Builder commit = Commit.newBuilder().setDefinitionVersion(present.getVersion());
@@ -153,11 +153,13 @@ public record TagRoutes(Backend backend) implements RouteSet {
                 return keptSnapshot(backend.catalog().commits().commit(table, commit.build()))
                         .orElse(snapshotId);
             } catch (RequestException refusal) {
-                if (refusal.failure() != Failure.CONFLICT || attempt == MAX_ATTEMPTS) {
+                if (refusal.failure() != Failure.CONFLICT
+                        || tables().head(table).getDefinitionVersion() == present.getVersion()) {
                     throw refusal;
                 }
             }
         }
+        throw Failure.UNAVAILABLE.because("other changes of the table kept getting in first");
     }
 
     private static ObjectNode describe(String name, long snapshotId) {

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AutoClose;
@@ -190,6 +192,21 @@ class CommandOutcomesIT {
         run("table alter app.u --property owner=ann").failsWith(6, "the table was altered");
 
         assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 3L, 4L);
+    }
+
+    @Test
+    void differentTagsThatAreMadeAtOnceAreNoConflict() {
+        table.append(Clicks.rows(1));
+
+        List<String> made = IntStream.range(0, 96)
+                .mapToObj(number -> "t" + number)
+                .gather(Gatherers.mapConcurrent(24, name -> {
+                    table.tags().create(name, 1);
+                    return name;
+                }))
+                .toList();
+
+        assertThat(table.tags().list()).containsOnlyKeys(made);
     }
 
     @Test
