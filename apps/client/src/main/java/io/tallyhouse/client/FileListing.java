@@ -11,6 +11,7 @@ import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ContentFiles;
 import io.tallyhouse.model.catalog.FilePages;
 import io.tallyhouse.model.catalog.ListedFilePage;
+import io.tallyhouse.model.catalog.NameHistory;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
 
 /** The files of one snapshot that may hold rows matching a filter, delete files first, fetched a page at a time. */
 public final class FileListing implements Iterable<ListedFile> {
@@ -38,10 +40,20 @@ public final class FileListing implements Iterable<ListedFile> {
     private final boolean readsAhead;
     private final TableId table;
     private final Schema schema;
+    private final NameHistory names;
     private final Map<Integer, PartitionSpec> specs = new HashMap<>();
 
     public FileListing(Rest rest, RoutePath route, Expression filter) {
         this(rest, filtered(rest, route, filter).with("pageSize", PAGE_FILES), true);
+    }
+
+    private FileListing(FileListing listing, Schema schema, NameHistory names) {
+        readsAhead = listing.readsAhead;
+        pages = listing.pages;
+        table = listing.table;
+        specs.putAll(listing.specs);
+        this.schema = schema;
+        this.names = names;
     }
 
     private FileListing(Rest rest, RoutePath route, boolean readsAhead) {
@@ -49,6 +61,7 @@ public final class FileListing implements Iterable<ListedFile> {
         pages = new ListingPages(rest, route);
         table = TableId.parse(pages.first().getTableUuid()).orElseThrow();
         schema = SchemaParser.fromJson(pages.first().getSchemaJson());
+        names = pages.first().getNames();
         for (String json : pages.first().getSpecJsonList()) {
             PartitionSpec spec = PartitionSpecParser.fromJson(schema, json);
             specs.put(spec.specId(), spec);
@@ -60,6 +73,13 @@ public final class FileListing implements Iterable<ListedFile> {
         return new FileListing(rest, route.with("statistics", false).with("pageSize", LEAN_PAGE_FILES), false);
     }
 
+    /** Both its filter and its rows go by this schema of the table. */
+    static FileListing by(Schema schema, NameHistory names, Rest rest, RoutePath route, Expression filter) {
+        RoutePath filtered =
+                route.with("filter", Filter.of(schema, filter).toJson()).with("filter-schema-id", schema.schemaId());
+        return new FileListing(new FileListing(rest, filtered, Expressions.alwaysTrue()), schema, names);
+    }
+
     public long snapshotId() {
         return pages.first().getSnapshotId();
     }
@@ -69,7 +89,7 @@ public final class FileListing implements Iterable<ListedFile> {
     }
 
     TableColumns columns() {
-        return TableColumns.of(schema, pages.first().getNames());
+        return TableColumns.of(schema, names);
     }
 
     @Override

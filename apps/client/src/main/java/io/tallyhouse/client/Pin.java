@@ -8,11 +8,17 @@ import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.NameHistory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expression;
@@ -84,6 +90,26 @@ public final class Pin implements AutoCloseable {
 
     public FileListing files(Expression filter) {
         return new FileListing(rest, route.to("files"), filter);
+    }
+
+    /** For reading with the columns that the snapshot had, as SQL does, so also with those that were dropped since. */
+    public FileListing filesAsWritten(Function<Schema, Expression> filter) {
+        JsonNode layout = rest.send(
+                "POST",
+                route.to("renew"),
+                Map.of("lease-seconds", lease.toSeconds(), "with-layout", true),
+                Resend.FREELY);
+        Schema schema = SchemaParser.fromJson(layout.required("schema"));
+        return FileListing.by(schema, nameHistory(layout), rest, route.to("files"), filter.apply(schema));
+    }
+
+    /** @param layout a pin's reply, with its layout */
+    public static NameHistory nameHistory(JsonNode layout) {
+        try {
+            return NameHistory.parseFrom(layout.required("name-history").binaryValue());
+        } catch (IOException malformed) {
+            throw new UncheckedIOException(malformed);
+        }
     }
 
     public CloseableIterable<Record> rows() {

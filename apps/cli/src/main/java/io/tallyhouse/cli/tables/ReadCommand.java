@@ -3,9 +3,11 @@ package io.tallyhouse.cli.tables;
 import com.google.common.collect.Streams;
 import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.TenantOptions;
+import io.tallyhouse.client.FileListing;
 import io.tallyhouse.client.Pin;
+import io.tallyhouse.client.Records;
 import java.io.IOException;
-import org.apache.iceberg.data.Record;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.io.CloseableIterable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,9 +38,16 @@ public final class ReadCommand extends ClientCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         options.onTable(name, table -> {
-            try (Pin pin = snapshot.pin(table);
-                    CloseableIterable<Record> rows = pin.rows(filter.over(table.schema()))) {
-                Streams.stream(rows).limit(limit).map(RowJson::format).forEach(this::print);
+            try (Pin pin = snapshot.pin(table)) {
+                FileListing listing = pin.filesAsWritten(filter::over);
+                try (CloseableIterable<StructLike> rows =
+                        pin.storedRows(listing, filter.over(listing.schema()), _ -> true)) {
+                    Streams.stream(rows)
+                            .limit(limit)
+                            .map(row -> RowJson.format(
+                                    Records.fromRow(listing.schema().asStruct(), row)))
+                            .forEach(this::print);
+                }
             }
         });
         return 0;

@@ -95,8 +95,8 @@ public final class ExportCommand extends ClientCommand {
 
     private void exportTable(Table table, FileStorage target) throws IOException {
         try (Pin pin = snapshot.pin(table)) {
-            Expression wanted = filter.over(table.schema());
-            FileListing listing = pin.files(wanted);
+            FileListing listing = pin.filesAsWritten(filter::over);
+            Expression wanted = filter.over(listing.schema());
             ExportFiles files =
                     new ExportFiles(target, listing.schema(), spec.commandLine().getErr());
             Set<String> taken = ConcurrentHashMap.newKeySet();

@@ -220,6 +220,22 @@ class SqlCommandIT {
     }
 
     @Test
+    void anEarlierSnapshotIsReadAndExportedWithTheColumnsThatItHad() throws SQLException {
+        tenant.queries().run("CREATE TABLE app.t AS SELECT 1 AS id, 'kept' AS note");
+        tenant.queries().run("INSERT INTO app.t VALUES (2, 'other')");
+        for (String change : List.of("DROP note", "ADD note INTEGER", "ALTER id TYPE BIGINT", "RENAME id TO n")) {
+            tenant.queries().run("ALTER TABLE app.t " + change);
+        }
+
+        run("export", "app.t", "--snapshot=2", "--to=" + files.resolve("old")).lines();
+
+        assertSameRows("FROM (VALUES (1, 'kept'), (2, 'other')) t(id, note)", "old");
+        assertThat(run("read", "app.t", "--snapshot=2", "--where=note=kept", "--where=id<5")
+                        .lines())
+                .containsExactly("{\"id\":1,\"note\":\"kept\"}");
+    }
+
+    @Test
     void anImportThatWouldLoseOrChangeAValueCommitsNothing() throws IOException, SQLException {
         tenant.queries().run("CREATE TABLE app.t (id INTEGER NOT NULL, n INTEGER)");
         Path bad = Files.createDirectories(files.resolve("in/n=1")).resolve("b.parquet");

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.client.FileListing;
 import io.tallyhouse.client.ListedFile;
+import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Snapshot;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Renewing;
@@ -20,9 +21,6 @@ import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.model.catalog.NameHistory;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -197,12 +195,7 @@ public final class PinnedTable {
     }
 
     private TableColumns parseColumns() {
-        try {
-            return TableColumns.of(
-                    schema, NameHistory.parseFrom(reply.required("name-history").binaryValue()));
-        } catch (IOException malformed) {
-            throw new UncheckedIOException(malformed);
-        }
+        return TableColumns.of(schema, Pin.nameHistory(reply));
     }
 
     /** A snapshot up to which no edit has changed such rows. It is a conflict if one may have. */
