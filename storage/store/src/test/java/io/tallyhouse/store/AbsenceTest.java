@@ -10,9 +10,7 @@ import static io.tallyhouse.store.StoreCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.io.MoreFiles;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
@@ -114,9 +112,7 @@ class AbsenceTest {
         putSome();
         cluster.stop("c");
         cluster.wipe("c");
-        cluster.intercept((from, _, request) -> from.equals("c") && request.hasFeed()
-                ? CompletableFuture.failedFuture(Failure.UNKNOWN.because("lost by the test"))
-                : CompletableFuture.completedFuture(null));
+        cluster.refuseFeedsTo("c");
         cluster.start("c");
         cluster.awaitPact("a", "b");
 
@@ -140,30 +136,42 @@ class AbsenceTest {
         start(3, 3_600_000);
         emptyADiskBesideALaggard(oneHasSettled);
 
-        List<String> nodes = List.of(rebooted.split(""));
-        for (String node : nodes) {
-            cluster.powerOff(node);
-        }
-        cluster.heal();
-        nodes.forEach(cluster::start);
+        rebootAndExpectEverything(rebooted);
+    }
 
-        assertAllThere();
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "c", "abc"})
+    void evenIfThatDiskHadJustBegunToKeepTheLaggardOut(String rebooted) throws IOException {
+        start(3, 200);
+        cluster.refuse((_, request) -> request.hasFeed());
+        cluster.stop("c");
         putSome();
-        cluster.awaitRepaired();
-        cluster.stop("a");
-        assertAllThere();
+        awaitKeptOutBy("a", "b");
+        cluster.stop("b");
+        emptyThePartnerAndBringBackTheAbsentee();
+
+        rebootAndExpectEverything(rebooted);
     }
 
     @Test
-    void evenIfThatDiskHadJustBegunToKeepTheLaggardOut() throws IOException {
+    void thatDiskMayComeBackWithASettledHalfSoNothingIsDecidedWithoutIt() throws IOException {
         start(3, 200);
         cluster.stop("c");
-        awaitKeptOutBy("a", "b");
+        cluster.awaitPact("a", "b");
+        putSome();
         cluster.stop("b");
-        cluster.wipe("b");
-        List.of("b", "c").forEach(cluster::start);
+        Path unmounted = cluster.backUp("b");
+        emptyThePartnerAndBringBackTheAbsentee();
+        cluster.refuseFeedsTo("b");
+        reboot("a");
+        cluster.awaitCaughtUp("a");
 
-        KnownBug.stillFails("too few", () -> cluster.put("a", "k", new byte[1]));
+        assertFails(Failure.UNAVAILABLE, "too few", () -> cluster.via("a").stat("k0"));
+        cluster.stop("b");
+        cluster.restore("b", unmounted);
+        cluster.heal();
+        cluster.start("b");
+        assertAllThere();
     }
 
     @Test
@@ -373,44 +381,6 @@ class AbsenceTest {
         assertAllThere();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void emptyingEveryStoreDirectoryFoundsNoNewStore(int size) throws IOException {
-        start(size, 200);
-        putSome();
-        cluster.holders.forEach(cluster::stop);
-        for (String node : cluster.holders) {
-            MoreFiles.deleteRecursively(cluster.directory(node));
-            cluster.start(node);
-        }
-
-        cluster.awaitStoppage("a", MAJORITY_LOST, cluster.holders, List.of());
-        assertThat(cluster.service("a")
-                        .rebuild(Instant.MIN)
-                        .join()
-                        .orElseThrow()
-                        .sources())
-                .isEmpty();
-        objects.clear();
-        assertAllThere();
-    }
-
-    @Test
-    void aFounderThatIsSlowOrRestartsStillJoins() throws IOException {
-        cluster = new StoreCluster(root, 3);
-        cluster.intercept((from, _, _) -> from.equals("a")
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.failedFuture(Failure.UNKNOWN.because("lost by the test")));
-        cluster.holders.forEach(cluster::start);
-        cluster.awaitCaughtUp("a");
-        reboot("b");
-        cluster.restart("c");
-
-        cluster.heal();
-
-        cluster.awaitRepaired();
-    }
-
     private void start(int size, long absenceMs) {
         cluster = new StoreCluster(root, size);
         cluster.settings.put(StoreSettings.ABSENCE.key(), Long.toString(absenceMs));
@@ -451,6 +421,29 @@ class AbsenceTest {
             cluster.refuse((to, request) -> to.equals("a") && request.hasFeed());
             cluster.awaitPact("a");
         }
+    }
+
+    private void emptyThePartnerAndBringBackTheAbsentee() throws IOException {
+        cluster.refuse((_, request) -> request.hasFeed());
+        cluster.wipe("b");
+        List.of("b", "c").forEach(cluster::start);
+        eventually(() ->
+                assertThat(cluster.lastReport("c", "a").getPactsList()).anyMatch(half -> half.getPartnerSince() != 0));
+    }
+
+    private void rebootAndExpectEverything(String rebooted) throws IOException {
+        List<String> nodes = List.of(rebooted.split(""));
+        for (String node : nodes) {
+            cluster.powerOff(node);
+        }
+        cluster.heal();
+        nodes.forEach(cluster::start);
+
+        assertAllThere();
+        putSome();
+        cluster.awaitRepaired();
+        cluster.stop("a");
+        assertAllThere();
     }
 
     private void awaitRefilled(String node) {

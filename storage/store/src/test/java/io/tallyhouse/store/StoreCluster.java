@@ -26,7 +26,9 @@ import io.tallyhouse.store.disk.Formats;
 import io.tallyhouse.store.disk.StoreDisk;
 import io.tallyhouse.store.disk.Syncer;
 import io.tallyhouse.store.format.DiskState;
+import io.tallyhouse.store.format.Report;
 import io.tallyhouse.store.format.Request;
+import io.tallyhouse.store.format.Response;
 import io.tallyhouse.transport.InProcessNetwork;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
@@ -84,6 +86,7 @@ public final class StoreCluster implements AutoCloseable {
     private final Path root;
     private volatile ClusterMap map;
     private final Map<String, Running> running = new ConcurrentHashMap<>();
+    private final Map<List<String>, Report> reports = new ConcurrentHashMap<>();
     private volatile boolean relaying = true;
     private volatile Predicate<Request> unanswered = _ -> false;
     private volatile Interceptor interceptor = (_, _, _) -> AT_ONCE;
@@ -297,6 +300,16 @@ public final class StoreCluster implements AutoCloseable {
                 : AT_ONCE);
     }
 
+    void refuseFeedsTo(String reader) {
+        intercept((from, _, request) -> from.equals(reader) && request.hasFeed()
+                ? CompletableFuture.failedFuture(Failure.UNKNOWN.because("lost by the test"))
+                : AT_ONCE);
+    }
+
+    Report lastReport(String of, String to) {
+        return reports.getOrDefault(List.of(of, to), Report.getDefaultInstance());
+    }
+
     /** These requests are served, but their callers hear only that the connection broke. */
     void loseAnswers(Predicate<Request> lost) {
         unanswered = lost;
@@ -330,7 +343,7 @@ public final class StoreCluster implements AutoCloseable {
         }
     }
 
-    void awaitStoppage(String node, Stoppage.Cause cause, List<String> nodes, List<String> unproven) {
+    public void awaitStoppage(String node, Stoppage.Cause cause, List<String> nodes, List<String> unproven) {
         eventually(() ->
                 assertThat(service(node).stoppages()).containsExactly(new Stoppage("store", cause, nodes, unproven)));
     }
@@ -409,6 +422,11 @@ public final class StoreCluster implements AutoCloseable {
                     .thenApply(answer -> {
                         if (unanswered.test(parsed)) {
                             throw Failure.UNKNOWN.because("lost by the test");
+                        }
+                        if (parsed.hasRollCall()) {
+                            reports.put(
+                                    List.of(node, self()),
+                                    Formats.parse(Response.parser(), answer).getReport());
                         }
                         return answer;
                     });

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node's votes make no quorum with the absentee's for as long as it has the pact. Its half is settled only while
  * the partner has a half too, so a settled half means that this disk has every decision of those groups.
+ *
+ * <p>A half outlasts its partner's disk, which may come back. Its node may then begin a <i>rival</i> half, with the
+ * absentee against the partner. Nobody else is settled beside a node with both, since it could recover from that one
+ * alone and so lose the other half.
  */
 public final class AbsenceRecords {
     private static final Logger LOG = LoggerFactory.getLogger(AbsenceRecords.class);
@@ -48,24 +53,33 @@ public final class AbsenceRecords {
 
     /**
      * The halves that a recovering node must have, given the witnesses whose feeds it has copied. Its own halves may
-     * be those of an old disk, and so may a doubted witness's, but not both.
+     * be those of an old disk, and so may a doubted witness's, but not both. Rival halves stay until their partners are heard.
      */
-    static List<Pact> inherited(String self, List<Pact> own, Map<String, Report> witnesses, long now) {
+    static List<Pact> inherited(
+            String self, List<Pact> own, Map<String, Report> witnesses, Map<String, Report> afterwards, long now) {
         List<Pact> halves = new ArrayList<>();
         witnesses.forEach((witness, report) -> report.getPactsList().stream()
                 .filter(theirs -> theirs.getPartner().equals(self) && isInForce(theirs))
                 .forEach(theirs -> {
-                    boolean settled = report.getStanding() == Standing.CURRENT
+                    boolean whole = report.getStanding() == Standing.CURRENT
                             || find(own, witness, theirs.getAbsentee())
                                     .filter(ours -> isSettled(ours) || areOfOnePact(ours, theirs))
                                     .isPresent();
+                    boolean rivalled = hasRival(afterwards.getOrDefault(witness, report), self, theirs);
                     halves.add(theirs.toBuilder()
                             .setPartner(witness)
-                            .setStage(settled ? Pact.Stage.SETTLED : Pact.Stage.BEGUN)
+                            .setStage(whole && !rivalled ? Pact.Stage.SETTLED : Pact.Stage.BEGUN)
                             .setSince(now)
-                            .clearPartnerSince()
+                            .setPartnerSince(whole ? theirs.getSince() : 0)
                             .build());
                 }));
+        own.stream()
+                .filter(ours -> !witnesses.containsKey(ours.getPartner())
+                        && involving(own, ours.getPartner(), ours.getAbsentee()).count() > 1)
+                .forEach(ours -> halves.add(ours.toBuilder()
+                        .setStage(Pact.Stage.ENDING)
+                        .setSince(now)
+                        .build()));
         return halves;
     }
 
@@ -170,18 +184,30 @@ public final class AbsenceRecords {
                 || !applies(pact)
                 || !theirs.map(AbsenceRecords::isInForce).orElse(mayJoin)) {
             replace(pact, pact.toBuilder().setStage(Pact.Stage.ENDING));
+        } else if (isSettled(pact) && hasRival(partner, self, pact)) {
+            replace(
+                    pact,
+                    pact.toBuilder()
+                            .setStage(Pact.Stage.BEGUN)
+                            .setPartnerSince(theirs.orElseThrow().getSince()));
         }
     }
 
-    /** Both must miss the absentee, so a node that is cut off keeps nobody out. Three nodes have one pact at a time. */
+    /**
+     * Both must miss the absentee, so a node that is cut off keeps nobody out. Three nodes have one pact at a time, but
+     * for one that cannot end because it was made with a disk that is lost.
+     */
     private boolean mayBegin(String partner, Report report, String absentee) {
+        Report missed = poller.reports().get(absentee);
+        boolean lost = missed != null && missed.getStanding() == Standing.LOST;
+        Predicate<Pact> stranded = pact -> lost && pact.getPartner().equals(absentee);
         return report.getStanding() == Standing.CURRENT
                 && !report.getBadDisk()
                 && !disk.health().isBad()
                 && report.getAbsentList().contains(absentee)
-                && involving(own(), partner, absentee).findAny().isEmpty()
+                && involving(own(), partner, absentee).allMatch(stranded)
                 && involving(report.getPactsList(), self, absentee)
-                        .allMatch(theirs -> theirs.getPartner().equals(self) && isInForce(theirs))
+                        .allMatch(stranded.or(theirs -> theirs.getPartner().equals(self) && isInForce(theirs)))
                 && coordinator.placement().sharesAGroup(self, partner, absentee);
     }
 
@@ -205,7 +231,7 @@ public final class AbsenceRecords {
     private void settle(Pact begun, Pact theirs, Report before) {
         // First, since a laggard copies for long, and the pair must outlive a reboot meanwhile.
         Pact pact = begun.toBuilder().setPartnerSince(theirs.getSince()).build();
-        if (!pact.equals(begun) && !replace(begun, pact.toBuilder())) {
+        if ((!pact.equals(begun) && !replace(begun, pact.toBuilder())) || hasRival(before, self, pact)) {
             return;
         }
         String partner = pact.getPartner();
@@ -267,6 +293,10 @@ public final class AbsenceRecords {
     private static boolean isCurrentSince(PartnerPoller.Answer answer, Pact pact) {
         return answer.report().getStanding() == Standing.CURRENT
                 && answer.own().getPactsList().contains(pact);
+    }
+
+    private static boolean hasRival(Report partner, String self, Pact pact) {
+        return find(partner.getPactsList(), pact.getAbsentee(), self).isPresent();
     }
 
     private static Optional<Pact> find(List<Pact> absences, String partner, String absentee) {

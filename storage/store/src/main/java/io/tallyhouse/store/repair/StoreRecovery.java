@@ -20,6 +20,7 @@ import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Standing;
 import io.tallyhouse.store.format.Vote;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -214,13 +215,14 @@ public final class StoreRecovery {
                             Long.MAX_VALUE,
                             entries -> adopt(placement, partner, disk.index().missed(entries)));
         }
-        copied.forEach(this::requireUnchanged);
+        Map<String, Report> afterwards = new HashMap<>();
+        copied.forEach((partner, before) -> afterwards.put(partner, requireUnchanged(partner, before)));
         if (rebuild != null) {
             raiseWrites(placement, rebuild.getBallot());
         }
         resume(placement, state -> {
-            List<Pact> absences =
-                    AbsenceRecords.inherited(peers.self(), state.getPactsList(), intact, state.getLastSequence());
+            List<Pact> absences = AbsenceRecords.inherited(
+                    peers.self(), state.getPactsList(), intact, afterwards, state.getLastSequence());
             state.clearPacts().addAllPacts(absences);
             inheritWord(state, copied);
             if (rebuild != null) {
@@ -250,12 +252,13 @@ public final class StoreRecovery {
     }
 
     /** Or the feed that was copied may not be that of the disk which was chosen. */
-    private void requireUnchanged(String partner, Report before) {
+    private Report requireUnchanged(String partner, Report before) {
         Report now = peers.ask(partner, PartnerPoller.question()).getReport();
         if (now.getRun() != before.getRun()
                 || (now.getStanding() == Standing.LOST && before.getStanding() != Standing.LOST)) {
             throw Failure.UNAVAILABLE.because(partner + " is no longer the witness that it was");
         }
+        return now;
     }
 
     private void resume(Placement placement, Consumer<DiskState.Builder> change) {
