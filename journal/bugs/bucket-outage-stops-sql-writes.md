@@ -16,3 +16,14 @@
 
 **The first fix was too slow.** Our test had six reads and passed, but the tester's script has 30, and still failed. Statements that want one file take its lock in turn, and each waited out the outage by itself.
 A failed download is now remembered for five seconds, in which a cheap statement gives up at once. The test now has 30 reads.
+
+## Reads of different files
+
+An independent tester (a model) then gave each of 90 reads a file of its own, and an `INSERT` took 168 s. Each read kept its slot for the client's whole timeout, since the outage was remembered only for each file.
+
+A node now remembers for 30 seconds that a read has waited for the bucket in vain. A cheap statement's reads say that they are in a hurry, and in that time get one try of 250 ms. The statement gives its slot up after three such refusals, since one node may be alone in its trouble.
+Other readers wait as before, because an engine's few resends would otherwise be used up within a short outage.
+
+**Cost.** After an outage, a bucket that takes over 250 ms to answer can delay short statements by 30 s more. A write still waits up to 750 ms of one slot for each read ahead of it.
+
+**Test.** `BucketTierIT` now also has 40 reads of different tables. Before the fix, its write was still queued after two minutes.

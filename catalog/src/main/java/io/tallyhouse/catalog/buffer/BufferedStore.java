@@ -90,6 +90,11 @@ public record BufferedStore(ShardClient shards, ShardClient stale, ObjectStore s
     }
 
     @Override
+    public InputStream readHurriedly(StoredObject object, long offset, long length) {
+        return isAttached(object.key()) ? read(object, offset, length) : store.readHurriedly(object, offset, length);
+    }
+
+    @Override
     public InputStream read(StoredObject object, long offset, long length) {
         if (!isAttached(object.key())) {
             return store.read(object, offset, length);

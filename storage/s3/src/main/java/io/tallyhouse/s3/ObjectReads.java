@@ -5,6 +5,8 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.store.BucketException;
 import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
@@ -53,8 +55,15 @@ record ObjectReads(ObjectStore store, RenderedObjects rendered) {
             exchange.send(status);
             return;
         }
-        try (InputStream content = found.read(store, range.offset(), range.length())) {
+        boolean hurried = found.bytes() == null && exchange.header(BucketException.HURRY_HEADER) != null;
+        try (InputStream content = hurried
+                ? store.readHurriedly(object, range.offset(), range.length())
+                : found.read(store, range.offset(), range.length())) {
             stream(content, range.length(), exchange, status);
+        } catch (RequestException failed) {
+            throw hurried && BucketException.isCauseOf(failed)
+                    ? S3Error.BUCKET_UNAVAILABLE.because(failed.getMessage())
+                    : failed;
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tallyhouse.s3;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tallyhouse.model.store.BucketException;
 
 /** S3's error codes. Clients decide by the code and status whether to resend. */
 public enum S3Error {
@@ -29,7 +30,9 @@ public enum S3Error {
     REQUEST_TIME_TOO_SKEWED(403, "RequestTimeTooSkewed"),
     REQUEST_TIMEOUT(400, "RequestTimeout"),
     SIGNATURE_DOES_NOT_MATCH(403, "SignatureDoesNotMatch"),
-    SLOW_DOWN(503, "SlowDown");
+    SLOW_DOWN(503, "SlowDown"),
+    /** Our own code, for hurried reads alone. */
+    BUCKET_UNAVAILABLE(503, BucketException.ERROR_CODE);
 
     private final int status;
     private final String code;

@@ -138,10 +138,20 @@ public final class ReplicatedStore implements ObjectStore {
 
     @Override
     public InputStream read(StoredObject object, long offset, long length) {
+        return read(object, offset, length, false);
+    }
+
+    @Override
+    public InputStream readHurriedly(StoredObject object, long offset, long length) {
+        return read(object, offset, length, true);
+    }
+
+    private InputStream read(StoredObject object, long offset, long length, boolean hurried) {
         if (offset < 0 || length < 0 || length > object.size() - offset) {
             throw Failure.INVALID.because("the range lies outside object " + object.key());
         }
-        TieredReader reader = new TieredReader(coordinator, bucket, () -> requireExists(object), offset + length);
+        TieredReader reader =
+                new TieredReader(coordinator, bucket, () -> requireExists(object), offset + length, hurried);
         return new FilterInputStream(new ObjectStream(object.version(), offset, length, reader::fetch)) {
             @Override
             public void close() {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param work how long it may take when all is well, which lengthens its timeouts
  * @param preferred the node to try first, if it is known and well
  * @param request builds an attempt for a node's base URL
- * @param refusal reads a reply that is not a success
+ * @param refusal reads a reply that is not a success, and may throw to end the call
  */
 public record Exchange(
         Resend resend,

@@ -15,6 +15,7 @@ import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.store.BucketException;
 import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.model.store.RangedInputStream;
 import io.tallyhouse.model.store.UploadReceipts;
@@ -32,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,6 +51,9 @@ public final class Storage {
 
     /** A few megabytes at most. A file whose receipt is lost costs its commit a look-up. */
     private static final int MAX_RECEIPTS = 4_096;
+
+    /** One node may be alone in not reaching the bucket. */
+    private static final int MAX_BUCKET_TRIES = 3;
 
     private final SequencedMap<String, String> receipts = new LinkedHashMap<>();
     private final Nodes nodes;
@@ -118,8 +123,18 @@ public final class Storage {
     }
 
     public byte[] read(String location, long offset, int length) {
-        Map<String, String> range = Map.of("Range", "bytes=" + offset + "-" + (offset + length - 1));
-        return send("GET", location, range, BodyPublishers.noBody(), length).body();
+        return send("GET", location, Map.of("Range", range(offset, length)), BodyPublishers.noBody(), length)
+                .body();
+    }
+
+    /** For a caller that has better things to do than wait for the cluster's bucket, once no node can reach that. */
+    public byte[] readHurriedly(String location, long offset, int length) {
+        Map<String, String> headers = Map.of("Range", range(offset, length), BucketException.HURRY_HEADER, "true");
+        return send("GET", location, headers, BodyPublishers.noBody(), length).body();
+    }
+
+    private static String range(long offset, int length) {
+        return "bytes=" + offset + "-" + (offset + length - 1);
     }
 
     /** An outage can hold a request up until its credentials have run out. */
@@ -158,6 +173,8 @@ public final class Storage {
             throw Failure.INVALID.because(location + " is not under " + TableId.BUCKET_URI);
         }
         RoutePath route = RoutePath.ROOT.to(location.substring("s3://".length()).split("/", -1));
+        AtomicInteger bucketTries =
+                new AtomicInteger(Math.min(current.endpoints().size(), MAX_BUCKET_TRIES));
         Exchange exchange = new Exchange(
                 Resend.FREELY,
                 Exchange.timeToMove(bytes),
@@ -172,7 +189,14 @@ public final class Storage {
                     });
                     return request.build();
                 },
-                reply -> refusal(location, reply));
+                reply -> {
+                    RequestException refusal = refusal(location, reply);
+                    if (new String(reply.body(), UTF_8).contains("<Code>" + BucketException.ERROR_CODE)
+                            && bucketTries.decrementAndGet() == 0) {
+                        throw refusal;
+                    }
+                    return refusal;
+                });
         return nodes.send(current.endpoints(), exchange);
     }
 

@@ -94,6 +94,11 @@ public interface ObjectStore {
     /** Checksummed bytes of exactly this write, from any copy; {@code NOT_FOUND} if it has been deleted. */
     InputStream read(StoredObject object, long offset, long length);
 
+    /** The same, but it does not wait for a bucket that another read has just waited for in vain. */
+    default InputStream readHurriedly(StoredObject object, long offset, long length) {
+        return read(object, offset, length);
+    }
+
     /** All the bytes of one write, in memory; {@code NOT_FOUND} unless the key holds that write, with that size. */
     default ByteString readWhole(SizedVersion version) {
         StoredObject object = find(version.key())

@@ -2,6 +2,7 @@ package io.tallyhouse.store.bucket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.BaseEncoding;
@@ -58,6 +59,10 @@ public final class BucketClient implements Closeable {
     /** A socket's timeout bounds no write, and no answer that trickles. */
     private static final Duration ATTEMPT_LIMIT = Duration.ofMinutes(1);
 
+    private static final Duration BRIEF_LIMIT = Duration.ofMillis(250);
+    /** Brief requests do not renew it, or a bucket that is merely slow would seem down for good. */
+    private static final Duration OUTAGE_MEMORY = Duration.ofSeconds(30);
+
     private static final long SLOW_BYTES_PER_SECOND = 1 << 20;
     private static final long SLOWEST_BYTES_PER_SECOND = 16 << 10;
     private static final String PROBE = "probe";
@@ -89,6 +94,7 @@ public final class BucketClient implements Closeable {
     private final AtomicLong slowBytesPerSecond = new AtomicLong(SLOW_BYTES_PER_SECOND);
 
     private volatile BooleanSupplier isOwner = () -> false;
+    private volatile @Nullable Long vainWaitNanos;
 
     public BucketClient(
             BucketAddress address, Supplier<ClusterIdentity> identity, Settings settings, MeterRegistry meters) {
@@ -147,9 +153,29 @@ public final class BucketClient implements Closeable {
         });
     }
 
-    ResponseInputStream<?> open(CopyName name, long from, long to) {
-        return call(() -> reads.getObject(
-                request -> request.bucket(address.bucket()).key(keyOf(name)).range("bytes=" + from + "-" + (to - 1))));
+    ResponseInputStream<?> open(CopyName name, long from, long to, boolean brief) {
+        ResponseInputStream<?> response = call(() -> reads.getObject(request -> {
+            request.bucket(address.bucket()).key(keyOf(name)).range("bytes=" + from + "-" + (to - 1));
+            if (brief) {
+                request.overrideConfiguration(call -> call.apiCallTimeout(BRIEF_LIMIT));
+            }
+        }));
+        vainWaitNanos = null;
+        return response;
+    }
+
+    void noteVainWait(RequestException failure) {
+        boolean unreachable = Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause -> cause instanceof SdkException && !(cause instanceof NoSuchKeyException));
+        if (unreachable && !Thread.currentThread().isInterrupted()) {
+            vainWaitNanos = System.nanoTime();
+        }
+    }
+
+    /** Whether a read has lately failed for all its time, and none has succeeded since. */
+    boolean seemsDown() {
+        Long nanos = vainWaitNanos;
+        return nanos != null && System.nanoTime() - nanos < OUTAGE_MEMORY.toNanos();
     }
 
     Optional<String> readMark(String name) {

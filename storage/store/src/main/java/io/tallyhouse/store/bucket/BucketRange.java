@@ -19,12 +19,19 @@ final class BucketRange implements Closeable {
     private final long end;
     private @Nullable ResponseInputStream<?> response;
     private long position;
+    private boolean brief;
 
     /** @param endOffset in the object; no later block will be asked for */
     BucketRange(BucketClient bucket, CopyName name, long size, long endOffset) {
         this.bucket = bucket;
         this.name = name;
         this.end = Math.min(Blocks.framedSize(size), Blocks.count(endOffset) * Blocks.FRAMED_BLOCK_BYTES);
+    }
+
+    /** Gives the bucket only a moment to begin its answer. */
+    BucketRange briefly() {
+        brief = true;
+        return this;
     }
 
     ByteString fetch(Read read) {
@@ -35,7 +42,7 @@ final class BucketRange implements Closeable {
         long start = read.getFirstBlock() * Blocks.FRAMED_BLOCK_BYTES;
         if (response == null || position != start) {
             close();
-            response = bucket.open(name, start, end);
+            response = bucket.open(name, start, end, brief);
             position = start;
         }
         byte[] bytes = new byte[(int) Math.min(end - start, (long) read.getBlockCount() * Blocks.FRAMED_BLOCK_BYTES)];

@@ -22,16 +22,22 @@ public final class TieredReader implements Closeable {
     private final Optional<BucketClient> bucket;
     private final Supplier<Write> lookUp;
     private final long endOffset;
+    private final boolean hurried;
     private Write write;
     private @Nullable BucketRange range;
 
     /** @param lookUp gives the write as it is decided now, or throws if it has been deleted */
     public TieredReader(
-            Coordinator coordinator, Optional<BucketClient> bucket, Supplier<Write> lookUp, long endOffset) {
+            Coordinator coordinator,
+            Optional<BucketClient> bucket,
+            Supplier<Write> lookUp,
+            long endOffset,
+            boolean hurried) {
         this.coordinator = coordinator;
         this.bucket = bucket;
         this.lookUp = lookUp;
         this.endOffset = endOffset;
+        this.hurried = hurried;
         this.write = lookUp.get();
     }
 
@@ -54,6 +60,19 @@ public final class TieredReader implements Closeable {
     }
 
     public ByteString fetch(Read read) {
+        if (hurried && range == null && write.getInBucket() && require(bucket).seemsDown()) {
+            range = newRange(read).briefly();
+            return fromBucket(read);
+        }
+        try {
+            return fetchPatiently(read);
+        } catch (RequestException failure) {
+            bucket.ifPresent(client -> client.noteVainWait(failure));
+            throw failure;
+        }
+    }
+
+    private ByteString fetchPatiently(Read read) {
         for (Deadline deadline = new Deadline(coordinator.timeout()); ; ) {
             try {
                 return write.getInBucket()
@@ -79,8 +98,7 @@ public final class TieredReader implements Closeable {
     private ByteString fromBucket(Read read) {
         try {
             if (range == null) {
-                CopyName name = CopyName.of(coordinator.placement(), Index.Claim.of(read.getKey(), write));
-                range = new BucketRange(require(bucket), name, write.getSize(), endOffset);
+                range = newRange(read);
             }
             return range.fetch(read);
         } catch (RequestException ofBucket) {
@@ -90,6 +108,11 @@ public final class TieredReader implements Closeable {
                 throw ofBucket;
             }
         }
+    }
+
+    private BucketRange newRange(Read read) {
+        CopyName name = CopyName.of(coordinator.placement(), Index.Claim.of(read.getKey(), write));
+        return new BucketRange(require(bucket), name, write.getSize(), endOffset);
     }
 
     private static BucketClient require(Optional<BucketClient> bucket) {

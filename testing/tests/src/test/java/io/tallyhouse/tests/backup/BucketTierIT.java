@@ -21,6 +21,7 @@ import io.tallyhouse.store.bucket.LoopbackBucket;
 import io.tallyhouse.tests.client.CommandRun;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -60,7 +61,7 @@ class BucketTierIT {
 
         BUCKET.stop();
         CommandRun heldUp = CommandRun.of("check --wait-seconds 1 --dir", SOURCE.directory());
-        assertThatWaitingReadsLetAWritePass(tenant);
+        assertThatWaitingReadsLetAWritePass(tenant, Collections.nCopies(30, "clicks"));
         BUCKET.start();
         heldUp.failsWith(4, "the check could not finish: the bucket");
         assertThat(heldUp.err()).containsOnlyOnce("The check is waiting: the bucket");
@@ -80,12 +81,24 @@ class BucketTierIT {
         assertThat(Clicks.readIds(TARGET.client().tenant(credentials).table(name("clicks"))))
                 .hasSize(10_000);
         assertSound(TARGET);
+
+        assertThatReadsOfManyFilesLetAWritePass(TARGET.client().tenant(credentials));
     }
 
-    private static void assertThatWaitingReadsLetAWritePass(Tenant tenant) {
+    private static void assertThatReadsOfManyFilesLetAWritePass(Tenant tenant) {
+        List<String> tables =
+                IntStream.range(0, 40).mapToObj(number -> "cold" + number).toList();
+        tables.forEach(table -> forgetful(tenant, table).append(noise(9_000)));
+        awaitEmptyBacklog(TARGET);
+
+        BUCKET.stop();
+        assertThatWaitingReadsLetAWritePass(tenant, tables);
+    }
+
+    private static void assertThatWaitingReadsLetAWritePass(Tenant tenant, List<String> tables) {
         Queries queries = tenant.queries().in(name("clicks").namespace().toString());
-        List<Query> reads = IntStream.range(0, 30)
-                .mapToObj(_ -> queries.submit("SELECT max(name) FROM clicks"))
+        List<Query> reads = tables.stream()
+                .map(table -> queries.submit("SELECT max(name) FROM " + table))
                 .toList();
 
         Query write = queries.submit("CREATE VIEW one AS SELECT 1 AS n");

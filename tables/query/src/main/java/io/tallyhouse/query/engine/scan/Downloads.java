@@ -82,7 +82,9 @@ final class Downloads {
                 () -> {
                     memory.acquire();
                     try {
-                        byte[] range = storage.read(file.location(), offset, length);
+                        byte[] range = isCheapToRerun.getAsBoolean()
+                                ? storage.readHurriedly(file.location(), offset, length)
+                                : storage.read(file.location(), offset, length);
                         if (range.length != length) {
                             throw Failure.UNAVAILABLE.because("the store gave only part of " + file.location());
                         }
