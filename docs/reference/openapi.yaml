@@ -1868,6 +1868,7 @@ components:
         base-snapshot-id: {type: integer}
         read-snapshot-id: {type: integer}
         unedited-since: {type: integer, description: It lands only if nothing but blind appends and replaces followed this snapshot}
+        unimported-since: {type: integer, description: It lands only if no commit that had this field followed this snapshot}
         schema-id: {type: integer, description: 'If given, it must be the current one'}
         summary: {type: object, additionalProperties: {type: string}}
         hex-bounds: {type: boolean, description: 'If true, all bounds are in hex, also those that could be read as typed values'}

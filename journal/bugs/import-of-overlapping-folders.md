@@ -22,3 +22,15 @@ A complete cure needs a record of every imported file in the catalog, which woul
 `CommandOutcomesIT#anImportGivesWayToAnOverlappingOneThatOvertookIt` and a new line in the test above failed before. Each import now lists the table's snapshots twice.
 
 **What a tester then found.** A job in a fresh container that emptied its table and loaded it again was refused, so the check now stops at the last deletion. An outage during the second listing also made the import forget its uploads, so that listing now comes before the attempt is logged.
+
+## Two machines in the same instant
+
+Both could list the snapshots and then both commit, and 16 ids missed most parts of a larger folder.
+
+An import's commit now has the condition `unimported-since`, which the catalog checks against the table's last import. The loser reads the imports that overtook it, and gives way or commits again.
+We did not use `unedited-since`, since upserts would then starve an import, and an import would make them start over. The summary now names up to 8,000 files, in eight characters each.
+
+**Cost.** A summary can take 64 KB, which engines load with the table while that snapshot is kept. Imports that commit together resend their commits. Neither was timed.
+
+**Tests.** `CommandOutcomesIT#anImportGivesWayToAnOverlappingOneThatOvertookIt` now strikes after the last listing. Its case with another machine failed before, and so did `#anotherMachineRefusesAnyPartOfAnImportedFolder`.
+`#evenOnceTheImportsSnapshotHasExpired` is expected to fail, since the catalog still keeps no record beyond its snapshots.

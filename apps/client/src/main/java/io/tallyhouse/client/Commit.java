@@ -78,6 +78,11 @@ public final class Commit {
         return with("unedited-since", snapshotId);
     }
 
+    /** Lands only if no other commit with such a condition came after this snapshot. */
+    public Commit unimportedSince(long snapshotId) {
+        return with("unimported-since", snapshotId);
+    }
+
     /** Lands only if this is still the table's schema. */
     public Commit onSchema(int schemaId) {
         return with("schema-id", schemaId);

@@ -306,6 +306,9 @@ public final class CommitApplier {
             row.setPreviousEdit(table.row.getLastEdit());
             table.row.setLastEdit(snapshot.getId());
         }
+        if (commit.hasUnimportedSince()) {
+            table.row.setLastImport(snapshot.getId());
+        }
 
         head.setSnapshotId(snapshot.getId())
                 .setAlias(snapshot.getAlias())

@@ -28,6 +28,7 @@ final class CommitTerms {
         }
         if (table.snapshotIds().isSkipped(commit.getReadSnapshotId())
                 || table.snapshotIds().isSkipped(commit.getUneditedSince())
+                || table.snapshotIds().isSkipped(commit.getUnimportedSince())
                 || (commit.hasLayoutVersion()
                         && commit.getLayoutVersion() < table.snapshotIds().lastSkipped())) {
             throw Failure.CONFLICT.because("the catalog was rebuilt from an older copy after the table was read");
@@ -37,6 +38,10 @@ final class CommitTerms {
         }
         if (commit.hasUneditedSince()) {
             Edits.requireNoneAfter(table, commit.getUneditedSince());
+        }
+        if (commit.hasUnimportedSince() && table.row.getLastImport() > commit.getUnimportedSince()) {
+            throw Failure.CONFLICT.because("the commit conflicts: snapshot %d imported files after snapshot %d"
+                    .formatted(table.row.getLastImport(), commit.getUnimportedSince()));
         }
         if (commit.hasSchemaId() && commit.getSchemaId() != head.getSchemaId()) {
             throw Failure.CONFLICT.because("the commit is for schema %d, but the table has schema %d"

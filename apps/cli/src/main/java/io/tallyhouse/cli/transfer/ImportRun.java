@@ -3,7 +3,6 @@ package io.tallyhouse.cli.transfer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
@@ -23,7 +22,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
@@ -38,11 +36,6 @@ final class ImportRun {
 
     private static final int MAX_FILES = 20_000;
 
-    /** The key in a snapshot's summary with some of its pieces' ids, for imports that lack this machine's logs. */
-    private static final String IMPORTED = "imported-files";
-
-    private static final int SAMPLED_PIECES = 16;
-
     private final ImportSource source;
     private final Table table;
     private final Schema schema;
@@ -50,6 +43,7 @@ final class ImportRun {
     private final ThreadsOption threads;
     private final PrintWriter progress;
     private final List<String> pieces;
+    private final ImportedFiles marks;
     private int copied;
     private int resumed;
 
@@ -61,6 +55,7 @@ final class ImportRun {
         this.threads = threads;
         this.progress = progress;
         this.pieces = source.pieces().stream().map(ImportSource.Piece::id).toList();
+        this.marks = new ImportedFiles(pieces);
         this.resumed = pieces.size();
     }
 
@@ -81,23 +76,25 @@ final class ImportRun {
                 return totals.get();
             }
         }
+        List<Snapshot> history = table.snapshots().toList();
+        long headAtStart = history.isEmpty() ? 0 : history.getLast().snapshotId();
         if (!again) {
             requireNew();
-            requireNotInTable();
+            requireNotIn(history);
         }
         ImportLog.Attempt attempt = upload();
         if (attempt.files().isEmpty()) {
             return totals(table.head().snapshotId(), 0);
         }
         if (!again) {
-            requireNotInTable();
+            importsAfter(headAtStart).forEach(marks::requireNoneIn);
         }
         log.addAttempt(attempt);
         if (!again) {
             requireStillNew();
         }
         try {
-            return commitWhileItFits(attempt);
+            return commitWhileItFits(attempt, again);
         } catch (RequestException failed) {
             if (Resend.WITH_KEY.isSettledBy(failed.failure())) {
                 log.addFailure();
@@ -175,17 +172,17 @@ final class ImportRun {
     }
 
     /** A job that starts afresh each time may well have deleted the rows in order to load them again. */
-    private void requireNotInTable() {
-        Set<String> ids = Set.copyOf(pieces);
-        table.snapshots().toList().reversed().stream()
+    private void requireNotIn(List<Snapshot> history) {
+        history.reversed().stream()
                 .takeWhile(snapshot ->
                         Set.of(DataOperations.APPEND, DataOperations.REPLACE).contains(snapshot.operation()))
-                .forEach(snapshot -> checkArgument(
-                        Splitter.on(' ')
-                                .splitToStream(snapshot.summary().getOrDefault(IMPORTED, ""))
-                                .noneMatch(ids::contains),
-                        "some of the files were already imported, in snapshot %s; to add all the files a second time, give --again",
-                        snapshot.snapshotId()));
+                .forEach(marks::requireNoneIn);
+    }
+
+    private List<Snapshot> importsAfter(long snapshotId) {
+        return table.snapshots()
+                .filter(snapshot -> snapshot.snapshotId() > snapshotId && ImportedFiles.isImport(snapshot))
+                .toList();
     }
 
     private ImportLog.Attempt upload() {
@@ -256,27 +253,34 @@ final class ImportRun {
         return named;
     }
 
-    private Map<String, Number> commitWhileItFits(ImportLog.Attempt first) {
+    private Map<String, Number> commitWhileItFits(ImportLog.Attempt first, boolean again) {
         for (ImportLog.Attempt attempt = first; ; log.addAttempt(attempt)) {
             try {
                 return commit(attempt);
             } catch (RequestException refused) {
-                Integer present = refused.failure() == Failure.CONFLICT
-                        ? Integer.valueOf(table.presentSchemaIdFor(schema))
-                        : attempt.schemaId();
-                if (Objects.equals(present, attempt.schemaId())) {
+                if (refused.failure() != Failure.CONFLICT) {
                     throw refused;
                 }
+                long head = table.head().snapshotId();
+                Integer present = table.presentSchemaIdFor(schema);
+                List<Snapshot> overtaking = importsAfter(requireNonNull(attempt.headBefore()));
+                if (overtaking.isEmpty() && present.equals(attempt.schemaId())) {
+                    throw refused;
+                }
+                if (!again) {
+                    overtaking.forEach(marks::requireNoneIn);
+                }
                 attempt = new ImportLog.Attempt(
-                        UUIDUtil.generateUuidV7(), pieces, first.specId(), first.files(), first.headBefore(), present);
+                        UUIDUtil.generateUuidV7(), pieces, first.specId(), first.files(), head, present);
             }
         }
     }
 
     private Map<String, Number> commit(ImportLog.Attempt attempt) {
         List<DataFile> files = FileTexts.parse(attempt.files(), table.spec(attempt.specId()));
-        String sample = attempt.pieces().stream().sorted().limit(SAMPLED_PIECES).collect(Collectors.joining(" "));
-        Commit append = Commit.append(files).withSummary(Map.of(IMPORTED, sample));
+        Commit append = Commit.append(files)
+                .withSummary(new ImportedFiles(attempt.pieces()).summary())
+                .unimportedSince(Objects.requireNonNullElse(attempt.headBefore(), 0L));
         Integer schemaId = attempt.schemaId();
         long snapshotId = table.commit((schemaId == null ? append : append.onSchema(schemaId)).withKey(attempt.key()));
         UnfinishedException.guard("the rows were imported", () -> log.addSuccess(snapshotId));

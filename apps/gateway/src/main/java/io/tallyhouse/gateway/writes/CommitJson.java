@@ -33,6 +33,7 @@ final class CommitJson {
     private static final String BASE = "base-snapshot-id";
     private static final String READ = "read-snapshot-id";
     private static final String UNEDITED = "unedited-since";
+    private static final String UNIMPORTED = "unimported-since";
     static final String HEX_BOUNDS = "hex-bounds";
     private static final Set<String> FIELDS = Set.of(
             "table-uuid",
@@ -42,6 +43,7 @@ final class CommitJson {
             BASE,
             READ,
             UNEDITED,
+            UNIMPORTED,
             "schema-id",
             "summary",
             HEX_BOUNDS);
@@ -95,6 +97,7 @@ final class CommitJson {
         body.optionalCount(BASE).ifPresent(commit::setBaseSnapshotId);
         body.optionalCount(READ).ifPresent(commit::setReadSnapshotId);
         body.optionalCount(UNEDITED).ifPresent(commit::setUneditedSince);
+        body.optionalCount(UNIMPORTED).ifPresent(commit::setUnimportedSince);
         return commit.build();
     }
 

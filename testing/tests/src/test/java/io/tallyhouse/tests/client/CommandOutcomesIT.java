@@ -10,6 +10,7 @@ import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command does what was typed, and its exit code and advice are true of what it did. */
 class CommandOutcomesIT {
@@ -114,25 +117,58 @@ class CommandOutcomesIT {
         assertThat(Clicks.readIds(table)).hasSize(2);
     }
 
-    @Test
-    void anImportGivesWayToAnOverlappingOneThatOvertookIt() {
+    @ParameterizedTest
+    @ValueSource(strings = {"progress", "elsewhere"})
+    void anImportGivesWayToAnOverlappingOneThatOvertookIt(String othersProgress) {
         exportTwoRows();
-        Path progress = files.resolve("progress");
-        relay.at(
-                "/credentials",
-                () -> CommandRun.of(
-                        "import app.t",
-                        files.resolve("out/part-00000.parquet"),
-                        "--progress-dir",
-                        progress,
-                        "--dir",
-                        CLUSTER.directory(),
-                        "--credentials",
-                        files.resolve("tenant.json")));
+        justBeforeTheCommit(() -> {
+            importDirectly(files.resolve("out/part-00000.parquet"), othersProgress);
+            table.restore(table.head().snapshotId());
+        });
 
-        run("import app.t", files.resolve("out"), "--progress-dir", progress).failsWith(1, "already imported");
+        importByRelay(files.resolve("out")).failsWith(1, "already imported");
 
         assertThat(Clicks.readIds(table)).hasSize(4);
+    }
+
+    @Test
+    void butNotToOneOfOtherFilesOrToAnEdit() throws IOException {
+        exportTwoRows();
+        Path other = Files.copy(files.resolve("out/part-00000.parquet"), files.resolve("other.parquet"));
+        justBeforeTheCommit(() -> {
+            importDirectly(other, "elsewhere");
+            table.restore(table.head().snapshotId());
+        });
+
+        importByRelay(files.resolve("out")).lines();
+
+        assertThat(Clicks.readIds(table)).hasSize(6);
+    }
+
+    @Test
+    void anotherMachineRefusesAnyPartOfAnImportedFolder() throws IOException {
+        exportTwoRows();
+        List<Path> parts = new ArrayList<>();
+        while (parts.size() < 20) {
+            parts.add(Files.copy(files.resolve("out/part-00000.parquet"), files.resolve("out/" + parts.size())));
+        }
+        importDirectly(files.resolve("out"), "elsewhere");
+
+        parts.forEach(part -> importByRelay(part).failsWith(1, "already imported"));
+    }
+
+    @Test
+    void evenOnceTheImportsSnapshotHasExpired() {
+        exportTwoRows();
+        table.updateProperties(properties -> properties.set("history.expire.max-snapshots-to-keep", "1"));
+        importDirectly(files.resolve("out"), "elsewhere");
+        table.append(Clicks.rows(3));
+        await().atMost(TestCluster.PATIENCE).until(() -> table.snapshots().count() == 1);
+
+        importByRelay(files.resolve("out"));
+
+        KnownBug.stillFails(
+                "but was: 7", () -> assertThat(Clicks.readIds(table)).hasSize(5));
     }
 
     @Test
@@ -238,19 +274,30 @@ class CommandOutcomesIT {
 
     private void exportTwoRows() {
         table.append(Clicks.rows(1, 2));
-        CommandRun.of(
-                        "export app.t --to",
-                        files.resolve("out"),
-                        "--dir",
-                        CLUSTER.directory(),
-                        "--credentials",
-                        files.resolve("tenant.json"))
+        runAt(CLUSTER.nodes().getFirst().url(), "export app.t --to", files.resolve("out"))
                 .lines();
     }
 
+    private void justBeforeTheCommit(Runnable step) {
+        relay.at("/credentials", () -> relay.at("/snapshots", step));
+    }
+
+    private void importDirectly(Path source, String progress) {
+        runAt(CLUSTER.nodes().getFirst().url(), "import app.t", source, "--progress-dir", files.resolve(progress))
+                .lines();
+    }
+
+    private CommandRun importByRelay(Path source) {
+        return run("import app.t", source, "--progress-dir", files.resolve("progress"));
+    }
+
     private CommandRun run(String words, Object... more) {
+        return runAt(relay.url(), words, more);
+    }
+
+    private CommandRun runAt(Object url, String words, Object... more) {
         List<Object> rest = new ArrayList<>(List.of(more));
-        rest.addAll(List.of("--url", relay.url(), "--timeout", 300, "--credentials", files.resolve("tenant.json")));
+        rest.addAll(List.of("--url", url, "--timeout", 300, "--credentials", files.resolve("tenant.json")));
         return CommandRun.of(words, rest.toArray());
     }
 
