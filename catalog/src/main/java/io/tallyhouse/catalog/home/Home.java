@@ -42,7 +42,7 @@ public final class Home implements AutoCloseable {
     private final Doubts doubts;
     private final Duration requestKeyLifetime;
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
-            2, Thread.ofVirtual().name("home-sweeper").factory());
+            3, Thread.ofVirtual().name("home-sweeper").factory());
 
     Home(
             Groups groups,
@@ -93,6 +93,7 @@ public final class Home implements AutoCloseable {
         long intervalMs = SWEEP_INTERVAL.toMillis();
         home.timer.scheduleWithFixedDelay(home.sweeper::sweep, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
         home.timer.scheduleWithFixedDelay(home.review::runIfWanted, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+        home.timer.scheduleWithFixedDelay(home.auditLog::catchUp, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
         return home;
     }
 

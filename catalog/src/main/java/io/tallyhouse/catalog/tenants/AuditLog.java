@@ -12,6 +12,11 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class AuditLog {
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
+    private static final String UNKNOWN = "unknown";
 
     /** Stands for the operator's own log. */
     public static final TenantAccount CLUSTER = new TenantAccount(AuditRows.CLUSTER, "", HomeShards.REGISTRY);
@@ -29,7 +35,11 @@ public final class AuditLog {
     /** What the current {@link Actor} is about to do. */
     public record Act(String action, String subject, String detail) {}
 
+    private record Missed(Actor actor, AuditEntry entry) {}
+
     private final HomeShards shards;
+    private final Queue<Missed> missed = new LinkedBlockingQueue<>(AuditRows.KEPT_ENTRIES);
+    private final Lock catchingUp = new ReentrantLock();
 
     public AuditLog(HomeShards shards) {
         this.shards = shards;
@@ -50,9 +60,15 @@ public final class AuditLog {
                     "The audit log is unavailable, and may lack this: {} by {}",
                     act,
                     Actor.current().name());
-            T result = work.get();
-            recordLate(act);
-            return result;
+            return withOutcome(work, outcome -> {
+                missed.offer(new Missed(
+                        Actor.current(),
+                        entry(AuditEntry.Log.ADMIN, act).setOutcome(outcome).build()));
+                // The act may be what brought the log back.
+                if (outcome.equals(AuditRows.DONE)) {
+                    catchUp();
+                }
+            });
         }
         return finishing(CLUSTER, begun, work);
     }
@@ -72,17 +88,25 @@ public final class AuditLog {
                 listed.getMore() ? Optional.of(Long.toString(entries.getLast().getSequence())) : Optional.empty());
     }
 
-    /** The act may be what brought the log back. */
-    private void recordLate(Act act) {
+    /** Records what the operator did through this node while the log was unavailable. */
+    public void catchUp() {
+        if (!catchingUp.tryLock()) {
+            return;
+        }
         try {
-            write(CLUSTER, entry(AuditEntry.Log.ADMIN, act).setOutcome(AuditRows.DONE));
+            for (Missed next; (next = missed.peek()) != null; missed.remove()) {
+                AuditEntry entry = next.entry();
+                next.actor().doing(() -> write(CLUSTER, entry.toBuilder()));
+            }
         } catch (RequestException stillUnavailable) {
             LOG.debug("the audit log is still unavailable: {}", stillUnavailable.getMessage());
+        } finally {
+            catchingUp.unlock();
         }
     }
 
     private AuditEntry begin(TenantAccount tenant, AuditEntry.Log log, Act act) {
-        return write(tenant, entry(log, act).setOutcome("unknown"));
+        return write(tenant, entry(log, act).setOutcome(UNKNOWN));
     }
 
     private static AuditEntry.Builder entry(AuditEntry.Log log, Act act) {
@@ -94,16 +118,25 @@ public final class AuditLog {
     }
 
     private <T> T finishing(TenantAccount tenant, AuditEntry begun, Supplier<T> work) {
+        return withOutcome(work, outcome -> {
+            if (!outcome.equals(UNKNOWN)) {
+                finish(tenant, begun, outcome);
+            }
+        });
+    }
+
+    private static <T> T withOutcome(Supplier<T> work, Consumer<String> outcome) {
         T result;
         try {
             result = work.get();
-        } catch (RequestException failure) {
-            if (failure.failure() != Failure.UNKNOWN) {
-                finish(tenant, begun, "refused");
-            }
+        } catch (RuntimeException failure) {
+            outcome.accept(
+                    failure instanceof RequestException known && known.failure() != Failure.UNKNOWN
+                            ? "refused"
+                            : UNKNOWN);
             throw failure;
         }
-        finish(tenant, begun, AuditRows.DONE);
+        outcome.accept(AuditRows.DONE);
         return result;
     }
 

@@ -52,6 +52,28 @@ class AuditLogTest {
     }
 
     @Test
+    void whatAnOperatorDidWhileTheLogWasDownIsRecordedOnceItIsBack() {
+        cluster.network.during(() -> Fault.REFUSE, () -> {
+            log.aroundOperator(new AuditLog.Act("rebuild", "", ""), () -> true);
+            for (Failure failure : List.of(Failure.CONFLICT, Failure.UNKNOWN)) {
+                MemoryHome.assertFails(
+                        failure,
+                        () -> log.aroundOperator(new AuditLog.Act("vouch", "", ""), () -> {
+                            throw failure.because("injected");
+                        }));
+            }
+            log.catchUp();
+        });
+
+        log.catchUp();
+        log.catchUp();
+
+        assertThat(log.list(AuditLog.CLUSTER, AuditEntry.Log.ADMIN, 0, 10).items())
+                .map(entry -> entry.getAction() + " " + entry.getOutcome())
+                .containsExactly("rebuild done", "vouch refused", "vouch unknown");
+    }
+
+    @Test
     void aSuspensionThatWasCutShortIsFinishedAndALateOneUndoesNoResumption() {
         Tenants tenants = cluster.home.tenants();
         String id = Client.id(cluster.tenant, Client.FIRST);
