@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.home;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.catalog.ShardMachine;
 import io.tallyhouse.catalog.names.Names;
 import io.tallyhouse.catalog.names.Page;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -53,6 +55,8 @@ public final class MemoryHome {
     /** As the home's own node reaches them, through the network. */
     final TableShards nodesTables;
 
+    private Consumer<Duration> pause = groups::advance;
+
     public MemoryHome(int shardCount) {
         shardIds = IntStream.rangeClosed(1, shardCount).boxed().toList();
         shardIds.forEach(shard -> groups.host(shard, new ShardMachine(new TableMachine(), new HomeMachine())));
@@ -72,8 +76,13 @@ public final class MemoryHome {
                 OperatorLimits.InForce.NONE,
                 Settings.DEFAULTS,
                 new Random(1),
-                groups::advance,
+                wait -> pause.accept(wait),
                 () -> Duration.ofMillis(groups.clock().millis()).toNanos());
+    }
+
+    /** For threads that race. One that moved the clock as it waited would run out another's deadline in no time. */
+    void waitInRealTime() {
+        pause = Uninterruptibles::sleepUninterruptibly;
     }
 
     public static TableName name(String name) {

@@ -8,6 +8,7 @@ import static io.tallyhouse.catalog.home.MemoryHome.key;
 import static io.tallyhouse.catalog.home.MemoryHome.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
 import io.tallyhouse.catalog.names.Names.Kind;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,6 +84,17 @@ class NameIdentityTest {
         assertThat(race(creates)).containsOnly(Failure.ALREADY_EXISTS).hasSize(70);
         assertThat(winners.values()).containsExactlyInAnyOrderElementsOf(names);
         winners.forEach((table, name) -> assertThat(cluster.find(name)).contains(table));
+    }
+
+    @Test
+    void andHoweverTheirCommandsAreDelayed() {
+        Random random = new Random(1);
+        cluster.network.during(
+                () -> {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(10)));
+                    return Fault.NONE;
+                },
+                this::racingCreatesHaveOneWinnerForEachNameHoweverAlike);
     }
 
     @Test
@@ -252,7 +265,8 @@ class NameIdentityTest {
     }
 
     /** Starts the requests together, and returns their refusals. */
-    private static List<Failure> race(List<Runnable> requests) {
+    private List<Failure> race(List<Runnable> requests) {
+        cluster.waitInRealTime();
         CompletableFuture<Void> start = new CompletableFuture<>();
         List<CompletableFuture<Void>> outcomes = requests.stream()
                 .map(request -> start.thenRunAsync(request, Thread::startVirtualThread))
