@@ -66,7 +66,7 @@ class PlantedBugsTest {
                 "catalog/table/TableEdit",
                 "throw TryAgain.afterLanding(row.getLandingStage());",
                 "return;",
-                "one snapshot id went to both|conflicting commits both landed|snapshot \\d+ (held|lacks|has)"),
+                "one snapshot id went to both|snapshot \\d+ (held|lacks|has)"),
         REPLACES_FILES_THAT_CAME_DURING_A_MERGE(
                 "maintenance/compaction/MergeCommit",
                 "boolean landed = commit(job.snapshotId(), List.of());",

@@ -19,6 +19,7 @@ public final class Simulation {
     private final World world;
     private final SimulatedCluster cluster;
     private String awaited = "the faults to end";
+    private int limits;
 
     private Simulation(World world) {
         this.world = world;
@@ -67,10 +68,16 @@ public final class Simulation {
         workload.stop();
         awaited = "a last commit, and for garbage to go";
         workload.checkEnd();
+        awaited = "a large commit beside small ones";
+        limitTheWait();
+        workload.raceALargeCommit();
     }
 
+    /** It replaces any earlier limit. */
     private void limitTheWait() {
+        int limit = ++limits;
         world.after(RECOVERY.minusSeconds(3).toNanos(), cluster::noteStandings);
-        world.after(RECOVERY.toNanos(), () -> world.violated("the run still waits for " + awaited));
+        world.after(
+                RECOVERY.toNanos(), () -> world.require(limit < limits, () -> "the run still waits for " + awaited));
     }
 }

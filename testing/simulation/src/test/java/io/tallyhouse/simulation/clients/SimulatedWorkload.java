@@ -42,6 +42,7 @@ import org.apache.iceberg.SortOrder;
 
 /** The clients and workers of one run, and the tables that they share. */
 public final class SimulatedWorkload {
+    private static final int RIVALS = 2;
     private static final List<DefinitionChange> DEFINITIONS = Stream.of("1", "2", "5")
             .map(kept -> Definitions.first(
                     NumberedRows.SCHEMA,
@@ -74,8 +75,7 @@ public final class SimulatedWorkload {
         double longestPauseMs = chance.pick(List.of(400, 1_200));
         boolean hasLargeCommits = chance.oneIn(5);
         for (int count = 0; count < 3; count++) {
-            SimulatedWriter writer =
-                    new SimulatedWriter(world, connect().catalog(), store, objects, cluster.settings());
+            SimulatedWriter writer = newWriter();
             if (hasLargeCommits && count > 0) {
                 writer.planLargeCommit();
             }
@@ -112,6 +112,30 @@ public final class SimulatedWorkload {
             untilTrue(() -> holdsOnlyWhatItNeeds(shards, table));
             table.checkListings();
         }
+    }
+
+    /**
+     * A large commit lands within milliseconds, which the usual writers hardly ever hit. So some runs end with
+     * one beside writers that never rest, and that read each snapshot before it expires. Blocks until that has been checked.
+     */
+    public void raceALargeCommit() {
+        if (!chance.oneIn(4) || live().isEmpty()) {
+            return;
+        }
+        TableRecord table = chance.pick(live());
+        SimulatedWriter writer = newWriter();
+        CompletableFuture<Void> large = world.spawn(() -> untilTrue(() -> writer.appendLarge(table)));
+        Stream.generate(this::newWriter)
+                .limit(RIVALS)
+                .map(rival -> repeat(() -> !large.isDone(), 0.1, 2, () -> rival.appendAndRead(table)))
+                .toList()
+                .forEach(world::await);
+        world.await(large);
+        checkEnd();
+    }
+
+    private SimulatedWriter newWriter() {
+        return new SimulatedWriter(world, connect().catalog(), store, objects, cluster.settings());
     }
 
     private boolean holdsOnlyWhatItNeeds(TableShards shards, TableRecord table) {

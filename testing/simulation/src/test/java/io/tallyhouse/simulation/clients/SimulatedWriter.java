@@ -76,6 +76,15 @@ final class SimulatedWriter {
         return commit(table, Commit.newBuilder(), List.of());
     }
 
+    void appendAndRead(TableRecord table) {
+        append(table);
+        table.readFiles(catalog.tables(), table.readHead(catalog.tables()).getSnapshotId());
+    }
+
+    boolean appendLarge(TableRecord table) {
+        return commit(table, Commit.newBuilder(), List.of(), true);
+    }
+
     private void overwrite(TableRecord table) {
         long head = table.readHead(catalog.tables()).getSnapshotId();
         if (head > 0) {
@@ -88,7 +97,10 @@ final class SimulatedWriter {
     }
 
     private boolean commit(TableRecord table, Commit.Builder commit, List<String> removed) {
-        boolean large = owesLargeCommit && chance.oneIn(6);
+        return commit(table, commit, removed, owesLargeCommit && chance.oneIn(6));
+    }
+
+    private boolean commit(TableRecord table, Commit.Builder commit, List<String> removed, boolean large) {
         List<FileEntry> added =
                 !large && removed.isEmpty() && chance.oneIn(2) ? attach(table, commit) : upload(table, commit, large);
         owesLargeCommit &= !large;
