@@ -1,6 +1,7 @@
 package io.tallyhouse.torture;
 
 import com.google.common.io.MoreFiles;
+import io.tallyhouse.torture.client.Clients;
 import io.tallyhouse.torture.fault.Fault;
 import io.tallyhouse.torture.history.History;
 import io.tallyhouse.torture.history.HistoryEvent;
@@ -32,21 +33,31 @@ final class LoggedErrors {
     /** Call it between faults. The lines' own times are of no use, as faults change the nodes' clocks. */
     void noteNew() throws IOException {
         boolean disksWereFull = history.all(DisksFull.class).anyMatch(this::isRecent);
+        boolean clockWasWrong = history.all(Struck.class)
+                .anyMatch(struck -> struck.fault().startsWith(Fault.CLOCK_STEP.name()) && isRecent(struck));
         try (DirectoryStream<Path> logs = Files.newDirectoryStream(directory, "node*.log")) {
             for (Path log : logs) {
                 String blow = Fault.DAMAGED_FILES + " " + MoreFiles.getNameWithoutExtension(log);
                 boolean wasDamaged = history.all(Struck.class)
                         .anyMatch(struck -> struck.fault().equals(blow) && isRecent(struck));
                 Files.readAllLines(log).stream()
-                        .filter(line -> line.contains(" ERROR "))
+                        .filter(line -> line.contains(" ERROR ") || showsALostUpload(line))
                         .map(line -> log.getFileName() + " has " + line)
                         .filter(judged::add)
                         .filter(line -> !(wasDamaged && line.contains("damaged")))
                         .filter(line -> !(disksWereFull && line.contains("No space left")))
+                        .filter(line -> !(clockWasWrong && !line.contains(" ERROR ")))
                         .forEach(history::unexpected);
             }
         }
         lastLookUs = history.nowUs();
+    }
+
+    /** No sweep can have taken so young a file. */
+    private static boolean showsALostUpload(String line) {
+        return MissingUploads.ageIn(line)
+                .filter(age -> age.isPositive() && age.compareTo(Clients.ORPHAN_GRACE) < 0)
+                .isPresent();
     }
 
     private boolean isRecent(HistoryEvent fault) {

@@ -34,6 +34,24 @@ class LoggedErrorsTest {
     }
 
     @Test
+    void aMissingUploadIsForgivenOnlyIfASweepCanHaveTakenIt(@TempDir Path directory) throws IOException {
+        String statement =
+                " WARN A statement must write its files again: file 't/data/00000000-03e8-7000' is missing: it";
+        String merge = " WARN A merge must write again what it stored at 1970-01-01T00:00:01Z: file 'm' is missing: it";
+        String soon = "1970-01-01T00:00:45.900Z";
+        String late = "1970-01-01T00:00:46.100Z";
+        Files.write(
+                directory.resolve("node1.log"),
+                List.of(soon + statement, soon + merge, late + statement, late + merge));
+        History history = new History();
+
+        new LoggedErrors(directory, history).noteNew();
+
+        assertThat(history.all(Unexpected.class).map(Unexpected::detail))
+                .containsExactly("node1.log has " + soon + statement, "node1.log has " + soon + merge);
+    }
+
+    @Test
     void damageIsForgivenOnlyWhereTheRunHasCausedIt(@TempDir Path directory) throws IOException {
         History history = new History();
         history.add(new Struck(history.since(0), "DAMAGED_FILES node1"));

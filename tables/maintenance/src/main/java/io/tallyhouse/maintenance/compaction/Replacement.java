@@ -4,15 +4,20 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableRef;
+import java.time.Instant;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A commit that swaps files for others with the same rows. */
 record Replacement(List<FileEntry> remove, List<FileEntry> add) {
+    private static final Logger LOG = LoggerFactory.getLogger(Replacement.class);
     private static final int SENDS = 3;
 
     /**
@@ -59,6 +64,14 @@ record Replacement(List<FileEntry> remove, List<FileEntry> add) {
                 job.catalog().commits().commit(TableRef.byId(job.table()), commit);
                 return true;
             } catch (RequestException problem) {
+                if (Commits.isForLostUpload(problem)) {
+                    commit.getKnownUploadsList().stream()
+                            .filter(upload -> problem.getMessage().contains(upload.getPath()))
+                            .forEach(upload -> LOG.warn(
+                                    "A merge must write again what it stored at {}: {}",
+                                    Instant.ofEpochMilli(upload.getWrittenAtMs()),
+                                    problem.getMessage()));
+                }
                 Failure failure = problem.failure();
                 boolean overtaken =
                         failure == Failure.CONFLICT || failure == Failure.EXPIRED || failure == Failure.NO_SUCH_TABLE;

@@ -22,12 +22,15 @@ import java.util.function.Supplier;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.util.UUIDUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Every statement that changes anything does so with one request. It is saved with its key before it is sent, so a rerun
  * only sends it again, and the catalog applies it once.
  */
 public final class StatementCommits {
+    private static final Logger LOG = LoggerFactory.getLogger(StatementCommits.class);
     /** Ends the message of a cascade that failed half done. */
     public static final String PARTLY_DONE = "; what the statement had already dropped is gone";
 
@@ -120,6 +123,9 @@ public final class StatementCommits {
             onEffect.run();
             return change.getRows();
         } catch (RequestException refused) {
+            if (Commits.isForLostUpload(refused)) {
+                LOG.warn("A statement must write its files again: {}", refused.getMessage());
+            }
             if ((change.getMayBeOvertaken() && refused.failure() == Failure.ALREADY_EXISTS)
                     || (change.getFirstCount() > 0 && refused.failure() == Failure.NOT_EMPTY)
                     || Commits.isForLostUpload(refused)) {
