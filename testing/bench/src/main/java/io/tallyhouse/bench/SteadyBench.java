@@ -100,6 +100,9 @@ final class SteadyBench extends Benchmark {
                 period,
                 "request-key.seconds",
                 period,
+                // The catalog's bytes include its dead rows until they are purged, which by default takes half a day.
+                "store.erase-seconds",
+                period,
                 "orphan.grace-seconds",
                 Integer.toString(2 * retentionSeconds),
                 "compaction.quiet-seconds",

@@ -37,9 +37,6 @@ public final class Driver implements AutoCloseable {
     /** A request that has waited this long, for a connection or for its reply, is given up. */
     public static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    /** A node may queue a long request for 60 s before it serves or refuses it, and a stock engine waits for that. */
-    private static final Duration PATIENCE_FOR_LONG_WORK = Duration.ofSeconds(90);
-
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int CONNECTIONS_PER_NODE = 512;
 
@@ -52,44 +49,37 @@ public final class Driver implements AutoCloseable {
     private final Map<URI, List<Lane>> lanes = new ConcurrentHashMap<>();
     private final SSLContext trust;
     private final Duration longestQueueing;
-    private final Duration longestSilence;
 
     /** For timed requests to both ports of that many nodes, with which it shares this machine. */
     public static Driver besideNodes(SSLContext trust, int nodes) {
-        return timed(trust, CORES / 8, PATIENCE, affordableConnections(nodes, 0.5));
+        return timed(trust, CORES / 8, affordableConnections(nodes, 0.5));
     }
 
     /** The same where the generator may have the machine to itself, and can spend cores on sending bursts quickly. */
     public static Driver apartFromNodes(SSLContext trust, int nodes) {
-        return timed(trust, CORES / 2, PATIENCE, affordableConnections(nodes, 0.5));
+        return timed(trust, CORES / 2, affordableConnections(nodes, 0.5));
     }
 
     /** For other timed requests, which should not queue in the generator behind the main load's bursts. */
     public static Driver secondary(SSLContext trust, int nodes) {
-        return timed(trust, CORES / 8, PATIENCE_FOR_LONG_WORK, affordableConnections(nodes, 0.2));
+        return timed(trust, CORES / 8, affordableConnections(nodes, 0.2));
     }
 
-    private static Driver timed(SSLContext trust, int threads, Duration patience, int connectionsPerNode) {
-        return new Driver(trust, Math.clamp(threads, 1, 4), Scheduling.PROMPT, patience, patience, connectionsPerNode);
+    private static Driver timed(SSLContext trust, int threads, int connectionsPerNode) {
+        return new Driver(trust, Math.clamp(threads, 1, 4), Scheduling.PROMPT, PATIENCE, connectionsPerNode);
     }
 
     /** @param longestQueueing a request that has had no connection for this long is not sent */
     public Driver(SSLContext trust, int threads, Scheduling scheduling, Duration longestQueueing) {
-        this(trust, threads, scheduling, longestQueueing, PATIENCE, CONNECTIONS_PER_NODE);
+        this(trust, threads, scheduling, longestQueueing, CONNECTIONS_PER_NODE);
     }
 
     private Driver(
-            SSLContext trust,
-            int threads,
-            Scheduling scheduling,
-            Duration longestQueueing,
-            Duration longestSilence,
-            int connectionsPerNode) {
+            SSLContext trust, int threads, Scheduling scheduling, Duration longestQueueing, int connectionsPerNode) {
         this.connectionsPerNode = connectionsPerNode;
         this.trust = trust;
         this.threads = threads;
         this.longestQueueing = longestQueueing;
-        this.longestSilence = longestSilence;
         this.apiThreads = start("api-driver", threads, scheduling);
         this.storeThreads = start("store-driver", threads, scheduling);
     }
@@ -138,8 +128,7 @@ public final class Driver implements AutoCloseable {
                         dialler,
                         () -> secure ? Optional.of(encryption(node)) : Optional.empty(),
                         Math.max(1, connectionsPerNode / threads),
-                        longestQueueing,
-                        longestSilence))
+                        longestQueueing))
                 .toList();
     }
 

@@ -57,8 +57,7 @@ final class Lane {
             Bootstrap dialler,
             Supplier<Optional<SslHandler>> encryption,
             int maxConnections,
-            Duration longestQueueing,
-            Duration longestSilence) {
+            Duration longestQueueing) {
         this.longestQueueingNanos = longestQueueing.toNanos();
         this.thread = thread;
         this.maxConnections = maxConnections;
@@ -68,7 +67,7 @@ final class Lane {
                 encryption.get().ifPresent(channel.pipeline()::addLast);
                 channel.pipeline()
                         .addLast(
-                                new IdleStateHandler(0, 0, (int) longestSilence.toSeconds()),
+                                new IdleStateHandler(0, 0, (int) Driver.PATIENCE.toSeconds()),
                                 new HttpResponseDecoder(),
                                 new HttpObjectAggregator(MAX_REPLY_BYTES),
                                 new Connection(channel));

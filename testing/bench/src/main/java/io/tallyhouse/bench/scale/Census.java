@@ -79,7 +79,7 @@ public record Census(
     }
 
     /** A file that RocksDB deletes meanwhile counts as empty. */
-    private static long rowBytesOnDisk(LocalCluster cluster) {
+    public static long rowBytesOnDisk(LocalCluster cluster) {
         return rowFiles(cluster).mapToLong(File::length).sum();
     }
 

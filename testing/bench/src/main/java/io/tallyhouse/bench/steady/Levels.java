@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import io.tallyhouse.bench.load.Metrics;
 import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.Target;
+import io.tallyhouse.bench.scale.Census;
 import io.tallyhouse.client.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,9 +56,15 @@ public final class Levels {
         Map<Object, Long> filesByDay = busiest.files().stream()
                 .collect(Collectors.groupingBy(
                         listed -> listed.file().partition().get(0, Object.class), Collectors.counting()));
+        Map<String, Long> values =
+                new TreeMap<>(Maps.transformValues(QUANTITIES, quantity -> (long) quantity.applyAsDouble(metrics)));
+        if (target.isOwn()) {
+            // The write buffers' fixed size could hide a slow leak in the nodes' own figure.
+            values.put("flushed-bytes", Census.rowBytesOnDisk(target.ownCluster()));
+        }
         samples.add(new Sample(
                 TimeUnit.NANOSECONDS.toSeconds(clock.elapsedNanos()),
-                new TreeMap<>(Maps.transformValues(QUANTITIES, quantity -> (long) quantity.applyAsDouble(metrics))),
+                values,
                 filesByDay.values().stream().max(Long::compare).orElse(0L)));
     }
 
@@ -68,11 +75,15 @@ public final class Levels {
     public static Map<String, Trend> trends(List<Sample> samples) {
         int quarter = samples.size() / 4;
         int end = samples.size();
-        return new TreeMap<>(Maps.asMap(QUANTITIES.keySet(), name -> {
-            long third = mean(samples.subList(end - 2 * quarter, end - quarter), name);
-            long last = mean(samples.subList(end - quarter, end), name);
-            return new Trend(third, last, last > 0 && last <= MAX_GROWTH * third);
-        }));
+        return new TreeMap<>(Maps.asMap(
+                samples.isEmpty()
+                        ? QUANTITIES.keySet()
+                        : samples.getLast().values().keySet(),
+                name -> {
+                    long third = mean(samples.subList(end - 2 * quarter, end - quarter), name);
+                    long last = mean(samples.subList(end - quarter, end), name);
+                    return new Trend(third, last, last > 0 && last <= MAX_GROWTH * third);
+                }));
     }
 
     private static long mean(List<Sample> samples, String name) {
