@@ -6,8 +6,11 @@
 
 **Cause.** No client had run on that table, so we infer that it was compaction's. The test compared the listing's length.
 
-**Fix.** It passes over pins that were taken during the run. A lost or changed pin still fails it, and so does an old one that comes back with its old lease. An independent tester (a model) judged it slightly weaker, since one with a fresh lease would pass.
+**Fix.** It passes over a pin only if that looks like maintenance's. It must be newer than every recorded pin, be of the head, have been leased for a minute during the run, and then end by itself.
+Our first fix passed over any pin that ended after the run began. A tester (a model) saw that an invented or revived pin would pass.
 
-**Cost.** None.
+**Not explained.** Maintenance leases its pins for one minute, and not for ten. The listing was not kept, so we cannot tell whether we misread it. A pin of ten minutes would fail the test again.
+
+**Cost.** A run that meets such a pin can wait a minute for its end.
 
 **Test.** `ReleasedClusterIT`.

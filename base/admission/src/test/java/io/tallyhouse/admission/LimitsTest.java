@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,12 +36,21 @@ class LimitsTest {
 
         assertThat(node.admission().admit(TENANT, Work.ACCESS, 0).submit(() -> 1))
                 .succeedsWithin(Duration.ofSeconds(30));
-        assertThat(node.admission().admit(OTHER, Work.DDL, 0).submit(() -> 1)).succeedsWithin(Duration.ofSeconds(30));
+        // Each tenant gets half a second's worth at once, which the flood shares with its copies.
+        for (int create = 0; create < 50; create++) {
+            assertThat(creates.get(create / 2)).succeedsWithin(Duration.ofSeconds(30));
+            assertThat(node.admission().admit(OTHER, Work.DDL, 0).submit(() -> 1))
+                    .succeedsWithin(Duration.ofSeconds(30));
+        }
+        assertThat(node.run(OTHER, Work.DDL, 0, 100)).isEqualTo(100);
         assertThat(creates.subList(100, 3000)).noneMatch(CompletableFuture::isDone);
         for (int tenth = 1; tenth <= 210; tenth++) {
             node.run(OTHER, Work.COMMIT, 0, 1);
             node.advanceMs(100);
             assertThat(creates.get(Math.min(2000, 10 * tenth))).succeedsWithin(Duration.ofSeconds(30));
+            assertThat(creates)
+                    .filteredOn(create -> create.state() == Future.State.SUCCESS)
+                    .hasSizeLessThanOrEqualTo(100 + 10 * tenth);
         }
         assertThat(creates.subList(2100, 3000))
                 .allSatisfy(create -> assertThat(create.exceptionNow()).hasMessageContaining("'ddl' of 100"));

@@ -35,8 +35,7 @@ abstract class BatchEngineContract<E extends Engine> extends EngineContract<E> {
     @Test
     void orphanRemovalExpiryAndPurgeHarmNothing() {
         Table table = lake.create("cleaned", NO_COMPACTION);
-        // A slow post is sent to a second node, whose copy of the file would be one more orphan.
-        table.commit(Commit.append(table.write(Clicks.rows(1, 2))));
+        lake.postOnce(table, 1, 2);
         try (Pin early = table.pin()) {
             table.commit(
                     Commit.overwrite(table.write(Clicks.rows(3)), table.files().paths())

@@ -7,8 +7,10 @@ import com.google.common.collect.Streams;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
@@ -78,6 +80,14 @@ final class Lake {
     Table create(String name, Map<String, String> properties) {
         return tenant.createTable(
                 TableIdentifier.of(Clicks.NAMESPACE, name), Clicks.SCHEMA, PartitionSpec.unpartitioned(), properties);
+    }
+
+    /** The usual client sends a slow post to a second node, whose copy of the file is then an orphan. */
+    void postOnce(Table table, long... ids) {
+        try (Tallyhouse patient =
+                Tallyhouse.connect(List.of(node().url()), new Timeouts(TestCluster.PATIENCE, TestCluster.PATIENCE))) {
+            patient.tenant(credentials).table(table.name()).append(Clicks.rows(ids));
+        }
     }
 
     Table table(String name) {

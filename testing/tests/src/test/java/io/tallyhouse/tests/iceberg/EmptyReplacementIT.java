@@ -8,6 +8,7 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.net.HttpCookie;
 import java.net.URI;
@@ -308,6 +309,14 @@ class EmptyReplacementIT {
         replacement().commitTransaction();
         assertThat(Clicks.readIds(table)).isEmpty();
         assertThat(StockClient.readIds(catalog.loadTable(table.name()))).isEmpty();
+    }
+
+    /** The server takes the first question for a replacement that has not ended. */
+    @Test
+    void andSoDoesThatClientsNext() {
+        landsThoughItsClientAsksForAViewFirst();
+
+        KnownBug.stillFails("Empty the table first", this::landsThoughItsClientAsksForAViewFirst);
     }
 
     @Test

@@ -70,7 +70,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stock JDBC driver against one node, over TLS. */
 class FlightSqlIT {
-    private static final String ENDLESS_WRITE = "DELETE FROM t WHERE id <> (%s)".formatted(TenantSql.ENDLESS);
+    static final String ENDLESS_WRITE = "DELETE FROM t WHERE id <> (%s)".formatted(TenantSql.ENDLESS);
 
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(1)
@@ -287,7 +287,7 @@ class FlightSqlIT {
                         () -> catchThrowable(() -> client.getInputStream().transferTo(server.getOutputStream())));
                 Thread.startVirtualThread(
                         () -> catchThrowable(() -> server.getInputStream().transferTo(client.getOutputStream())));
-                write = awaitWrite();
+                write = awaitWrite(sql);
             }
         }
 
@@ -376,7 +376,7 @@ class FlightSqlIT {
     }
 
     /** The driver has the statement described first. */
-    private Query awaitWrite() {
+    static Query awaitWrite(TenantSql sql) {
         List<QueryStatus> sent = await().atMost(TestCluster.PATIENCE)
                 .until(
                         () -> sql.queries()

@@ -24,12 +24,15 @@ import io.tallyhouse.tests.iceberg.StockClient;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.io.CloseableIterable;
@@ -46,6 +49,7 @@ public record RecordedAnswers(
         List<String> doomedFiles) {
     private static final String FILE = "answers.json";
     private static final ObjectMapper JSON = new ObjectMapper();
+    private static final Duration MAINTENANCE_LEASE = Duration.ofMinutes(1);
 
     /** A read, or a keyed write to be resent. */
     record Request(String method, RoutePath route, byte[] body, UUID key) {
@@ -91,10 +95,14 @@ public record RecordedAnswers(
 
     private void assertStillGivenBy(TestCluster cluster) throws IOException {
         Tenant tenant = cluster.client().tenant(credentials);
+        Map<JsonNode, Request> passingPins = new HashMap<>();
         for (Call call : calls) {
             JsonNode reply = call.request().sendAs(tenant);
             if (reply.path("pins") instanceof ArrayNode pins) {
-                Iterables.removeIf(pins, pin -> isOfThisRun(pin, call.reply()));
+                pins.valueStream()
+                        .filter(pin -> isByMaintenance(tenant, pin, call.reply()))
+                        .forEach(pin -> passingPins.put(pin.path("pin-id"), call.request()));
+                Iterables.removeIf(pins, pin -> passingPins.containsKey(pin.path("pin-id")));
             }
             assertThat(agrees(reply, call.reply()))
                     .as("%s%nwas %s%nis  %s", call.request().route(), call.reply(), reply)
@@ -124,6 +132,9 @@ public record RecordedAnswers(
         assertThat(Clicks.readIds(tenant.table(name(SampleWarehouse.INSERTED))))
                 .containsExactlyInAnyOrderElementsOf(
                         openInserts.stream().map(OpenInsert::id).toList());
+        passingPins.forEach((id, listing) -> await().atMost(TestCluster.PATIENCE)
+                .untilAsserted(() ->
+                        assertThat(listing.sendAs(tenant).findValues("pin-id")).doesNotContain(id)));
     }
 
     static List<Long> readIds(Table table, long snapshotId) throws IOException {
@@ -145,12 +156,22 @@ public record RecordedAnswers(
         return StockClient.readIds(IcebergGenerics.read(table).useSnapshot(shownId));
     }
 
-    /** Maintenance takes pins of its own, and a node that is killed leaves them. */
-    private static boolean isOfThisRun(JsonNode pin, JsonNode recorded) {
+    /** Maintenance pins the head for a minute, and a node that is stopped leaves that pin to lapse. */
+    private static boolean isByMaintenance(Tenant tenant, JsonNode pin, JsonNode recorded) {
+        long leasedAtMs = pin.path("expires-at-ms").asLong() - MAINTENANCE_LEASE.toMillis();
         return pin.path("kind").asText().equals("pin")
-                && pin.path("expires-at-ms").asLong()
-                        > ManagementFactory.getRuntimeMXBean().getStartTime()
-                && !recorded.findValues("pin-id").contains(pin.path("pin-id"));
+                && leasedAtMs >= ManagementFactory.getRuntimeMXBean().getStartTime()
+                && leasedAtMs <= System.currentTimeMillis()
+                && recorded.path("pins").valueStream().allMatch(old -> numberOf(old) < numberOf(pin))
+                && pin.path("snapshot-id").asLong()
+                        == tenant.table(TableIdentifier.parse(pin.path("table").asText()))
+                                .head()
+                                .snapshotId();
+    }
+
+    private static long numberOf(JsonNode pin) {
+        String id = pin.path("pin-id").asText();
+        return Long.parseLong(id.substring(id.indexOf('.') + 1));
     }
 
     /** A later release may add fields, and list things in another order. */

@@ -2,26 +2,29 @@ package io.tallyhouse.tests.sql;
 
 import static io.tallyhouse.model.Failure.INVALID;
 import static io.tallyhouse.model.Failure.UNSUPPORTED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.backup.wire.StepRequest;
 import io.tallyhouse.client.Commit;
+import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.util.UUIDUtil;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A value never shows under another column, whatever ids its file has and whatever became of its column's name. */
 class ColumnIdentityIT extends ColumnsTest {
@@ -120,29 +123,11 @@ class ColumnIdentityIT extends ColumnsTest {
     }
 
     @Test
-    void aRestoreMayCommitAFileThatOnlyEarlierReleasesAccepted(@TempDir Path folder) throws IOException {
+    void aRestoreMayCommitAFileThatOnlyEarlierReleasesAccepted() throws IOException {
         run("CREATE TABLE t (id BIGINT, city VARCHAR)" + UNCOMPACTED);
         DataFile old = upload("1::BIGINT AS id, 'Oslo' AS city", "id: 1");
-        SnapshotDraft.Builder batch = SnapshotDraft.newBuilder();
-        batch.addAddBuilder()
-                .setPath(old.location().substring(table("t").location().length() + 1))
-                .setSizeBytes(old.fileSizeInBytes())
-                .setRecordCount(1);
-        table("t")
-                .storage()
-                .put(
-                        table("t").location() + "/data/batch",
-                        Files.write(folder.resolve("batch"), batch.build().toByteArray()));
-        StepRequest.Builder step = StepRequest.newBuilder();
-        step.getNewTableBuilder()
-                .setTenant(tenant.name())
-                .setTableUuid(table("t").uuid().toString())
-                .setKey(RequestKey.newBuilder().setKey(UUIDUtil.generateUuidV7().toString()))
-                .addBatches("data/batch")
-                .getCommitBuilder()
-                .addSnapshotsBuilder();
 
-        CLUSTER.admin().backupStep(step.build().toByteArray(), Duration.ZERO);
+        restore(old);
 
         assertRows("SELECT id FROM t", "1");
     }
@@ -220,14 +205,32 @@ class ColumnIdentityIT extends ColumnsTest {
     }
 
     @Test
-    void soAreOtherFilesWhoseColumnsCannotBeTold() {
+    void aFilterDoesNotSkipSuchAFileByTheBoundsOfAnotherColumn() {
+        run("CREATE TABLE t (id BIGINT)" + UNCOMPACTED);
+        Map<Integer, ByteBuffer> bounds = Map.of(3, UTF_8.encode("a@b.c"), 4, UTF_8.encode("NO"));
+        DataFile file = DataFiles.builder(table("t").spec())
+                .copy(upload("1::BIGINT AS id, 'a@b.c' AS email, 'NO' AS country", "id: 1, email: 3, country: 4"))
+                .withMetrics(new Metrics(1L, null, null, null, null, bounds, bounds))
+                .build();
+        table("t").commit(Commit.append(List.of(file)));
+        alter("ADD email VARCHAR", "ADD country VARCHAR");
+
+        assertRefused(UNSUPPORTED, "written for another table", "FROM t WHERE country = 'NO'");
+    }
+
+    @Test
+    void soAreOtherFilesWhoseColumnsCannotBeTold() throws IOException {
         run("CREATE TABLE t (id BIGINT, s STRUCT(a INTEGER, b INTEGER), note VARCHAR)" + UNCOMPACTED);
         alter("RENAME note TO remark");
         List<List<String>> files = List.of(
+                List.of("{'a': 1} AS s", "s: {__duckdb_field_id: 2, a: 5}", "that name is field 4"),
+                List.of("1::BIGINT AS id, 7 AS other", "id: 1, other: 4", "in another place"),
+                List.of("'x' AS ID", "ID: 3", "that name is field 1"),
                 List.of("'x' AS note, 'y' AS remark", "", "are both field 3"),
                 List.of("1 AS column0", "", "none of its columns"));
         for (List<String> each : files) {
-            DataFile file = add(each.get(0), each.get(1));
+            DataFile file = upload(each.get(0), each.get(1));
+            restore(file);
             assertRefusedEverywhere(file, each.get(2));
             table("t")
                     .commit(Commit.delete(List.of(), List.of(file.location()))
@@ -276,5 +279,30 @@ class ColumnIdentityIT extends ColumnsTest {
 
     private static String mapping(int id, String name) {
         return "SET ('schema.name-mapping.default' = '[{\"field-id\": %d, \"names\": [\"%s\"]}]')".formatted(id, name);
+    }
+
+    /** Commits a file unchecked, as an earlier release did. */
+    private void restore(DataFile old) throws IOException {
+        SnapshotDraft.Builder batch = SnapshotDraft.newBuilder();
+        FileEntry.Builder entry = batch.addAddBuilder()
+                .setPath(old.location().substring(table("t").location().length() + 1))
+                .setSizeBytes(old.fileSizeInBytes())
+                .setRecordCount(1);
+        String path = entry.getPath() + ".batch";
+        table("t")
+                .storage()
+                .put(
+                        table("t").location() + "/" + path,
+                        Files.write(scratch.resolve("batch"), batch.build().toByteArray()));
+        StepRequest.Builder step = StepRequest.newBuilder();
+        step.getNewTableBuilder()
+                .setTenant(tenant.name())
+                .setTableUuid(table("t").uuid().toString())
+                .setKey(RequestKey.newBuilder().setKey(UUIDUtil.generateUuidV7().toString()))
+                .addBatches(path)
+                .getCommitBuilder()
+                .addSnapshotsBuilder();
+
+        CLUSTER.admin().backupStep(step.build().toByteArray(), Duration.ZERO);
     }
 }
