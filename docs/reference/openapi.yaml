@@ -1420,6 +1420,9 @@ paths:
                   description: By part to rebuild, its last-write-ms in the plan. If only an older copy is left by now, the answer is 409
                   type: object
                   additionalProperties: {type: integer}
+                resume:
+                  description: Do not suspend the tenants whose home shards may have lost writes. Their revoked secrets may then work again
+                  type: boolean
       responses:
         '200':
           description: The parts that were still stopped, and have been rebuilt. The other confirmed parts serve; if one has no plan and does not serve, the answer is 409

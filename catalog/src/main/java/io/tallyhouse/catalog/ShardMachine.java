@@ -41,6 +41,11 @@ public record ShardMachine(StateMachine tables, StateMachine home, StateMachine 
         queries.rebuilt(gap, position, rows);
     }
 
+    @Override
+    public void suspendAccess(LogPosition position, WritableRows rows) {
+        home.suspendAccess(position, rows);
+    }
+
     /** Not a final refusal, since the command may have been a later step of a request that has begun. */
     private static MessageLite internalError(ShardSection section) {
         String failure = Failure.UNKNOWN.name();

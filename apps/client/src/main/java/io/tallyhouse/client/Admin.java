@@ -218,10 +218,19 @@ public final class Admin {
 
     /** Carries out a plan, which can lose acknowledged writes. Returns the parts that were still stopped. */
     public List<PartRebuild> rebuild(List<PartRebuild> plan) {
+        return rebuild(plan, false);
+    }
+
+    /** @param resume does not suspend the tenants of rebuilt home shards, whose revoked secrets may then work again */
+    public List<PartRebuild> rebuild(List<PartRebuild> plan, boolean resume) {
         Map<String, Long> lastWrites =
                 plan.stream().collect(Collectors.toMap(PartRebuild::part, PartRebuild::lastWriteMs));
         return parts(forRebuild(Failure.UNKNOWN)
-                .send("POST", ADMIN.to("rebuild"), Map.of("confirmed-last-write-ms", lastWrites), Resend.REPEATABLE));
+                .send(
+                        "POST",
+                        ADMIN.to("rebuild"),
+                        Map.of("confirmed-last-write-ms", lastWrites, "resume", resume),
+                        Resend.REPEATABLE));
     }
 
     /** A rebuild may take long, but that is no reason to keep the cause of a lasting failure from the operator. */

@@ -37,7 +37,7 @@ final class FixedMembership implements ClusterAdmin {
     }
 
     @Override
-    public List<RebuildPlan> rebuild(Map<String, Instant> accepted) {
+    public List<RebuildPlan> rebuild(Map<String, Instant> accepted, boolean resume) {
         refuse();
         return List.of();
     }

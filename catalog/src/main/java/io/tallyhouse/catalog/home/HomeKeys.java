@@ -36,6 +36,7 @@ public final class HomeKeys {
     private static final int LIMITS_VERSION = 0xC4;
     private static final int ID_FLOOR = 0xC5;
     private static final int REVIEW_WANTED = 0xC6;
+    private static final int DOUBTED_ACCESS = 0xC7;
 
     private HomeKeys() {}
 
@@ -122,6 +123,10 @@ public final class HomeKeys {
 
     static byte[] idFloor() {
         return start(SHARD_WIDE, ID_FLOOR);
+    }
+
+    public static byte[] doubtedAccess() {
+        return start(SHARD_WIDE, DOUBTED_ACCESS);
     }
 
     static byte[] reviewWanted() {

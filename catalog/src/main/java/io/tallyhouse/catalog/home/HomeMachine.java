@@ -15,6 +15,7 @@ import io.tallyhouse.catalog.names.RefusedPostRows;
 import io.tallyhouse.catalog.names.RenameRows;
 import io.tallyhouse.catalog.tenants.AccountRows;
 import io.tallyhouse.catalog.tenants.AuditRows;
+import io.tallyhouse.catalog.tenants.DoubtedAccess;
 import io.tallyhouse.catalog.tenants.KeyringRows;
 import io.tallyhouse.catalog.tenants.LimitRows;
 import io.tallyhouse.catalog.tenants.RegistryRows;
@@ -52,8 +53,14 @@ public final class HomeMachine implements StateMachine {
         rows.put(
                 HomeKeys.idFloor(), HomeRows.idFloor(rows).raised(gap, position).toBytes());
         chores.reset();
+        DoubtedAccess.forget(rows);
         RegistryRows.skipTenantIds(gap, position, rows);
         ChoreRows.add(Chore.newBuilder().setAskForReview(true), 0, position, rows);
+    }
+
+    @Override
+    public void suspendAccess(LogPosition position, WritableRows rows) {
+        DoubtedAccess.suspendAll(position, rows);
     }
 
     private static HomeReply runOnce(HomeCommand command, LogPosition position, WritableRows rows) {

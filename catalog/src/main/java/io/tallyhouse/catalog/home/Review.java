@@ -108,7 +108,7 @@ record Review(
         atHome.forEach(this::reinstate);
         for (Registration homeless : registered.values()) {
             if (homeless.getState() == Registration.State.ACTIVE) {
-                TenantAccount tenant = tenants.enrol(homeless).tenant();
+                TenantAccount tenant = tenants.reopen(homeless);
                 live.put(tenant.id(), tenant);
                 reinstate(registration(tenant, tenant.name(), 0));
             }

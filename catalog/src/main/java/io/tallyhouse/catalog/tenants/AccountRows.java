@@ -55,6 +55,9 @@ public final class AccountRows {
         if (account.getGeneration() < offered.getGeneration()) {
             put(tenant, account.toBuilder().setGeneration(offered.getGeneration()), rows);
             KeyringRows.resetFirst(command, offered.getSecretSha256(), position, rows);
+            if (command.getInstallSecret().getWasLost()) {
+                DoubtedAccess.suspendLost(tenant, position, rows);
+            }
         }
         return KeyringRows.describe(tenant, position, rows);
     }

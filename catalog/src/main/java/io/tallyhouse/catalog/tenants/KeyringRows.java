@@ -135,10 +135,7 @@ public final class KeyringRows {
         AccountRows.requireLive(command.getTenant(), rows);
         RestoredKeyring restored = command.getRestoreKeyring();
         Keyring.Builder keyring = restored.getKeyring().toBuilder().clearHomeShard();
-        Suspension.Builder suspension = keyring.getSuspensionBuilder();
-        suspension
-                .setSuspended(suspension.getSuspended() || restored.getSuspend())
-                .setVersion(HomeRows.idFloor(rows).next(suspension.getVersion()));
+        Suspension.Builder suspension = renewSuspension(keyring, restored.getSuspend(), rows);
         save(
                 command,
                 keyring,
@@ -146,6 +143,13 @@ public final class KeyringRows {
                 position,
                 rows);
         return HomeReply.getDefaultInstance();
+    }
+
+    static Suspension.Builder renewSuspension(Keyring.Builder keyring, boolean suspend, Rows rows) {
+        Suspension.Builder suspension = keyring.getSuspensionBuilder();
+        return suspension
+                .setSuspended(suspension.getSuspended() || suspend)
+                .setVersion(HomeRows.idFloor(rows).next(suspension.getVersion()));
     }
 
     /** Those of all the tenant's credentials. */
@@ -182,7 +186,7 @@ public final class KeyringRows {
         return keyring;
     }
 
-    private static Keyring.Builder current(int tenant, LogPosition position, Rows rows) {
+    static Keyring.Builder current(int tenant, LogPosition position, Rows rows) {
         Keyring.Builder keyring = HomeRows.get(rows, HomeKeys.keyring(tenant), Keyring.parser())
                 .map(Keyring::toBuilder)
                 .orElseGet(Keyring::newBuilder);
@@ -224,7 +228,7 @@ public final class KeyringRows {
                 .findAny();
     }
 
-    private static void save(
+    static void save(
             HomeCommand command,
             Keyring.Builder keyring,
             AuditEntry.Builder act,

@@ -268,8 +268,19 @@ public final class Tenants {
         return HomeCommand.newBuilder().setKey(RequestKey.newBuilder().setKey(dated));
     }
 
-    public Client enrol(Registration registered) {
+    /** Opens an account that its home has lost. The suspension goes first, so that the secret does not work meanwhile. */
+    public TenantAccount reopen(Registration homeless) {
+        chores.spreadSuspension(homeless);
+        return enrol(homeless, true).tenant();
+    }
+
+    private Client enrol(Registration registered) {
+        return enrol(registered, false);
+    }
+
+    private Client enrol(Registration registered, boolean wasLost) {
         Enrolment.Builder enrolment = Enrolment.newBuilder()
+                .setWasLost(wasLost)
                 .setRegistration(registered)
                 .setFirstSerial(random.nextLong(TableId.MAX_SERIAL / 2));
         HomeReply installed = finishingWith(() -> shards.propose(

@@ -27,6 +27,7 @@ public interface ClusterAdmin {
      * Rebuilds those of these parts that are still stopped, and returns them once that is done.
      *
      * @param accepted by part, the last write of the plan that the operator saw; an older copy is refused
+     * @param resume suspends no tenant, though a revoked secret may then work again
      */
-    List<RebuildPlan> rebuild(Map<String, Instant> accepted);
+    List<RebuildPlan> rebuild(Map<String, Instant> accepted, boolean resume);
 }

@@ -48,11 +48,11 @@ record ClusterRebuilder(MapKeeper keeper, Replicas replicas, Supplier<LocalParts
      * Returns what it rebuilt, and fails unless every other accepted part serves as it is. A group that fails keeps no
      * other from being rebuilt.
      */
-    List<RebuildPlan> rebuild(Map<String, Instant> accepted) {
+    List<RebuildPlan> rebuild(Map<String, Instant> accepted, boolean resume) {
         check(accepted);
         Map<String, CompletableFuture<Optional<RebuildPlan>>> begun = new LinkedHashMap<>();
         groups().forEach(group -> Optional.ofNullable(accepted.get(PartNames.ofGroup(group)))
-                .ifPresent(lastWrite -> begun.put(PartNames.ofGroup(group), rebuildGroup(group, lastWrite))));
+                .ifPresent(lastWrite -> begun.put(PartNames.ofGroup(group), rebuildGroup(group, lastWrite, resume))));
         Map<String, RebuildPlan> done = new LinkedHashMap<>();
         Map<String, RequestException> failed = new LinkedHashMap<>();
         BiConsumer<String, CompletableFuture<Optional<RebuildPlan>>> finish = (part, outcome) -> {
@@ -105,8 +105,8 @@ record ClusterRebuilder(MapKeeper keeper, Replicas replicas, Supplier<LocalParts
         }
     }
 
-    private CompletableFuture<Optional<RebuildPlan>> rebuildGroup(int group, Instant accepted) {
-        return orServing(replicas.rebuild(group, accepted), () -> hasLeader(group));
+    private CompletableFuture<Optional<RebuildPlan>> rebuildGroup(int group, Instant accepted, boolean resume) {
+        return orServing(replicas.rebuild(group, accepted, resume), () -> hasLeader(group));
     }
 
     /** A part also lacks a plan when its nodes have fallen silent, or have only just started. */

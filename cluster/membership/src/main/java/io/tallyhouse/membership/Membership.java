@@ -67,8 +67,8 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
     }
 
     @Override
-    public List<RebuildPlan> rebuild(Map<String, Instant> accepted) {
-        return rebuilder.rebuild(accepted);
+    public List<RebuildPlan> rebuild(Map<String, Instant> accepted, boolean resume) {
+        return rebuilder.rebuild(accepted, resume);
     }
 
     private static Topology added(Topology before, ClusterNode node) {

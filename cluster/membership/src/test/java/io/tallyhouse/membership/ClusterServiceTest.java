@@ -119,9 +119,9 @@ class ClusterServiceTest {
 
         clusters.get("n4").attach(new FitParts());
         ClusterAdmin admin = clusters.get("n4").admin();
-        List<RebuildPlan> plan = admin.planRebuild();
-        assertThat(plan).extracting(RebuildPlan::part).startsWith("root");
-        assertThat(admin.rebuild(Map.of("root", plan.getFirst().lastWrite()))).containsExactly(plan.getFirst());
+        RebuildPlan root = admin.planRebuild().getFirst();
+        assertThat(root.part()).isEqualTo("root");
+        assertThat(admin.rebuild(Map.of("root", root.lastWrite()), false)).containsExactly(root);
 
         await().atMost(PATIENCE).until(() -> clusters.get("n3").map().version() > lostVersion);
         clusters.get("n3").admin().add(TestMembers.node("later", 7000, Set.of(Role.WORKER)), Optional.empty());
@@ -192,13 +192,13 @@ class ClusterServiceTest {
         clusters.get("n4").attach(new FitParts());
         ClusterAdmin admin = clusters.get("n4").admin();
         Map<String, Instant> confirmed = Map.of("root", Instant.EPOCH, "shard 1", Instant.EPOCH);
-        assertThat(admin.rebuild(confirmed)).as("of parts that serve").isEmpty();
+        assertThat(admin.rebuild(confirmed, false)).as("of parts that serve").isEmpty();
 
         stop("n1", "n2", "n3");
 
-        assertThatThrownBy(() -> admin.rebuild(confirmed))
+        assertThatThrownBy(() -> admin.rebuild(confirmed, false))
                 .hasMessageContainingAll("root", "shard 1", "could not be rebuilt", "does not serve");
-        assertThatThrownBy(() -> admin.rebuild(Map.of("shard 2", Instant.EPOCH)))
+        assertThatThrownBy(() -> admin.rebuild(Map.of("shard 2", Instant.EPOCH), false))
                 .hasMessageContaining("no part named shard 2");
     }
 
@@ -221,7 +221,7 @@ class ClusterServiceTest {
                         .containsExactly(tuple("root", List.of()), tuple("shard 1", List.of())));
         assertThat(survivor.stoppedAnywhere()).singleElement().asString().contains("empty or old");
 
-        survivor.admin().rebuild(Map.of("root", Instant.EPOCH, "shard 1", Instant.EPOCH));
+        survivor.admin().rebuild(Map.of("root", Instant.EPOCH, "shard 1", Instant.EPOCH), false);
 
         awaitLeaders("n1");
         await().atMost(PATIENCE)

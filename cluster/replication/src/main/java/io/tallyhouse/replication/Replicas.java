@@ -69,6 +69,7 @@ public interface Replicas {
      * The group serves once a second node has copied the rows. Empty if there is no plan.
      *
      * @param accepted a copy that was last written before this is refused
+     * @param resume leaves out {@link StateMachine#suspendAccess}
      */
-    CompletableFuture<Optional<RebuildPlan>> rebuild(int group, Instant accepted);
+    CompletableFuture<Optional<RebuildPlan>> rebuild(int group, Instant accepted, boolean resume);
 }

@@ -24,4 +24,7 @@ public interface StateMachine {
      * @param gap from the last command that the copy holds until the rebuild, by the wall clock
      */
     default void rebuilt(Duration gap, LogPosition position, WritableRows rows) {}
+
+    /** Follows {@link #rebuilt} unless the copy is sure to be whole, or the operator answers for the access that it allows. */
+    default void suspendAccess(LogPosition position, WritableRows rows) {}
 }

@@ -71,7 +71,7 @@ class DamagedCopyTest {
         cluster.node("b").platform.diskWorkDelay = Duration.ofSeconds(31);
 
         CompletableFuture<Optional<RebuildPlan>> rebuilt =
-                cluster.node("c").replicas().rebuild(GROUP, Instant.MIN);
+                cluster.node("c").replicas().rebuild(GROUP, Instant.MIN, false);
         Thread.sleep(Duration.ofSeconds(5));
         cluster.node("b").platform.diskWorkDelay = Duration.ZERO;
 
@@ -87,7 +87,7 @@ class DamagedCopyTest {
 
         eventually()
                 .untilAsserted(() -> assertThatThrownBy(
-                                () -> Futures.await(cluster.node("c").replicas().rebuild(GROUP, Instant.MIN)))
+                                () -> Futures.await(cluster.node("c").replicas().rebuild(GROUP, Instant.MIN, false)))
                         .hasMessageContaining("every copy that answers has damaged rows"));
     }
 
@@ -147,7 +147,7 @@ class DamagedCopyTest {
                 .until(
                         () -> cluster.node("c")
                                 .replicas()
-                                .rebuild(GROUP, Instant.MIN)
+                                .rebuild(GROUP, Instant.MIN, false)
                                 .join(),
                         Optional::isPresent)
                 .orElseThrow();

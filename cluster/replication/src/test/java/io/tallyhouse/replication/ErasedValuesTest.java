@@ -136,7 +136,7 @@ class ErasedValuesTest {
                     .ignoreExceptions()
                     .until(() -> cluster.node("c")
                             .replicas()
-                            .rebuild(GROUP, Instant.MIN)
+                            .rebuild(GROUP, Instant.MIN, false)
                             .join()
                             .isPresent());
             assertThat(cluster.countOn("c")).isEqualTo(41 + LedgerMachine.JUMP);

@@ -69,6 +69,12 @@ public final class MemoryGroups implements Groups {
         };
     }
 
+    /** What follows a rebuild that nobody answers for. */
+    public void suspendAccess(int group) {
+        Group target = groups.get(group);
+        target.machine.suspendAccess(position(target.index), target.rows);
+    }
+
     /** Copies a group's rows. Running the result puts them back unnoticed, as a backup after a reboot does. */
     public Runnable saveBackup(int group) {
         Group target = groups.get(group);

@@ -115,7 +115,8 @@ class TwoStruckTest {
         }
         cluster.assertFilled("a", 5);
         assertThat(a.replicas().stoppages()).isEmpty();
-        assertThat(Futures.await(a.replicas().rebuild(GROUP, Instant.MIN))).isEmpty();
+        assertThat(Futures.await(a.replicas().rebuild(GROUP, Instant.MIN, false)))
+                .isEmpty();
     }
 
     /** Placement has gone from C to D, so only the members on A's old disk lead to C. */
@@ -177,7 +178,7 @@ class TwoStruckTest {
         cluster.fill("a", 20);
         a.crash();
         awaitStoppage(Cause.MEMBERS_SILENT, List.of("a"), List.of());
-        assertThat(ReplicationTest.failureOf(b.replicas().rebuild(GROUP, Instant.MIN)))
+        assertThat(ReplicationTest.failureOf(b.replicas().rebuild(GROUP, Instant.MIN, false)))
                 .isEqualTo(Failure.CONFLICT);
         cluster.start("c");
 
@@ -240,7 +241,7 @@ class TwoStruckTest {
     private static RebuildPlan rebuild(ReplicaNode via) {
         return eventually()
                 .ignoreExceptions()
-                .until(() -> via.replicas().rebuild(GROUP, Instant.MIN).join(), Optional::isPresent)
+                .until(() -> via.replicas().rebuild(GROUP, Instant.MIN, false).join(), Optional::isPresent)
                 .orElseThrow();
     }
 }

@@ -104,7 +104,7 @@ class UpgradeTest {
         cluster.start("a", "b", "c");
         awaitStoppageFor("b");
 
-        assertThat(Futures.await(cluster.node("c").replicas().rebuild(GROUP, Instant.MIN)))
+        assertThat(Futures.await(cluster.node("c").replicas().rebuild(GROUP, Instant.MIN, false)))
                 .isPresent();
 
         assertAllAgree();
@@ -177,7 +177,7 @@ class UpgradeTest {
         cluster.start("b", "c");
         awaitStoppageFor("a");
 
-        assertThat(Futures.await(cluster.node("c").replicas().rebuild(GROUP, Instant.MIN)))
+        assertThat(Futures.await(cluster.node("c").replicas().rebuild(GROUP, Instant.MIN, false)))
                 .isPresent();
         assertThat(cluster.awaitCount("c")).isEqualTo(COMMANDS + LedgerMachine.JUMP);
         cluster.start("a");

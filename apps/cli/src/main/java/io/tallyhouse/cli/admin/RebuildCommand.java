@@ -31,6 +31,10 @@ public final class RebuildCommand extends ClientCommand {
             Drops, deletions, suspensions and revocations since then may be undone; make them again afterwards.
             No snapshot, table or tenant id will be issued twice.""";
 
+    private static final String SUSPENSION = """
+            So each tenant whose home shard may have lost writes is suspended. Repeat its revocations, and then run
+            `tallyhouse tenant resume NAME`. If nobody's access has ended since those times, rebuild with --resume.""";
+
     private record Copy(List<String> sources, List<String> unheard) {}
 
     @Mixin
@@ -38,6 +42,11 @@ public final class RebuildCommand extends ClientCommand {
 
     @Option(names = "--confirm", description = "Accept the loss and rebuild. Without it, nothing changes.")
     boolean confirmed;
+
+    @Option(
+            names = "--resume",
+            description = "Suspend no tenant, though secrets that were revoked since those times then work again.")
+    boolean resume;
 
     @Override
     public Integer call() throws IOException {
@@ -60,12 +69,15 @@ public final class RebuildCommand extends ClientCommand {
                     .forEach((copy, parts) -> out.println(describe(copy, parts)));
             out.println();
             out.println(WARNING);
+            if (!resume && plan.stream().anyMatch(part -> part.part().startsWith("shard"))) {
+                out.println(SUSPENSION);
+            }
             out.println();
             if (!confirmed) {
                 out.println("Nothing has changed. If no newer disk can be put back, run this again with --confirm.");
                 return ExitCodes.FAILED;
             }
-            List<String> rebuilt = Lists.transform(admin.rebuild(plan), PartRebuild::part);
+            List<String> rebuilt = Lists.transform(admin.rebuild(plan, resume), PartRebuild::part);
             List<String> serving = plan.stream()
                     .map(PartRebuild::part)
                     .filter(part -> !rebuilt.contains(part))

@@ -22,6 +22,7 @@ import java.util.Set;
 public record RebuildRoutes(ClusterAdmin admin) implements RouteSet {
     private static final String REBUILD = "/admin/v1/rebuild";
     private static final String CONFIRMED = "confirmed-last-write-ms";
+    private static final String RESUME = "resume";
 
     @Override
     public void addTo(Routes routes) {
@@ -30,9 +31,11 @@ public record RebuildRoutes(ClusterAdmin admin) implements RouteSet {
     }
 
     private Response rebuild(Request request) {
-        Fields parts = new Fields(request.json()).allowing(Set.of(CONFIRMED)).nested(CONFIRMED);
+        Fields body = new Fields(request.json()).allowing(Set.of(CONFIRMED, RESUME));
+        Fields parts = body.nested(CONFIRMED);
         return describe(admin.rebuild(
-                Maps.toMap(parts.object().fieldNames(), part -> Instant.ofEpochMilli(parts.count(part)))));
+                Maps.toMap(parts.object().fieldNames(), part -> Instant.ofEpochMilli(parts.count(part))),
+                body.flag(RESUME)));
     }
 
     private static Response describe(List<RebuildPlan> plans) {

@@ -33,6 +33,11 @@ public final class CommandRates {
         public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
             machine.rebuilt(gap, position, rows);
         }
+
+        @Override
+        public void suspendAccess(LogPosition position, WritableRows rows) {
+            machine.suspendAccess(position, rows);
+        }
     }
 
     private final Map<Integer, LongAdder> counts = new ConcurrentHashMap<>();

@@ -54,6 +54,13 @@ public final class ExportingMachine implements StateMachine {
         }
     }
 
+    @Override
+    public void suspendAccess(LogPosition position, WritableRows rows) {
+        if (state.getPhase() != Phase.FILLING) {
+            machine.suspendAccess(shifted(position), rows);
+        }
+    }
+
     /** Adds what the entry's commands have changed besides the rows. */
     public Applied.Builder recordIn(Applied.Builder applied) {
         return state.getId() == 0 ? applied : applied.setImported(state);

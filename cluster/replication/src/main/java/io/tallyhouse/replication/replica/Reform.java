@@ -29,7 +29,7 @@ record Reform(Entry entry, ReplicaState state) {
      * On an operator's word. The other nodes get places that no incarnation fills, and take them as they would after
      * losing a disk.
      */
-    static Reform rebuilding(Standing own, Hearing heard, List<String> nodes, long nowMs) {
+    static Reform rebuilding(Standing own, Hearing heard, List<String> nodes, long nowMs, boolean resume) {
         Member self = own.getSelf();
         String partner =
                 heard.bestBeside(self).map(other -> other.getSelf().getNode()).orElse(self.getNode());
@@ -52,6 +52,7 @@ record Reform(Entry entry, ReplicaState state) {
                 .setRebuild(Rebuild.newBuilder()
                         .setGeneration(Math.max(heard.highestGeneration() + 1, nowMs))
                         .setWallTimeMs(nowMs)
+                        .setSuspendsAccess(!resume && !heard.provesWhole(own))
                         .setGapMs(Math.max(0, nowMs - own.getWallTimeMs())))
                 .build();
         return new Reform(

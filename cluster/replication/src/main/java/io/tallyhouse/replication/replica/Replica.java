@@ -132,7 +132,7 @@ public final class Replica {
             return failedFuture(diskIsFull());
         }
         if (probe.getRebuild()) {
-            return rebuild().thenCompose(_ -> answer(fromNode, Probe.getDefaultInstance()));
+            return rebuild(probe.getResume()).thenCompose(_ -> answer(fromNode, Probe.getDefaultInstance()));
         }
         return inSession(current -> {
             Standing standing = current.answer(fromNode, probe).toBuilder()
@@ -145,10 +145,10 @@ public final class Replica {
     }
 
     /** The others give up their rows for these, whose last check may be a day old. */
-    private CompletableFuture<?> rebuild() {
+    private CompletableFuture<?> rebuild(boolean resume) {
         return Disk.submit(context.platform().disk(), () -> scrubIfDue(Duration.ZERO))
                 .thenCompose(_ -> inSession(current -> {
-                    current.rebuild();
+                    current.rebuild(resume);
                     return filesFree;
                 }));
     }

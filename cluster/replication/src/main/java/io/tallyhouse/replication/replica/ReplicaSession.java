@@ -168,7 +168,7 @@ final class ReplicaSession {
     }
 
     /** Ends the session, and opens a new generation on these rows. */
-    void rebuild() {
+    void rebuild(boolean resume) {
         Standing own = standing();
         Hearing heard = Hearing.of(own, lastAnswers);
         List<String> nodes = replica.nodes();
@@ -181,7 +181,7 @@ final class ReplicaSession {
             throw Failure.CONFLICT.because(Hearing.partName(context.group()) + " has changed; ask for the plan again");
         }
         LOG.warn("An operator rebuilds group {} from this node's copy", context.group());
-        Reform reform = Reform.rebuilding(own, heard, nodes, context.platform().wallTimeMs());
+        Reform reform = Reform.rebuilding(own, heard, nodes, context.platform().wallTimeMs(), resume);
         if (stored == null) {
             replica.rebuildFromNothing(reform);
         } else {

@@ -26,8 +26,12 @@ record GroupRebuilder(int group, List<String> nodes, Transport transport) {
         return hear().thenApply(this::planFrom);
     }
 
-    CompletableFuture<Optional<RebuildPlan>> rebuild(Instant accepted) {
-        Probe order = Probe.newBuilder().setGroup(group).setRebuild(true).build();
+    CompletableFuture<Optional<RebuildPlan>> rebuild(Instant accepted, boolean resume) {
+        Probe order = Probe.newBuilder()
+                .setGroup(group)
+                .setRebuild(true)
+                .setResume(resume)
+                .build();
         return hear().thenCompose(heard -> {
             Optional<RebuildPlan> plan = planFrom(heard).map(found -> found.noOlderThan(accepted));
             return plan.isEmpty()

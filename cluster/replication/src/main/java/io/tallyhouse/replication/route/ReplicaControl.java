@@ -106,8 +106,8 @@ public final class ReplicaControl implements Replicas {
     }
 
     @Override
-    public CompletableFuture<Optional<RebuildPlan>> rebuild(int group, Instant accepted) {
-        return new GroupRebuilder(group, router.nodes(group), transport).rebuild(accepted);
+    public CompletableFuture<Optional<RebuildPlan>> rebuild(int group, Instant accepted, boolean resume) {
+        return new GroupRebuilder(group, router.nodes(group), transport).rebuild(accepted, resume);
     }
 
     public void close() {

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.WritableRows;
 import io.tallyhouse.replication.export.ExportingMachine;
 import io.tallyhouse.replication.export.HeldCheckpoints;
 import io.tallyhouse.replication.platform.DamagedException;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +136,9 @@ public final class RowStore {
         }
         if (entry.hasRebuild()) {
             moveIds(entry.getRebuild().getGapMs(), position, machine);
+            if (entry.getRebuild().getSuspendsAccess()) {
+                change(rows -> machine.suspendAccess(position, rows));
+            }
             choose();
         }
         broken = false;
@@ -156,8 +161,12 @@ public final class RowStore {
     }
 
     private void moveIds(long gapMs, LogPosition position, StateMachine machine) {
+        change(rows -> machine.rebuilt(Duration.ofMillis(gapMs), position, rows));
+    }
+
+    private void change(Consumer<WritableRows> step) {
         database.run(rows -> {
-            machine.rebuilt(Duration.ofMillis(gapMs), position, rows);
+            step.accept(rows);
             return ByteString.EMPTY;
         });
     }

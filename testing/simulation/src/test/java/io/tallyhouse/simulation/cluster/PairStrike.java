@@ -162,7 +162,7 @@ public final class PairStrike {
                                 .filter(fate -> fate.losesData() || fate == Fate.DEAD)
                                 .count()
                         > 1);
-        while (!succeeds(() -> world.await(third.ask(node -> node.replicas().rebuild(1, Instant.MIN), VERDICT))
+        while (!succeeds(() -> world.await(third.ask(node -> node.replicas().rebuild(1, Instant.MIN, false), VERDICT))
                 .orElseThrow(() -> Failure.UNAVAILABLE.because("not stopped for long enough")))) {
             world.sleep(chance.nanos(100, 1_000));
         }

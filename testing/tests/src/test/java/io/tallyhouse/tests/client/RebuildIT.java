@@ -162,7 +162,7 @@ class RebuildIT {
     }
 
     private void rebuildAndSeeNewIds() throws Exception {
-        assertThat(run("rebuild --confirm").lines().getLast()).startsWith("Rebuilt");
+        assertThat(run("rebuild --confirm --resume").lines().getLast()).startsWith("Rebuilt");
         awaitAllWell();
         assertThat(run("rebuild --confirm").lines()).singleElement().asString().contains("nothing to rebuild");
 

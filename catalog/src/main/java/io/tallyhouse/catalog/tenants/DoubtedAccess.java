@@ -1,0 +1,49 @@
+package io.tallyhouse.catalog.tenants;
+
+import io.tallyhouse.catalog.CommandRules;
+import io.tallyhouse.catalog.home.HomeKeys;
+import io.tallyhouse.catalog.home.proto.HomeCommand;
+import io.tallyhouse.catalog.home.proto.HomeReply;
+import io.tallyhouse.catalog.home.proto.Keyring;
+import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.WritableRows;
+
+/** Suspends the tenants of a home that a rebuild may have robbed of revocations, suspensions and deletions. */
+public final class DoubtedAccess {
+    private DoubtedAccess() {}
+
+    public static void suspendAll(LogPosition position, WritableRows rows) {
+        rows.put(HomeKeys.doubtedAccess(), new byte[] {1});
+        for (HomeReply home = AccountRows.after(0, rows);
+                home.hasAccount();
+                home = AccountRows.after(home.getTenant(), rows)) {
+            if (!home.getAccount().getDeleted()) {
+                suspend(home.getTenant(), position, rows);
+            }
+        }
+    }
+
+    /** Each rebuild decides anew for the accounts that it has lost. */
+    public static void forget(WritableRows rows) {
+        rows.delete(HomeKeys.doubtedAccess());
+    }
+
+    static void suspendLost(int tenant, LogPosition position, WritableRows rows) {
+        if (rows.get(HomeKeys.doubtedAccess()) != null) {
+            suspend(tenant, position, rows);
+        }
+    }
+
+    /** The version is above the registry's, so the review takes it there, and no delayed resumption undoes it. */
+    private static void suspend(int tenant, LogPosition position, WritableRows rows) {
+        Keyring.Builder keyring = KeyringRows.current(tenant, position, rows);
+        String detail = keyring.getSuspension().getSuspended() ? "already suspended" : "suspended";
+        KeyringRows.renewSuspension(keyring, true, rows);
+        HomeCommand command = HomeCommand.newBuilder()
+                .setTenant(tenant)
+                .setRules(CommandRules.RELEASE_0_5)
+                .setActor(Actor.OPERATOR.name())
+                .build();
+        KeyringRows.save(command, keyring, AuditRows.admin("rebuild", "").setDetail(detail), position, rows);
+    }
+}
