@@ -13,3 +13,12 @@ not try to extend it. `TwoStruckTest#twoNodesGoOnThoughTheThirdDiedBeforeOneOfTh
 `UpgradeTest#theOthersWaitForAVoterAndSayWhich` shows the stop, and `#aRebuildGoesOnWithoutAVoterWhichThenCopiesTheRows` the way out.
 
 `GoneMachineIT` once took 15.8 s to heal, against its limit of 15. [A later case](torture-starves-a-timed-recovery.md) was a start on starved cores.
+
+## Why the survivor may not pair with the returning node
+
+We worked the second case through on paper, and built nothing. Suppose that B may pair with C while A is silent, and compare two histories.
+
+1. A is cut off. B and C pair and commit. C dies, and B reboots on a disk from before that.
+2. C is dead throughout. A is cut off for a while, and B reboots on its own disk.
+
+A and B see the same in both. Serving loses commits in the first, so they would have to wait for C in the second too. But going on in the second is the reason for putting C out, and it lasts as long as C is dead, where the case to be cured lasts seconds.

@@ -3,12 +3,14 @@ package io.tallyhouse.client;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.access.NewTenants;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +29,7 @@ public final class Admin {
     private static final RoutePath TENANTS = ADMIN.to("tenants");
     private static final RoutePath NODES = ADMIN.to("nodes");
     private static final Duration REBUILD_PATIENCE = Duration.ofSeconds(20);
+    private static final Duration NEW_TENANT_PATIENCE = Duration.ofSeconds(75);
     private static final Duration REBUILD_TIME = Duration.ofMinutes(2);
     private static final Duration AUDIT_PAGE_TIME = Duration.ofMinutes(1);
     /** A page reads at least one whole file. */
@@ -47,8 +50,19 @@ public final class Admin {
         this.rest = rest;
     }
 
+    /** After a restore or a rebuild, this can take over a minute. */
     public TenantCredentials createTenant(String name) {
-        return RestJson.as(TenantCredentials.class, rest.send("POST", TENANTS, Map.of("name", name), Resend.WITH_KEY));
+        Stopwatch waited = Stopwatch.createStarted();
+        while (true) {
+            try {
+                return RestJson.as(
+                        TenantCredentials.class, rest.send("POST", TENANTS, Map.of("name", name), Resend.WITH_KEY));
+            } catch (RequestException refusal) {
+                if (!NewTenants.isWait(refusal) || waited.elapsed().compareTo(NEW_TENANT_PATIENCE) > 0) {
+                    throw refusal;
+                }
+            }
+        }
     }
 
     /** A tenant that is being deleted is listed until nothing of it is left. */

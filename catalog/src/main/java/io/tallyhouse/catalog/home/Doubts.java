@@ -4,7 +4,7 @@ import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeQuery;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.names.NameChanges;
-import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.NewTenants;
 
 /**
  * What this node owes the registry after a start that may have been from a backup. Its shards may then be of different
@@ -29,11 +29,10 @@ public final class Doubts {
         skipTenantIdsOnce();
         HomeReply skips = askIfSkipsAreShort();
         if (skips.getLostSecretsLinger()) {
-            throw Failure.UNAVAILABLE.because(
-                    "new tenants must wait for a minute after so old a copy has been brought back");
+            throw NewTenants.mustWait("for a minute after such a copy has been brought back");
         }
-        if (skips.getMore() && skips.getReviewWanted() != 0) {
-            throw Failure.UNAVAILABLE.because("new tenants must wait until every shard's tenants have been reviewed");
+        if ((skips.getMayRepeatALivingId() || skips.getMore()) && skips.getReviewWanted() != 0) {
+            throw NewTenants.mustWait("until every shard's tenants have been reviewed");
         }
     }
 

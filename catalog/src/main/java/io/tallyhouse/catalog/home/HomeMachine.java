@@ -179,6 +179,7 @@ public final class HomeMachine implements StateMachine {
             case SKIPS_ARE_SHORT ->
                 ReviewRows.wanted(rows).toBuilder()
                         .setMore(RegistryRows.skipsAreShort(position, rows))
+                        .setMayRepeatALivingId(RegistryRows.mayRepeatALivingId(rows))
                         .setLostSecretsLinger(RegistryRows.lostSecretsLinger(position, rows))
                         .build();
             case ACCOUNT_AFTER -> AccountRows.after(query.getAccountAfter(), rows);

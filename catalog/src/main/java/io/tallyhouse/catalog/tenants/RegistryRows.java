@@ -39,6 +39,8 @@ public final class RegistryRows {
 
     private static final byte[] UNSURE_AT = HomeKeys.append(HomeKeys.lastTenant(), "unsure");
 
+    private static final byte[] UNPASSED = HomeKeys.append(HomeKeys.lastTenant(), "unpassed");
+
     private RegistryRows() {}
 
     /** Tenant ids are too short for an {@link IdFloor}, but follow the clock for the same reason, at one a second. */
@@ -51,7 +53,8 @@ public final class RegistryRows {
         long then = byClock(position.wallTimeMs() - Math.max(0, gap.toSeconds() - countedSeconds) * 1000);
         putId(FLOOR, Math.max(passedTenant(rows) + now - then, now) + count, rows);
         putId(HomeKeys.lastTenant(), Math.max(lastTenant(rows), now) + count, rows);
-        if (gap.toSeconds() > countedSeconds) {
+        if (gap.isNegative() || gap.toSeconds() > countedSeconds) {
+            rows.put(UNPASSED, new byte[] {1});
             rows.put(UNSURE_AT, Longs.toByteArray(position.logTimeMs()));
         }
     }
@@ -61,6 +64,11 @@ public final class RegistryRows {
         byte[] stored = rows.get(UNSURE_AT);
         return stored != null
                 && position.logTimeMs() - Longs.fromByteArray(stored) <= HomeSettings.LONGEST_LEASE_SECONDS * 1000L;
+    }
+
+    /** After such a skip, until the review has passed the ids of the tenants that only their homes remember. */
+    public static boolean mayRepeatALivingId(Rows rows) {
+        return rows.get(UNPASSED) != null;
     }
 
     /** Nothing bounds the number of reboots, so they skip less once the ids are far ahead of the clock. */
@@ -79,6 +87,7 @@ public final class RegistryRows {
     }
 
     public static HomeReply passTenantId(int issued, WritableRows rows) {
+        rows.delete(UNPASSED);
         putId(HomeKeys.lastTenant(), Math.max(lastTenant(rows), issued), rows);
         return HomeReply.getDefaultInstance();
     }

@@ -24,6 +24,9 @@ import java.util.function.Supplier;
 public final class TenantPermits implements Permits {
     private static final int MAX_CHANGED_TENANTS = 10_000;
 
+    /** A lost tenant's id can be issued again, to a tenant with another home. */
+    private record Address(int tenant, int homeShard) {}
+
     private final Tenants tenants;
     private final KeyringMemory memory;
     private final Duration trust;
@@ -31,11 +34,11 @@ public final class TenantPermits implements Permits {
     private final LongSupplier nanoTime;
 
     /** A lease lasts as long as one of its permits is kept, so the ports' own caches bound them. */
-    private final Cache<Integer, KeyringLease> leases =
+    private final Cache<Address, KeyringLease> leases =
             Caffeine.newBuilder().weakValues().build();
 
     /** Those that know of a change made here, which pinned reads must heed even if nobody has a permit meanwhile. */
-    private final Cache<Integer, KeyringLease> changed =
+    private final Cache<Address, KeyringLease> changed =
             Caffeine.newBuilder().maximumSize(MAX_CHANGED_TENANTS).build();
 
     private volatile Consumer<TenantAccount> tellPeers = _ -> {};
@@ -135,7 +138,7 @@ public final class TenantPermits implements Permits {
 
     private KeyringLease lease(int tenant, int homeShard) {
         return leases.get(
-                tenant,
+                new Address(tenant, homeShard),
                 _ -> new KeyringLease(
                         () -> tenants.keyring(homeShard, tenant),
                         () -> askPeers.apply(tenant),
@@ -164,7 +167,7 @@ public final class TenantPermits implements Permits {
             throw refusal;
         } finally {
             KeyringLease lease = lease(tenant.id(), tenant.homeShard());
-            changed.put(tenant.id(), lease);
+            changed.put(new Address(tenant.id(), tenant.homeShard()), lease);
             lease.distrust(doubted);
             tellPeers.accept(tenant);
         }

@@ -3,6 +3,7 @@ package io.tallyhouse.catalog.home;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.catalog.ShardSection;
+import io.tallyhouse.catalog.backups.HomeBackups;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Keyring;
@@ -14,6 +15,7 @@ import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.access.Permit;
+import io.tallyhouse.model.access.SecretId;
 import io.tallyhouse.runtime.Settings;
 import java.io.IOException;
 import java.time.Duration;
@@ -129,13 +131,7 @@ final class TenantIdsTest {
             tenants.create("quick" + each, "secret");
         }
         Client lost = tenants.create("lost", "secret");
-        Permit permit = new TenantPermits(
-                        tenants,
-                        new MapMemory(new ConcurrentHashMap<>()),
-                        Settings.DEFAULTS,
-                        cluster.groups.clock(),
-                        () -> 0)
-                .of(lost.secretId());
+        Permit permit = permits().of(lost.secretId());
         permit.confirm();
 
         bringBack.run();
@@ -145,6 +141,50 @@ final class TenantIdsTest {
 
         assertThat(next.tenant().id()).isEqualTo(lost.tenant().id());
         MemoryHome.assertFails(Failure.UNAUTHENTICATED, permit::confirm);
+    }
+
+    @Test
+    void norIfTheClockIsBehindTheCopy() {
+        Runnable bringBack = cluster.groups.saveForRebuild(HomeShards.REGISTRY, () -> Duration.ofHours(-1));
+        Tenants tenants = cluster.node(() -> 1).tenants();
+        bringBack.run();
+        review();
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> tenants.create("next", "secret"));
+        cluster.groups.advance(WAIT);
+        assertThat(tenants.create("next", "secret").tenant().name()).isEqualTo("next");
+    }
+
+    /** Its home has kept it, so the two would share their tables. */
+    @Test
+    void anOldCopyIssuesNoIdUntilTheReviewHasPassedTheLivingTenants() {
+        Runnable bringBack = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
+        cluster.groups.advance(Duration.ofHours(30));
+        bringBack.run();
+        review();
+        cluster.groups.advance(WAIT);
+        int living = IntStream.range(0, 100)
+                .mapToObj(each -> cluster.newTenant("quick" + each))
+                .filter(tenant -> tenant.homeShard() != HomeShards.REGISTRY)
+                .toList()
+                .getLast()
+                .id();
+        bringBack.run();
+        new HomeBackups(cluster.groups).askForReview();
+        cluster.groups.advance(WAIT);
+
+        MemoryHome.assertFails(Failure.UNAVAILABLE, () -> cluster.newTenant("next"));
+        review();
+        assertThat(cluster.newTenant("next").id()).isGreaterThan(living);
+    }
+
+    @Test
+    void aLostTenantsTokenDoesNotLockOutOneThatHasItsIdInAnotherHome() {
+        Client next = cluster.node(() -> 1).tenants().create("next", "secret");
+        TenantPermits permits = permits();
+        Permit lost = permits.of(new SecretId(2, next.tenant().id(), next.secretSerial()));
+        MemoryHome.assertFails(Failure.UNAUTHENTICATED, lost::confirm);
+        permits.of(next.secretId()).confirm();
+        MemoryHome.assertFails(Failure.UNAUTHENTICATED, lost::confirm);
     }
 
     @Test
@@ -187,6 +227,20 @@ final class TenantIdsTest {
             rebuild.run();
             cluster.groups.advance(wait);
         };
+    }
+
+    private TenantPermits permits() {
+        return new TenantPermits(
+                cluster.home.tenants(),
+                new MapMemory(new ConcurrentHashMap<>()),
+                Settings.DEFAULTS,
+                cluster.groups.clock(),
+                () -> 0);
+    }
+
+    private void review() {
+        new HomeBackups(cluster.groups).askForReview();
+        cluster.home.review().runIfWanted();
     }
 
     private void reboot(int times) {

@@ -21,7 +21,7 @@ public interface StateMachine {
      * Runs like a command, before any other, when the group goes on from a copy that may lack acknowledged commands:
      * after a rebuild, or from a backup. Whatever the rows count must jump past all that those commands could have issued.
      *
-     * @param gap from the last command that the copy holds until the rebuild, by the wall clock
+     * @param gap from the last command that the copy holds until the rebuild, by the wall clock; negative if that is behind the copy
      */
     default void rebuilt(Duration gap, LogPosition position, WritableRows rows) {}
 

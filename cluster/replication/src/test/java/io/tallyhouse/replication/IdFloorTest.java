@@ -32,6 +32,16 @@ final class IdFloorTest {
         assertThat(third).isGreaterThan(second + ISSUED_IN_AN_HOUR);
     }
 
+    @Test
+    void itPassesOneThatWasLostThoughTheClockIsBehindTheCopy() {
+        long first = raise(new MemoryRows(), -9 * HOUR_MS, 0, NOW_MS);
+        long second = raise(new MemoryRows(), -8 * HOUR_MS, 0, NOW_MS);
+        long corrected = raise(new MemoryRows(), HOUR_MS, 0, NOW_MS + HOUR_MS);
+
+        assertThat(second).isGreaterThan(first + ISSUED_IN_AN_HOUR);
+        assertThat(corrected).isGreaterThan(second + ISSUED_IN_AN_HOUR);
+    }
+
     private static long raise(MemoryRows rows, long gapMs, long logTimeMs, long wallTimeMs) {
         rows.put(
                 KEY,

@@ -1,5 +1,7 @@
 package io.tallyhouse.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
@@ -13,6 +15,10 @@ final class LedgerMachine implements StateMachine {
     static final String FORGET = "forget ";
 
     static final long JUMP = 1_000;
+
+    /** A query for this number gets the hours of the last rebuild's gap. */
+    static final long GAP = -1;
+
     private static final byte[] COUNT = {'c'};
 
     private final Runnable beforeCommand;
@@ -51,6 +57,7 @@ final class LedgerMachine implements StateMachine {
     @Override
     public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
         rows.put(COUNT, Longs.toByteArray(count(rows) + JUMP));
+        rows.put(key(GAP), Long.toString(gap.toHours()).getBytes(UTF_8));
     }
 
     /** An empty query gets the last receipt, and a number gets that command. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** Unreplicated groups that answer on the caller's thread, on a clock that only the test moves. */
 public final class MemoryGroups implements Groups {
@@ -59,13 +60,16 @@ public final class MemoryGroups implements Groups {
 
     /** Copies a group's rows. Running the result rebuilds the group from that copy, as often as the test likes. */
     public Runnable saveForRebuild(int group) {
+        long savedAtMs = logTimeMs.get();
+        return saveForRebuild(group, () -> Duration.ofMillis(logTimeMs.get() - savedAtMs));
+    }
+
+    public Runnable saveForRebuild(int group, Supplier<Duration> gap) {
         Group target = groups.get(group);
         Runnable restore = saveBackup(group);
-        long savedAtMs = logTimeMs.get();
         return () -> {
             restore.run();
-            target.machine.rebuilt(
-                    Duration.ofMillis(logTimeMs.get() - savedAtMs), position(++target.index), target.rows);
+            target.machine.rebuilt(gap.get(), position(++target.index), target.rows);
         };
     }
 

@@ -191,6 +191,24 @@ class TwoStruckTest {
         assertThat(a.files()).anyMatch(file -> file.toString().contains("rows.damaged"));
     }
 
+    @Test
+    void aRebuildTellsTheMachineHowFarTheClockIsBehindTheCopy() throws IOException {
+        killAndPutOut(c);
+        cluster.fill("a", 2);
+        a.crash();
+        b.platform.wallOffsetMs.set(Duration.ofMinutes(-330).toMillis());
+        cluster.start("c");
+        rebuild(c);
+        cluster.awaitCount("b");
+
+        ByteString gap = ByteString.copyFromUtf8(Long.toString(LedgerMachine.GAP));
+        assertThat(eventually()
+                        .ignoreExceptions()
+                        .until(() -> Futures.await(b.groups().query(GROUP, gap)), _ -> true)
+                        .toStringUtf8())
+                .isEqualTo("-5");
+    }
+
     /** B has every command, and its disk is proven current. */
     @Test
     void twoNodesGoOnThoughTheThirdDiedBeforeOneOfThemWasReadmitted() throws IOException {

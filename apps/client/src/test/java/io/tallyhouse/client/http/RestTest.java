@@ -11,10 +11,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import com.sun.net.httpserver.HttpHandler;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.model.Avoidance;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.NewTenants;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,6 +67,20 @@ class RestTest {
         try (Tallyhouse house =
                 Tallyhouse.connect(List.of(node(refuse(Failure.UNKNOWN)).url()))) {
             assertThatThrownBy(() -> house.admin("token").rebuild(List.of())).hasMessageContaining("the cause");
+        }
+    }
+
+    @Test
+    void aNewTenantOutwaitsTheRefusalThatFollowsARestore() throws IOException {
+        HttpHandler wait = ScriptedNode.answer(
+                429,
+                "{\"error\": {\"message\": \"%s\"}}"
+                        .formatted(NewTenants.mustWait("now").getMessage()));
+        Stopwatch since = Stopwatch.createStarted();
+        ScriptedNode node = node(exchange ->
+                (since.elapsed().toSeconds() < 35 ? wait : refuse(Failure.ALREADY_EXISTS)).handle(exchange));
+        try (Tallyhouse house = Tallyhouse.connect(List.of(node.url()))) {
+            assertThatThrownBy(() -> house.admin("token").createTenant("acme")).hasMessageContaining("the cause");
         }
     }
 

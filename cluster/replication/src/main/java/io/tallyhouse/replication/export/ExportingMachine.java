@@ -141,7 +141,7 @@ public final class ExportingMachine implements StateMachine {
                 .setIndexShift(Math.max(state.getIndexShift(), from.getIndex() + 1 - position.index()))
                 .setLogTimeShiftMs(Math.max(state.getLogTimeShiftMs(), from.getLogTimeMs() - position.logTimeMs()))
                 .build();
-        rebuilt(Duration.ofMillis(position.wallTimeMs() - from.getWallTimeMs()), position, rows);
+        rebuilt(Duration.ofMillis(Math.max(0, position.wallTimeMs() - from.getWallTimeMs())), position, rows);
     }
 
     private ByteString answer(ExportQuery query) {

@@ -53,7 +53,7 @@ record Reform(Entry entry, ReplicaState state) {
                         .setGeneration(Math.max(heard.highestGeneration() + 1, nowMs))
                         .setWallTimeMs(nowMs)
                         .setSuspendsAccess(!resume && !heard.provesWhole(own))
-                        .setGapMs(Math.max(0, nowMs - own.getWallTimeMs())))
+                        .setGapMs(nowMs - own.getWallTimeMs()))
                 .build();
         return new Reform(
                 entry,
