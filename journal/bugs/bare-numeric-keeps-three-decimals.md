@@ -7,7 +7,7 @@ After constants had been mended, `bytes > %s::numeric` failed for a third and a 
 
 **Cause.** DuckDB's `numeric` is `DECIMAL(18, 3)`, and it compares two decimals in one type of at most 38 digits.
 
-**Fix.** The port marks such a cast as `pg_catalog.numeric`. `Numerics` gives it nine decimals, and fails the statement for a value that has more, unless `round` or `trunc` is about to drop them.
+**Fix.** [A later rule](bare-numeric-depended-on-its-surroundings.md) has replaced the nine decimals. The port marks such a cast as `pg_catalog.numeric`. `Numerics` gives it nine decimals, and fails the statement for a value that has more, unless `round` or `trunc` is about to drop them.
 A number that is too large to be compared with a long fraction is compared as a double.
 
 **What failed.** A macro with one overload for each type would have kept an integer's and a decimal's own scale, but DuckDB cannot choose an overload for an alias or an `unnest`.

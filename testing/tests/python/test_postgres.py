@@ -364,8 +364,9 @@ def test_an_expression_keeps_its_digits_as_a_numeric(url: str) -> None:
             "round(avg(f)::numeric, 2)": "1.23",
             "round((f / 7e9)::numeric * 100, 10)": "0.0000000176",
             "(0.1::float8 + 0.2)::numeric": "0.3",
-            "n::numeric * f::numeric": "12349000000000000",
-            "round(ln (10)::numeric, 14)": "2.30258509299405",
+            "n::numeric + f::numeric": "10000000000000001.2349",
+            "(n // 100000)::numeric * f::numeric": "123490000000",
+            "ln (10)::numeric": "2.30258509299405",
             "(SELECT a * a * a FROM (SELECT (d * 100)::numeric AS a))": "1883195.344549",
             "round((f / 7)::numeric, 2) * d::numeric": "0.222282",
             "(1234567890123456 / 100)::numeric": "12345678901234.56",
@@ -375,8 +376,50 @@ def test_an_expression_keeps_its_digits_as_a_numeric(url: str) -> None:
         }.items():
             assert db.execute(f"SELECT {expression} FROM t".encode()).fetchall() == [(Decimal(right),)], expression
         assert db.execute("SELECT ARRAY[1.23456]::numeric[]").fetchall() == [([Decimal("1.23456")],)]
-        with pytest.raises(psycopg.Error, match="precision and scale"):
-            db.execute("SELECT (f / 7e9)::numeric FROM t")
+
+
+def test_a_bare_numeric_works_wherever_it_stands(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("CREATE TABLE t AS SELECT 1 AS g, 1.25::float8 AS x, 179.91 AS p, 1.0825::numeric(38, 18) AS rate")
+        db.execute("CREATE VIEW v AS SELECT p::numeric AS a FROM t")
+        db.execute("CREATE TABLE u AS SELECT p::numeric AS a, (x / 3)::numeric AS b FROM t")
+        for query, right in {
+            "SELECT avg(x / 3)::numeric FROM t": "0.416666666666667",
+            "SELECT try((x / 3)::numeric) FROM t": "0.416666666666667",
+            "SELECT floor(x::numeric) * sum(p::numeric) FROM t GROUP BY x::numeric": "179.91",
+            "PIVOT (SELECT g, x FROM t) ON g IN (1) USING round(avg(x)::numeric, 1)": "1.3",
+            "SELECT sum(value) FROM (UNPIVOT t ON x::numeric, p::numeric)": "181.16",
+            "SELECT (p::numeric * rate)::numeric(12, 2) FROM t": "194.75",
+            f"SELECT round(p::numeric * {Decimal(1) / 3}, 2) FROM t": "59.97",
+            "SELECT p::numeric * x::numeric * x::numeric * g::numeric FROM t": "281.109375",
+            "SELECT a * a * a FROM v": "5823256.373271",
+            "SELECT round(a * a * b, 2) FROM u": "13486.50",
+            "SELECT sum(a) FROM (SELECT count(*)::numeric AS a FROM t UNION ALL SELECT x::numeric FROM t)": "2.25",
+        }.items():
+            assert db.execute(query.encode()).fetchall() == [(Decimal(right),)], query
+
+
+def test_a_bare_numeric_never_rounds_an_exact_value(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("CREATE TABLE t AS SELECT 0.123456789012345678 AS d, '1e-19' AS s, 1e-10 AS f")
+        assert db.execute("SELECT d::numeric = d, f::numeric = 0.0000000001 FROM t").fetchall() == [(True, True)]
+        for statement in (
+            "SELECT try(s::numeric) FROM t",
+            "SELECT d::numeric * d::numeric FROM t",
+            "CREATE TABLE u AS SELECT d::numeric FROM t",
+            "CREATE TABLE u AS SELECT f::numeric FROM t",
+        ):
+            with pytest.raises(psycopg.Error, match=r"Error: as a numeric.*precision and scale"):
+                db.execute(statement)
+
+
+def test_a_later_cast_leaves_a_parameters_text_as_it_was_sent(url: str) -> None:
+    with psycopg.connect(url, autocommit=True, cursor_factory=psycopg.RawCursor) as db:
+        db.execute("CREATE TABLE t (code text, n float8)")
+        db.execute("INSERT INTO t VALUES ($1, $1::numeric), ($2, $2::float8), ('7', 0), ('', 1)", ["007", "1.50"])
+        db.execute("UPDATE t SET code = $1, n = $1::numeric WHERE n = 1", ["02.5"])
+        assert db.execute("FROM t ORDER BY n").fetchall() == [("7", 0), ("1.50", 1.5), ("02.5", 2.5), ("007", 7)]
+        assert db.execute("SELECT n FROM t WHERE code = $1 OR n > $1::numeric", ["007"]).fetchall() == [(7,)]
 
 
 def test_a_long_numeric_can_be_compared_with_a_large_number(url: str) -> None:

@@ -3,6 +3,7 @@ package io.tallyhouse.postgres.session;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.postgres.types.ParameterValues;
 import io.tallyhouse.postgres.types.PgColumn;
 import io.tallyhouse.postgres.types.PgType;
@@ -25,11 +26,18 @@ final class PreparedQuery {
     /** A column with no alias is named after its expression, which has the parameters' values in it. */
     private static final Pattern EXPRESSION = Pattern.compile("['(\\[]|^NULL$|^[-\\d.]+$");
 
+    private static final Pattern PADDED_INTEGER = Pattern.compile("[+0]\\d+");
+
     private final PgStatement statement;
     private final List<PgType> types = new ArrayList<>();
 
     /** The parameters whose types the client did not state. */
     private final BitSet open = new BitSet();
+
+    /** Those of them whose type, if any, comes from a cast after their first place. */
+    private final BitSet castLater = new BitSet();
+
+    private final BitSet operands = new BitSet();
 
     /** A digest, since the columns can take far more memory than the statement is charged for. */
     private Optional<HashCode> told = Optional.empty();
@@ -56,6 +64,9 @@ final class PreparedQuery {
         PreparedQuery prepared = new PreparedQuery(PgStatement.of(places.withFirstCasts(open::get)));
         prepared.types.addAll(types);
         prepared.open.or(open);
+        prepared.castLater.or(places.bareAtFirst());
+        prepared.castLater.and(open);
+        prepared.operands.or(places.bareOperands());
         return prepared;
     }
 
@@ -76,8 +87,10 @@ final class PreparedQuery {
         bind.formats().requireFit(types.size());
         List<Object> values = new ArrayList<>();
         for (PgType type : types) {
-            Object value = ParameterValues.of(
-                    type, bind.formats().isBinary(values.size()), bind.values().get(values.size()));
+            boolean isBinary = bind.formats().isBinary(values.size());
+            Optional<ByteString> sent = bind.values().get(values.size());
+            boolean isText = !isBinary && sent.isPresent() && keepsItsSpelling(values.size(), sent.get());
+            Object value = ParameterValues.of(isText ? PgType.TEXT : type, isBinary, sent);
             value = open.get(values.size()) ? ParameterValues.fittingAnyList(type, value) : value;
             values.add(
                     isFromJdbc && type.equals(PgType.TEXT) && value instanceof String text
@@ -85,6 +98,14 @@ final class PreparedQuery {
                             : value);
         }
         return values;
+    }
+
+    /** As a number, {@code 007} would lose its zeros. As text, a fraction would be rounded to the type of a column that it meets. */
+    private boolean keepsItsSpelling(int index, ByteString sent) {
+        return castLater.get(index)
+                && !types.get(index).isArray()
+                && (!operands.get(index)
+                        || PADDED_INTEGER.matcher(sent.toStringUtf8()).matches());
     }
 
     void describedAs(List<PgColumn> columns) {

@@ -68,6 +68,8 @@ class SqlFaultsIT extends SqlTest {
             true  @ SELECT median(id::DECIMAL(18, 2)) = 2 AND median(90071992547409.93::DECIMAL(38, 2)) = 90071992547409.93 FROM t
             1|5   @ SELECT (MAP {'0': 1})['0'], ('[4, 5]'::JSON)[1]::INTEGER
             6     @ SELECT count(*) FROM (SELECT unnest([1, 2]), (SELECT sum(b.id) FROM t b WHERE b.id = t.id) FROM t)
+            1.36  @ SELECT sum(('0.00123e' || id)::DECIMAL(4, 2)) FROM t
+            5.00  @ SELECT sum(try(v::DECIMAL(9, 2))) FROM (VALUES ('0.05e2'), ('v .05e3 x')) r(v)
             """)
     void isAnsweredRightly(String right, String sql) {
         assertRows(sql, right);
@@ -102,7 +104,7 @@ class SqlFaultsIT extends SqlTest {
             in a subquery @ SELECT unnest({a: 1, b: id}), v FROM t UNION ALL SELECT 1, 2, 'a' ORDER BY t.v
             use EXPLAIN   @ SELECT system.main.JSON_serialize_plan('FROM duckdb_settings()')
             DOUBLE first  @ SELECT '0.00123e3'::DECIMAL(4, 2)
-            DOUBLE first  @ SELECT ('0.00123e' || id)::DECIMAL(4, 2) FROM t
+            DOUBLE first  @ SELECT try(['0.00123e' || id]::DECIMAL(4, 2)[]) FROM t
             json ->       @ SELECT ('{"0": 1}'::JSON)['0']
             json ->       @ SELECT to_json(s)['x"."y'] FROM t
             never NULL    @ SELECT count(b.*) FROM t LEFT JOIN (SELECT NULL::INTEGER AS x) b ON true
@@ -141,6 +143,14 @@ class SqlFaultsIT extends SqlTest {
                 SELECT column_name FROM (DESCRIBE SELECT count_if(id > 1) OVER w, id = ANY([1]) FROM t WINDOW w AS (ORDER BY id))""");
         assertSameAsPlain("""
                 SELECT column_name FROM (DESCRIBE FROM (PIVOT (SELECT id, day, dbm FROM t) ON id IN (1) USING max(day::TIMESTAMPTZ), approx_quantile(dbm, 0.5)))""");
+    }
+
+    @Test
+    void nestedCastsDoNotMultiplyTheirGuards() {
+        assertRows(
+                "SELECT %s id %s FROM t WHERE id = 1"
+                        .formatted("coalesce(".repeat(12), ", 0)::DECIMAL(9, 2)".repeat(12)),
+                "1.00");
     }
 
     @Test
@@ -200,11 +210,11 @@ class SqlFaultsIT extends SqlTest {
     void aWriteStoresNoMisreadText() {
         run("CREATE TABLE w (times TIMESTAMPTZ[], price DECIMAL(4, 2))");
         assertRefused(INVALID, "+05:30", "INSERT INTO w (times) SELECT ['2027-01-05 12:00:00 UTC+05:30']");
-        assertRefused(INVALID, "DOUBLE first", "INSERT INTO w (price) SELECT '0.00123e3'");
+        run("INSERT INTO w (price) SELECT '0.00123e3'");
         run("INSERT INTO w VALUES (['2027-01-05 12:00:00+05:30'], '1.23e0'), (NULL, NULL), ([], DEFAULT)");
         run("INSERT INTO w SELECT NULL, NULL");
         run("UPDATE w SET price = 2, times = [] WHERE price IS NULL");
-        assertRows("SELECT sum(price), max(minute(times[1])) FROM w", "7.23|30");
+        assertRows("SELECT sum(price), max(minute(times[1])) FROM w", "8.46|30");
     }
 
     @Test

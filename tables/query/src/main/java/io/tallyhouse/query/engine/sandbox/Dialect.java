@@ -68,10 +68,6 @@ final class Dialect {
             CREATE MACRO %1$s(items, wanted) AS
                 list_transform(system.main.%1$s(items, wanted), lambda tallyhouse_each: coalesce(tallyhouse_each, NULL))""";
 
-    /** DuckDB's {@code error} is volatile, which bars an expression from windows, and its alias from reuse. A cast is not. */
-    private static final String FAILURE =
-            "CREATE MACRO tallyhouse_fail(value, reason) AS CASE WHEN (reason || left(value::VARCHAR, 0))::BOOLEAN THEN value END";
-
     /** The settings keep the meaning that stored views were written with. */
     private static final List<String> SETTINGS = List.of(
             "SET GLOBAL TimeZone = 'UTC'",
@@ -85,13 +81,14 @@ final class Dialect {
                     SETTINGS.stream(),
                     truncations(TRUNCATION),
                     FaultyForms.DRAWS.stream().map(Dialect::draw),
-                    Stream.of(FAILURE),
+                    Stream.of(GuardFailures.MACRO),
                     ZoneMinutes.MACROS.stream(),
                     TextCasts.MACROS.stream(),
                     FaultyCalls.MACROS.stream(),
+                    Numerics.MACROS.stream(),
                     Stream.of("list_select", "array_select", "list_where", "array_where")
                             .map(SELECTION::formatted),
-                    Stream.of(MATCHING, ELEMENTS, Numerics.MACRO, StrayFields.MACRO))
+                    Stream.of(MATCHING, ELEMENTS, StrayFields.MACRO))
             .toList();
 
     private Dialect() {}

@@ -338,7 +338,7 @@ public final class Sandbox {
             throw (RequestException) Objects.requireNonNull(ended.getCause());
         }
         if (reply.hasError()) {
-            RequestException failure = Lockdown.failure(reply.getError());
+            RequestException failure = Lockdown.failure(GuardFailures.plain(reply.getError()));
             if (failure.failure() != Failure.INVALID) {
                 kill(failure);
             }

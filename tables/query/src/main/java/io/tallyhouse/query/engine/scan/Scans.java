@@ -52,6 +52,7 @@ public final class Scans implements AutoCloseable {
     private final MissingRanges ranges;
     private final FaultyTypes faults;
     private final TypedForms forms;
+    private final NumericScale numerics;
     private final ListedFiles listedFiles = new ListedFiles();
     private final boolean prunes;
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
@@ -63,6 +64,7 @@ public final class Scans implements AutoCloseable {
         this.streams = new StreamedScans(sandbox, inputs, listedFiles, scans::get, cache.capacityBytes() / 8);
         this.faults = new FaultyTypes(sandbox);
         this.forms = new TypedForms(sandbox);
+        this.numerics = new NumericScale(sandbox);
         this.prunes = prunes;
         this.ranges = new MissingRanges(sandbox, inputs);
     }
@@ -84,6 +86,17 @@ public final class Scans implements AutoCloseable {
     /** Takes the syntax tree of each query and view of the statement. */
     public void notice(JsonNode tree) {
         forms.notice(tree);
+        numerics.notice(tree);
+    }
+
+    /** Settles how many decimals the query's casts to a bare numeric give. */
+    public void fitNumerics(String query, int mostDecimals) {
+        numerics.settle(mostDecimals, () -> {
+            scans.forEach(scan -> define(scan, StandIn.query(scan)));
+            Optional<JsonNode> asBound = plan(query, false);
+            scans.forEach(this::defineAsStream);
+            return asBound;
+        });
     }
 
     /** Readies the files that this query needs. Call it once, for the only query that reads the views so far. */

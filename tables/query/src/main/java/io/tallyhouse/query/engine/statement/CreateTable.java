@@ -7,6 +7,7 @@ import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.ReadQuery;
 import io.tallyhouse.query.engine.syntax.Name;
+import io.tallyhouse.query.engine.syntax.Numerics;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
@@ -53,7 +54,7 @@ final class CreateTable {
             if (mayExist && session.exists(session.spelling(name, false), false)) {
                 return StatementPlan.NOTHING;
             }
-            query = Optional.of(session.bind(tokens.text()));
+            query = Optional.of(session.bind(tokens.text(), Numerics.COLUMN_DECIMALS));
             columns = session.columns(query.get()).stream().map(session::field).toList();
             SchemaLimits.check(columns);
             if (replaced.isPresent() && session.scans().reads(replaced.get())) {

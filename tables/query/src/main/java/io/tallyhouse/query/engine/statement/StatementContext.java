@@ -11,6 +11,7 @@ import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
 import io.tallyhouse.query.engine.syntax.Name;
+import io.tallyhouse.query.engine.syntax.Numerics;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
@@ -111,7 +112,14 @@ public final class StatementContext {
 
     /** Returns the query as the child can run it. */
     String bind(String query) {
-        return binder.bind(query, home());
+        return bind(query, Numerics.MOST_DECIMALS);
+    }
+
+    /** @param mostDecimals of a bare numeric */
+    String bind(String query, int mostDecimals) {
+        String bound = binder.bind(query, home());
+        scans.fitNumerics(bound, mostDecimals);
+        return bound;
     }
 
     /** Settles the statement's snapshots, and readies their files for this bound query. */

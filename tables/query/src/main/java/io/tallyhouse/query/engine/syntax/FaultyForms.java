@@ -30,7 +30,7 @@ public final class FaultyForms {
     private FaultyForms(SqlTokens query, JsonNode tree, UnaryOperator<String> duckDb) {
         this.text = new Respelling(query);
         this.rows = new RowComparisons(text);
-        this.numerics = new Numerics(text, tree);
+        this.numerics = new Numerics(text);
         this.calls = new FaultyCalls(text, tree);
         this.aliases =
                 tree.findValuesAsText("alias").stream().map(Ascii::toLowerCase).collect(Collectors.toSet());

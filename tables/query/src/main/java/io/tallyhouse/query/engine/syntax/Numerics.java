@@ -1,57 +1,96 @@
 package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Sets;
-import com.google.common.graph.Traverser;
 import io.tallyhouse.model.Failure;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 
 /** Fits PostgreSQL's {@code numeric}, which has any number of digits, into DuckDB's decimals, which have 38. */
 public final class Numerics {
     /** What {@code pg_catalog.numeric} becomes, so that the syntax tree tells it from DuckDB's, which has three decimals. */
     static final String TYPE = "system.main.numeric";
 
-    /** A value as text, unless it has too many decimals. As in PostgreSQL, a small or nearly round double is cut to 15 digits, which drops its noise. */
-    public static final String MACRO = """
-            CREATE MACRO tallyhouse_digits(value, most) AS list_transform(
-                [CASE WHEN typeof(value) = 'JSON' THEN trim(nullif(value::VARCHAR, 'null'), '"')
-                    WHEN typeof(value) <> 'DOUBLE' THEN value::VARCHAR
-                    WHEN abs(value::DOUBLE) < 1e7 OR printf('%.15g', value::DOUBLE) = printf('%.12g', value::DOUBLE)
-                        THEN printf('%.15g', value::DOUBLE) ELSE value::VARCHAR END],
-                lambda digits: CASE WHEN TRY_CAST(digits AS DOUBLE) IS NOT NULL
-                    AND length(rtrim(regexp_extract(digits, '[.]([0-9]*)', 1), '0'))
-                    - coalesce(TRY_CAST(regexp_extract(digits, '[eE]([+-]?[0-9]+)', 1) AS INTEGER), 0) > most
-                THEN tallyhouse_fail(digits, 'as a numeric, ' || digits || ' would keep only ' || most
-                    || ' decimals; give the cast a precision and scale, as in NUMERIC(38, 18)') ELSE digits END)[1]""";
+    public static final String CAST = "tallyhouse_numeric";
+
+    /** It leaves room for any BIGINT. */
+    public static final int MOST_DECIMALS = 18;
+
+    /** For a new table's column. It leaves room for a product of three. */
+    public static final int COLUMN_DECIMALS = 9;
+
+    /** As in DuckDB's own numeric. */
+    public static final int LEAST_DECIMALS = 3;
+
+    /**
+     * As in PostgreSQL, a double is cut to 15 digits, which drops its noise. A large one keeps a 16th that does not look like noise,
+     * since an average or an epoch is a double only here.
+     */
+    private static final String DIGITS_OF = """
+            CREATE MACRO tallyhouse_digits(value, kind) AS CASE
+                WHEN kind = 'JSON' THEN trim(nullif(value::VARCHAR, 'null'), '"')
+                WHEN kind = 'BOOLEAN' THEN value::BOOLEAN::INTEGER::VARCHAR
+                WHEN kind <> 'DOUBLE' THEN value::VARCHAR
+                WHEN abs(value::DOUBLE) < 1e9 OR printf('%.15g', value::DOUBLE) = printf('%.12g', value::DOUBLE)
+                    OR abs(printf('%.15g', value::DOUBLE)::DOUBLE - value::DOUBLE) < 3e-16 * abs(value::DOUBLE)
+                    THEN printf('%.15g', value::DOUBLE)
+                ELSE value::VARCHAR END""";
+
+    /** Only what floating point has computed may be rounded. A short double was typed in, and a long text can be a printed double. */
+    private static final String MAY_ROUND = """
+            CREATE MACRO tallyhouse_may_round(kind, figures, decimals) AS CASE
+                WHEN tallyhouse_scale() < %2$d THEN false
+                WHEN kind = 'FLOAT' THEN true
+                WHEN kind = 'DOUBLE' THEN figures > 7 OR decimals > %1$d
+                ELSE kind IN ('VARCHAR', 'JSON') AND figures BETWEEN 12 AND 17 AND tallyhouse_scale() = %1$d END""".formatted(MOST_DECIMALS, COLUMN_DECIMALS);
+
+    private static final String DECIMALS = """
+            CREATE MACRO tallyhouse_decimals(digits) AS length(rtrim(regexp_extract(digits, '[.]([0-9]*)', 1), '0'))
+                - coalesce(TRY_CAST(regexp_extract(digits, '[eE]([+-]?[0-9]+)', 1) AS INTEGER), 0)""";
+
+    private static final String FITTING = """
+            CREATE MACRO tallyhouse_fitting(digits, kind) AS CASE
+                WHEN tallyhouse_decimals(digits) <= tallyhouse_scale() THEN tallyhouse_plain(digits)
+                WHEN TRY_CAST(digits AS DOUBLE) IS NULL THEN digits
+                WHEN tallyhouse_may_round(kind, length(trim(regexp_replace(digits, '[eE].*|[^0-9]', '', 'g'), '0')),
+                    tallyhouse_decimals(digits)) THEN tallyhouse_plain(digits)
+                ELSE tallyhouse_fail(digits, 'as a numeric, ' || left(digits, 50) || ' would keep only ' || tallyhouse_scale()
+                    || ' decimals; give the cast a precision and scale, as in NUMERIC(38, 20)') END""";
+
+    /** A macro repeats its arguments, and a lambda computes its own once. */
+    private static final String CONVERSION =
+            """
+            CREATE MACRO tallyhouse_decimal(value, kind, is_try) AS list_transform(
+                list_transform([tallyhouse_digits(value, kind)], lambda tallyhouse_text: tallyhouse_fitting(tallyhouse_text, kind)),
+                lambda tallyhouse_text: CASE WHEN is_try THEN try(%1$s) ELSE %1$s END)[1]""".formatted("cast_to_type(tallyhouse_text, round(0::DECIMAL(38, 37), tallyhouse_scale()))");
+
+    public static final List<String> MACROS = List.of(
+            scale(LEAST_DECIMALS),
+            DIGITS_OF,
+            MAY_ROUND,
+            DECIMALS,
+            FITTING,
+            CONVERSION,
+            """
+            CREATE MACRO %s(value, is_try) AS list_transform([value], lambda tallyhouse_each:
+                tallyhouse_decimal(tallyhouse_each, typeof(tallyhouse_each), is_try))[1]""".formatted(CAST),
+            """
+            CREATE MACRO %ss(value, is_try) AS list_transform([value], lambda tallyhouse_all:
+                list_transform(tallyhouse_all::VARCHAR[], lambda tallyhouse_each:
+                    tallyhouse_decimal(tallyhouse_each, split_part(typeof(tallyhouse_all), '[', 1), is_try)))[1]""".formatted(CAST));
 
     private static final int DIGITS = 38;
-
-    /** It leaves room for a product of three, wherever that is computed. */
-    private static final int KEPT_SCALE = 9;
-
-    /** For a value that is about to be rounded. It leaves room for any BIGINT. */
-    private static final int SCALE = 18;
 
     /** A constant with more decimals leaves less room than DuckDB's own numeric has. */
     private static final int LONG_SCALE = 23;
 
     private final Respelling text;
-    private final IdentityHashMap<JsonNode, Integer> scales = new IdentityHashMap<>();
-    private final Set<JsonNode> rounded = Sets.newIdentityHashSet();
 
-    Numerics(Respelling text, JsonNode tree) {
+    Numerics(Respelling text) {
         this.text = text;
-        for (JsonNode node : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(tree)) {
-            if (SyntaxTree.function(node).equals("*")) {
-                casts(node).forEach(cast -> scales.computeIfAbsent(cast, _ -> SCALE / factors(node)));
-            } else if (SyntaxTree.function(node).matches("round|trunc|floor|ceil(ing)?")
-                    || SyntaxTree.type(node).equals("OPERATOR_TRY")
-                    || node.at("/type_expr/children/1").has("literal")) {
-                rounded.addAll(casts(node));
-            }
-        }
+    }
+
+    /** Sets the decimals of every such cast. It is undone with the statement's transaction. */
+    public static String scale(int decimals) {
+        return "CREATE OR REPLACE MACRO tallyhouse_scale() AS " + decimals;
     }
 
     void respell(JsonNode node) {
@@ -67,16 +106,13 @@ public final class Numerics {
         if (isList && !isNumeric(cast.at("/type_expr/children/0"))) {
             throw Failure.UNSUPPORTED.because("give this numeric a precision and scale, as in NUMERIC(38, 9)");
         }
-        int scale = rounded.contains(cast) ? Math.max(KEPT_SCALE, scales.getOrDefault(cast, SCALE)) : KEPT_SCALE;
-        String value = text.operand(cast.path("child"));
-        String values = """
-            list_transform(%s, lambda tallyhouse_each: CASE WHEN typeof(tallyhouse_each) SIMILAR TO '.*INT.*|BOOLEAN'
-                THEN %2$s(tallyhouse_each AS %3$s) ELSE %2$s(tallyhouse_digits(tallyhouse_each, %4$s) AS %3$s) END)""".formatted(
-                        isList ? value + "::VARCHAR[]" : "[" + value + "]",
-                        cast.path("try_cast").asBoolean() ? "TRY_CAST" : "CAST",
-                        "DECIMAL(%d, %d)".formatted(DIGITS, scale),
-                        rounded.contains(cast) ? "NULL" : scale);
-        text.replace(cast, isList ? values : values + "[1]");
+        text.replace(
+                cast,
+                "%s(%s, %b)"
+                        .formatted(
+                                isList ? CAST + "s" : CAST,
+                                text.operand(cast.path("child")),
+                                cast.path("try_cast").asBoolean()));
     }
 
     /** DuckDB would give the other side as many decimals. A number that is too large for that is compared as a double. */
@@ -106,22 +142,6 @@ public final class Numerics {
         return !value.at("/literal/kind").asText().equals("STRING") && digits.matches("-?\\d*\\.\\d{1,37}")
                 ? digits.length() - digits.indexOf('.') - 1
                 : value.at("/type_expr/children/1/literal/text").asInt();
-    }
-
-    /** A product has the decimals of all its factors together. */
-    private static int factors(JsonNode node) {
-        if (isCast(node)) {
-            return 1;
-        }
-        return SyntaxTree.function(node).equals("*")
-                ? SyntaxTree.arguments(node).stream()
-                        .mapToInt(Numerics::factors)
-                        .sum()
-                : node.valueStream().mapToInt(Numerics::factors).max().orElse(0);
-    }
-
-    private static List<JsonNode> casts(JsonNode expression) {
-        return SyntaxTree.parts(expression).filter(Numerics::isCast).toList();
     }
 
     private static boolean isCast(JsonNode node) {

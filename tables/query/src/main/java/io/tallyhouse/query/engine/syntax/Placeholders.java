@@ -8,7 +8,10 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.model.Failure;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -21,8 +24,11 @@ import java.util.stream.Stream;
  * written there as a literal, so it prunes files as any constant does, and works in every kind of statement.
  */
 public final class Placeholders {
-    /** @param cast the type that the statement casts it to, or empty */
-    private record Place(int index, int start, int end, String cast) {}
+    /**
+     * @param cast the type that the statement casts it to, or empty
+     * @param isKept whether it is stored, returned or joined to a text as it is
+     */
+    private record Place(int index, int start, int end, String cast, boolean isKept) {}
 
     /** PostgreSQL's protocol counts them in 16 bits. */
     private static final int MAX_COUNT = 65_535;
@@ -46,13 +52,31 @@ public final class Placeholders {
         List<Token> tokens = SqlTokens.of(sql).rest();
         List<Place> plain = new ArrayList<>();
         List<Place> numbered = new ArrayList<>();
+        Deque<Boolean> listsValues = new ArrayDeque<>(List.of(true));
         for (int at = 0; at < tokens.size(); at++) {
             Token token = tokens.get(at);
+            if (token.nesting() > 0) {
+                listsValues.push(isAny(tokens, at - 1, "VALUES")
+                        || isAny(tokens, at + 1, "SELECT", "VALUES")
+                        || (isAny(tokens, at - 1, ",") && listsValues.element()));
+            } else if (token.nesting() < 0 && listsValues.size() > 1) {
+                listsValues.pop();
+            }
             if (token.is("?")) {
-                plain.add(new Place(plain.size(), token.start(), token.end(), cast(tokens, at, at + 1)));
+                plain.add(new Place(
+                        plain.size(),
+                        token.start(),
+                        token.end(),
+                        cast(tokens, at, at + 1),
+                        isKept(tokens, at, at + 1, listsValues.element())));
             } else if (token.is("$") && at + 1 < tokens.size()) {
                 Token number = tokens.get(at + 1);
-                numbered.add(new Place(index(token, number), token.start(), number.end(), cast(tokens, at, at + 2)));
+                numbered.add(new Place(
+                        index(token, number),
+                        token.start(),
+                        number.end(),
+                        cast(tokens, at, at + 2),
+                        isKept(tokens, at, at + 2, listsValues.element())));
             }
         }
         if (!plain.isEmpty() && !numbered.isEmpty()) {
@@ -99,6 +123,38 @@ public final class Placeholders {
             }
         }
         return text.toString();
+    }
+
+    /** The parameters whose first place has no cast. */
+    public BitSet bareAtFirst() {
+        BitSet bare = new BitSet();
+        places.reversed().forEach(place -> bare.set(place.index(), place.cast().isEmpty()));
+        return bare;
+    }
+
+    /** The parameters that are compared or computed with in a place that has no cast. */
+    public BitSet bareOperands() {
+        BitSet operands = new BitSet();
+        places.stream()
+                .filter(place -> place.cast().isEmpty() && !place.isKept())
+                .forEach(place -> operands.set(place.index()));
+        return operands;
+    }
+
+    /** @param isListed whether it is outside any call, IN list or other part of an expression */
+    private static boolean isKept(List<Token> tokens, int first, int after, boolean isListed) {
+        boolean begins = isAny(tokens, first - 1, "(", ",", "SELECT")
+                || (isAny(tokens, first - 1, "=")
+                        && isAny(tokens, first - 3, "SET", ",")
+                        && isAny(tokens, 0, "UPDATE", "MERGE"));
+        boolean ends = after == tokens.size() || isAny(tokens, after, ")", ",", "AS", "FROM", "WHERE", "WHEN");
+        return (isListed && begins && ends)
+                || isAny(tokens, first - 1, "|", "LIKE", "ILIKE")
+                || isAny(tokens, after, "|");
+    }
+
+    private static boolean isAny(List<Token> tokens, int at, String... words) {
+        return at >= 0 && at < tokens.size() && Stream.of(words).anyMatch(tokens.get(at)::is);
     }
 
     /** A cast may narrow neither another cast, nor a place before it. */

@@ -17,15 +17,18 @@ public enum TextCasts {
             ":[0-9.]+ UTC[+-][0-9]{1,2}:?[1-5][05]",
             "a zone such as UTC+05:30 that is cast implicitly, or inside a list or struct; write +05:30");
 
+    /** Moves the zeros that begin a fraction into its exponent. */
+    private static final String PLAIN = """
+            CREATE MACRO tallyhouse_plain(digits) AS CASE WHEN regexp_full_match(digits, '%1$s')
+                THEN regexp_replace(digits, '%1$s', '\\1.\\3e')
+                    || (regexp_extract(digits, '%1$s', 4)::INTEGER - length(regexp_extract(digits, '%1$s', 2)))
+                ELSE digits END""".formatted("\\s*([+-]?)0*[.](0+)([1-9][0-9]*)[eE][+]?0*([0-9]{1,9})\\s*");
+
     /** For a value with no text, DuckDB folds each to the value itself. */
-    public static final List<String> MACROS = Stream.of(values())
-            .map(fault -> """
-                    CREATE MACRO tallyhouse_no_%s(value) AS CASE
-                        WHEN typeof(value) NOT SIMILAR TO '(?s).*(VARCHAR|JSON).*' THEN value
-                        WHEN system.main.regexp_matches(value::VARCHAR, '%s')
-                            THEN tallyhouse_fail(value, 'DuckDB misreads %s')
-                        ELSE value END""".formatted(fault, fault.pattern, fault.advice))
-            .toList();
+    public static final List<String> MACROS =
+            List.of(PLAIN, ZONE.macro(""), EXPONENT.macro("""
+            WHEN typeof(value) = 'VARCHAR' THEN cast_to_type(
+                list_transform([value::VARCHAR], lambda tallyhouse_each: tallyhouse_plain(tallyhouse_each))[1], coalesce(value, ''))"""), ZONE.once(), EXPONENT.once());
 
     private final Pattern pattern;
     private final String advice;
@@ -35,6 +38,21 @@ public enum TextCasts {
         this.advice = advice;
     }
 
+    private String macro(String mending) {
+        return """
+                CREATE MACRO tallyhouse_no_%s(value) AS CASE
+                    WHEN typeof(value) NOT SIMILAR TO '(?s).*(VARCHAR|JSON).*' THEN value %s
+                    WHEN system.main.regexp_matches(value::VARCHAR, '%s') THEN tallyhouse_fail(value, 'DuckDB misreads %s')
+                    ELSE value END""".formatted(this, mending, pattern, advice);
+    }
+
+    /** A macro repeats its value, so nested ones grow exponentially. This one does not, but DuckDB cannot fold it away. */
+    private String once() {
+        return """
+                CREATE MACRO tallyhouse_no_%1$s_once(value) AS
+                    list_transform([value], lambda tallyhouse_one: tallyhouse_no_%1$s(tallyhouse_one))[1]""".formatted(this);
+    }
+
     /** A value that is about to be cast to a column's type. */
     public static String checked(String value, Type type) {
         if (type.equals(Types.TimestampType.withZone())) {
@@ -42,13 +60,14 @@ public enum TextCasts {
         }
         return checked(
                 value,
+                "",
                 TypeUtil.find(type, Types.DecimalType.class::isInstance) != null,
                 TypeUtil.find(type, Types.TimestampType.withZone()::equals) != null);
     }
 
-    private static String checked(String value, boolean toDecimal, boolean toInstants) {
-        String number = toDecimal ? "tallyhouse_no_%s((%s))".formatted(EXPONENT, value) : value;
-        return toInstants ? "tallyhouse_no_%s((%s))".formatted(ZONE, number) : number;
+    private static String checked(String value, String suffix, boolean toDecimal, boolean toInstants) {
+        String number = toDecimal ? "tallyhouse_no_%s%s((%s))".formatted(EXPONENT, suffix, value) : value;
+        return toInstants ? "tallyhouse_no_%s%s((%s))".formatted(ZONE, suffix, number) : number;
     }
 
     public static boolean mayBeMisread(String text) {
@@ -66,11 +85,11 @@ public enum TextCasts {
         boolean toInstants = types.size() > 1 && types.stream().anyMatch(ZoneMinutes.ZONED_TYPE.asMatchPredicate());
         JsonNode value = cast.path("child");
         if ((toDecimal || toInstants) && mayHoldSuchText(value)) {
-            text.replace(value, checked(text.operand(value), toDecimal, toInstants));
+            String suffix = value.findValue("type_expr") == null ? "" : "_once";
+            text.replace(value, checked(text.operand(value), suffix, toDecimal, toInstants));
         }
     }
 
-    /** A macro repeats its value, so arithmetic, in which casts nest deeply, is spared. */
     private static boolean mayHoldSuchText(JsonNode value) {
         return ZoneMinutes.mayBeText(value)
                 && !SyntaxTree.function(value).matches("[*/%^]+|sum|avg|count(_star)?|round|abs|tallyhouse_no_.*")
