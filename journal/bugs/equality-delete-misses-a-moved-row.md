@@ -23,3 +23,7 @@ By reading, a Flink job that is refused sends the same files again from its chec
 **What the first fix got wrong,** as an independent tester (a model) showed with real Flink. It judged by bounds alone, so a job that wrote only new keys was stopped for good. `KeySearch` now reads the keys before a refusal,
 which costs such a commit a scan of up to 50 million rows for each group of deletes. It also passed over a moved row whose file had been rewritten again. And the manual advised restarting the job before the older files were rewritten,
 which doubles keys. `MovedRowsIT` covers the first two, and was not run before this change.
+
+**Closing most of what was left.** The two writers send the same commit, but not the same keys. Any delete under a former spec is now refused if the search finds a live row in another spec that has its key and belongs to its partition.
+So a Flink job that runs through a change of partitioning stops at the first moved key, where it used to double it. Each of its commits may scan up to 50 million moved rows. If there are more, or they are not Parquet, the commit lands as before,
+since a refusal would stop jobs that do no harm. The expected failure stays for that case. The search now also passes over rows that have been deleted. `MovedRowsIT#alsoIfOtherRowsStayInItsPartition` failed before.

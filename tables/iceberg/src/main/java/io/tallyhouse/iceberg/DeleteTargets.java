@@ -45,6 +45,13 @@ public record DeleteTargets(Function<FileScan, FilePage> files, long snapshotId)
         return found;
     }
 
+    /** The snapshot's delete files that apply to a data file. */
+    public List<FileEntry> deletesOn(FileEntry data) {
+        DeleteIndex<FileEntry> index = new DeleteIndex<>(Function.identity());
+        list(wholeSnapshot().setPartition(DeleteScope.partitionOf(data)).setDataAddedAfter(snapshotId), index::add);
+        return index.applyingTo(data);
+    }
+
     private void forEach(FileScan whole, List<FileEntry> deletes, BiConsumer<FileEntry, List<FileEntry>> action) {
         DeleteIndex<FileEntry> index = new DeleteIndex<>(Function.identity());
         deletes.forEach(index::add);

@@ -238,6 +238,7 @@ class AncestryTest {
         lake.engine(table).newRowDelta().addDeletes(deletesOf(staying, "keys")).commit();
     }
 
+    /** These files have no rows to search. */
     @Test
     void aWriterThatReadBeforeTheMoveAndWroteAfterItIsRefusedThereToo() {
         DataFile file = lake.append(table, 0);

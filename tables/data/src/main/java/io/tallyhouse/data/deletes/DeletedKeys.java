@@ -11,7 +11,10 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type;
@@ -35,17 +38,37 @@ public final class DeletedKeys {
     }
 
     public void add(RowSource delete) {
+        add(delete, _ -> {
+            checkArgument(heapBytes <= maxHeapBytes, "its keys do not fit in memory");
+            return true;
+        });
+    }
+
+    private void add(RowSource delete, IntPredicate takesPosition) {
         Schema columns = delete.keyColumns();
         Keys keys = byColumns.computeIfAbsent(
                 columns.asStruct(), _ -> new Keys(columns, delete.entry().getEqualityIdsList()));
         Long sequenceNumber = delete.entry().getDataSequenceNumber();
         keys.newest = Math.max(keys.newest, sequenceNumber);
-        delete.forEachRow(keys.columns, (row, _) -> {
-            Object key = keys.of(row);
-            keys.deletedAt.merge(key, sequenceNumber, Math::max);
-            heapBytes += BYTES_PER_MAP_ENTRY + HeapBytes.of(key);
-            checkArgument(heapBytes <= maxHeapBytes, "its keys do not fit in memory");
+        delete.forEachRow(keys.columns, (row, position) -> {
+            if (takesPosition.test(position)) {
+                Object key = keys.of(row);
+                keys.deletedAt.merge(key, sequenceNumber, Math::max);
+                heapBytes += BYTES_PER_MAP_ENTRY + HeapBytes.of(key);
+            }
         });
+    }
+
+    /** Adds the keys from a position on while they fit, and returns the position of the first that did not. */
+    public OptionalInt addFrom(RowSource delete, int first) {
+        AtomicInteger leftOut = new AtomicInteger(-1);
+        add(delete, position -> {
+            if (position >= first && heapBytes > maxHeapBytes) {
+                leftOut.compareAndSet(-1, position);
+            }
+            return position >= first && leftOut.get() < 0;
+        });
+        return leftOut.get() < 0 ? OptionalInt.empty() : OptionalInt.of(leftOut.get());
     }
 
     public long heapBytes() {

@@ -24,10 +24,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /**
  * A partition's equality delete misses a row that has moved to another spec. An engine does not say what it read, but two things
  * show that it has not seen a move: its delete file is older, or is for a partition that has no such row any more.
+ * Otherwise a delete is refused only if a moved row is found that it would have matched.
  */
 record OvertakenDeletes(Tables tables, ObjectStore store, KeySearch keys, TableListing head, TableLayout layout) {
     void refuse(List<SnapshotDraft> drafts) {
@@ -47,13 +49,32 @@ record OvertakenDeletes(Tables tables, ObjectStore store, KeySearch keys, TableL
         }
 
         Map<FileEntry, Long> readUpTo = readUpTo(deletes);
+        Map<FileEntry, Long> inDoubt = Maps.toMap(
+                Maps.filterEntries(
+                                readUpTo,
+                                read -> read.getValue() > 0
+                                        && read.getKey().getSpecId()
+                                                != layout.defaultSpec().specId())
+                        .keySet(),
+                _ -> 0L);
         readUpTo.values().removeIf(read -> read >= lastMove);
-        if (readUpTo.isEmpty()) {
-            return;
-        }
-
         Set<String> removed = new HashSet<>();
         drafts.forEach(draft -> removed.addAll(draft.getRemoveList()));
+        KeySearch.Scope scope = new KeySearch.Scope(head.table(), layout, files()::deletesOn);
+
+        refuseIf(missed(deletes, readUpTo, removed), (missing, data) -> keys.mayFind(scope, missing, data));
+        Map<List<FileEntry>, List<FileEntry>> doubted = missed(deletes, inDoubt, removed);
+        if (KeySearch.rows(doubted.values().stream().flatMap(List::stream)) <= KeySearch.MAX_ROWS) {
+            refuseIf(doubted, (missing, data) -> keys.findsOfTheirPartitions(scope, missing, data));
+        }
+    }
+
+    /** The data files that may hold moved rows, by the deletes that would miss them. */
+    private Map<List<FileEntry>, List<FileEntry>> missed(
+            List<FileEntry> deletes, Map<FileEntry, Long> readUpTo, Set<String> removed) {
+        if (readUpTo.isEmpty()) {
+            return Map.of();
+        }
         Map<List<FileEntry>, List<FileEntry>> dataByDeletes = new HashMap<>();
         files().forEachAddedAfter(Collections.min(readUpTo.values()), data -> {
             List<FileEntry> missing = missing(data, deletes, readUpTo);
@@ -63,8 +84,14 @@ record OvertakenDeletes(Tables tables, ObjectStore store, KeySearch keys, TableL
                         .add(data.toBuilder().clearColumns().build());
             }
         });
+        return dataByDeletes;
+    }
+
+    private static void refuseIf(
+            Map<List<FileEntry>, List<FileEntry>> dataByDeletes,
+            BiPredicate<List<FileEntry>, List<FileEntry>> missesRow) {
         dataByDeletes.forEach((missing, data) -> {
-            if (keys.mayFind(head.table(), layout, missing, data)) {
+            if (missesRow.test(missing, data)) {
                 throw Failure.CONFLICT.because(
                         "rows that '%s' deletes may have moved to another partition spec: write the delete again, for their new partition or for an unpartitioned spec"
                                 .formatted(missing.getFirst().getPath()));

@@ -2,15 +2,20 @@ package io.tallyhouse.tests.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhouse.client.Queries;
+import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
 import java.io.IOException;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.GenericFileWriterFactory;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.io.OutputFileFactory;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -19,40 +24,69 @@ class MovedRowsIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(1);
 
+    private final TenantCredentials credentials = CLUSTER.newTenant();
+    private final Queries sql = CLUSTER.client().tenant(credentials).queries().in("app");
+
+    @AutoClose
+    private final RESTCatalog catalog =
+            StockClient.connect(CLUSTER.nodes().getFirst().url(), credentials, Map.of());
+
+    private final Table table = catalog.buildTable(StockClient.name("t"), Clicks.SCHEMA)
+            .withPartitionSpec(
+                    PartitionSpec.builderFor(Clicks.SCHEMA).truncate("name", 1).build())
+            .withProperty("compaction.enabled", "false")
+            .create();
+
     @Test
     void onlyAKeyThatHasMovedIsRefusedHoweverOftenItsFileIsRewritten() throws IOException {
-        var credentials = CLUSTER.newTenant();
-        var sql = CLUSTER.client().tenant(credentials).queries().in("app");
-        try (var catalog = StockClient.connect(CLUSTER.nodes().getFirst().url(), credentials, Map.of())) {
-            Table before = catalog.createTable(
-                    StockClient.name("t"),
-                    Clicks.SCHEMA,
-                    PartitionSpec.builderFor(Clicks.SCHEMA).truncate("id", 100).build());
-            sql.run("INSERT INTO t VALUES (10, 'a'), (30, 'a')");
-            catalog.loadTable(StockClient.name("t"))
-                    .updateSpec()
-                    .addField("name")
-                    .commit();
-            sql.run("UPDATE t SET name = 'moved'");
-            sql.run("UPDATE t SET name = 'rewritten'");
+        insertAndMove("(10, 'a'), (30, 'a')");
+        sql.run("UPDATE t SET name = 'rewritten'");
 
-            delete(before, 20);
-            assertThatThrownBy(() -> delete(before, 30)).hasMessageContaining("may have moved");
-        }
+        delete(20);
+        assertThatThrownBy(() -> delete(30)).hasMessageContaining("may have moved");
     }
 
-    private static void delete(Table table, long id) throws IOException {
-        PartitionSpec first = table.specs().get(0);
-        var partition = GenericRecord.create(first.partitionType());
-        partition.set(0, 0L);
+    @Test
+    void alsoIfTheKeysDoNotFitInMemoryTogether() throws IOException {
+        insertAndMove("(10, 'a'), (900000, 'a')");
+
+        delete(LongStream.range(11, 900_000).toArray());
+        assertThatThrownBy(() -> delete(LongStream.rangeClosed(11, 900_000).toArray()))
+                .hasMessageContaining("may have moved");
+    }
+
+    @Test
+    void alsoIfOtherRowsStayInItsPartition() throws IOException {
+        sql.run("INSERT INTO t VALUES (1, 'a stayer'), (99, 'a stayer')");
+        insertAndMove("(10, 'b'), (30, 'a')");
+
+        delete(1, 10, 20);
+        assertThatThrownBy(() -> delete(30, 99)).hasMessageContaining("may have moved");
+        deleteIn(table.spec(), 30);
+        delete(30, 99);
+    }
+
+    private void insertAndMove(String rows) {
+        sql.run("INSERT INTO t VALUES " + rows);
+        table.updateSpec().removeField("name_trunc").commit();
+        sql.run("UPDATE t SET name = name || ' mover' WHERE length(name) = 1");
+    }
+
+    private void delete(long... ids) throws IOException {
+        deleteIn(table.specs().get(0), ids);
+    }
+
+    private void deleteIn(PartitionSpec spec, long... ids) throws IOException {
+        var partition = GenericRecord.create(spec.partitionType());
+        spec.fields().forEach(field -> partition.setField(field.name(), "a"));
         var writer = new GenericFileWriterFactory.Builder(table)
                 .equalityFieldIds(new int[] {1})
                 .equalityDeleteRowSchema(table.schema())
                 .build()
                 .newEqualityDeleteWriter(
-                        OutputFileFactory.builderFor(table, 0, id).build().newOutputFile(), first, partition);
+                        OutputFileFactory.builderFor(table, 0, 0).build().newOutputFile(), spec, partition);
         try (writer) {
-            writer.write(Clicks.rows(id));
+            writer.write(Clicks.rows(ids));
         }
         table.newRowDelta().addDeletes(writer.toDeleteFile()).commit();
     }
