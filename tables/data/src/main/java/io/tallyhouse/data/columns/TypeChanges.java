@@ -1,8 +1,11 @@
 package io.tallyhouse.data.columns;
 
+import com.google.common.collect.Sets;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.DefinitionView;
+import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -33,14 +36,26 @@ public final class TypeChanges {
         });
     }
 
-    /** Whether every column stays, in a type with which an engine reads its earlier values rightly or fails. */
-    public static boolean keepsColumns(Schema from, Schema to) {
-        return from.idToName().keySet().stream().allMatch(id -> {
-            Type former = from.findType(id);
-            Type type = to.findType(id);
-            return type != null
-                    && (canRead(former, type) || (type.typeId() == Type.TypeID.STRING && !isStoredAsBytes(former)));
-        });
+    /**
+     * Whether an engine reads the earlier files rightly, or fails. It would show a renamed column as null, and cannot
+     * read a partition without its column.
+     */
+    public static boolean keepsMeaning(Schema from, Schema to, Collection<PartitionSpec> specs) {
+        Set<Integer> before = from.idToName().keySet();
+        Set<Integer> after = to.idToName().keySet();
+        Set<Integer> dropped = Sets.difference(before, after);
+        boolean mayRename = !dropped.isEmpty() && !before.containsAll(after);
+        return !mayRename
+                && specs.stream()
+                        .flatMap(spec -> spec.fields().stream())
+                        .noneMatch(field -> dropped.contains(field.sourceId()))
+                && Sets.intersection(before, after).stream()
+                        .allMatch(id -> keepsMeaning(from.findType(id), to.findType(id)));
+    }
+
+    private static boolean keepsMeaning(Type from, Type to) {
+        return canRead(from, to)
+                || (to.typeId() == Type.TypeID.STRING && from.isPrimitiveType() && !isStoredAsBytes(from));
     }
 
     private static boolean isStoredAsBytes(Type type) {

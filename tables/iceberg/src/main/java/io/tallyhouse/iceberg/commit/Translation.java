@@ -108,7 +108,8 @@ final class Translation {
                     rebased.map(RebasedAppend::parent).orElseGet(current),
                     clientsId -> knownSchema(
                             edit.map(made -> made.schemaIdOf(clientsId)).orElse(clientsId), change),
-                    () -> TypeChanges.keepsColumns(base.get().schema(), layout.schema())));
+                    () -> TypeChanges.keepsMeaning(
+                            base.get().schema(), layout.schema(), layout.specs().values())));
             if (!snapshots.replacesTable()) {
                 checkGuards(new GuardedCommits(seen.get(), layout), sent, commit.getSnapshotsList());
                 correctForWhatItMissed(commit, tables, keys, layout, diff);

@@ -293,15 +293,26 @@ class SparkIT extends SparkNullsContract {
     }
 
     @Test
+    void aChangelogCrossesAReplacementThatOnlyDropsAColumn() {
+        Lake.appendEach(lake.create("slimmed", NO_COMPACTION), 1, 1);
+        lake.tenant().queries().run("CREATE OR REPLACE TABLE app.slimmed AS SELECT id + 1 AS id FROM app.slimmed");
+
+        assertThat(engine.sql("SELECT concat(_change_type, id) FROM app.slimmed.changes"))
+                .containsExactlyInAnyOrder("INSERT1", "DELETE1", "INSERT2");
+    }
+
+    @Test
     void aStreamDoesNotPassOverTheRowsThatAReplacementHides() {
         Table table = lake.create("narrowed", NO_COMPACTION);
         Lake.appendEach(table, 1, 2);
-        lake.tenant().queries().run("CREATE OR REPLACE TABLE app.narrowed AS SELECT id FROM app.narrowed");
+        lake.tenant()
+                .queries()
+                .run("CREATE OR REPLACE TABLE app.narrowed AS SELECT id, name AS title FROM app.narrowed");
         long replacedMs = table.load().currentSnapshot().timestampMillis();
-        engine.sql("INSERT INTO narrowed VALUES (3)");
+        engine.sql("INSERT INTO narrowed VALUES (3, 'c')");
 
         assertThatThrownBy(() -> engine.sql("follow narrowed 1")).hasMessageContaining("start-after-the-replacement");
-        assertThat(engine.sql("follow narrowed %d", replacedMs)).containsExactly("3");
+        assertThat(engine.sql("follow narrowed %d", replacedMs)).containsExactly("3|c");
         assertThat(engine.sql("SELECT count(*) FROM app.narrowed.all_files")).hasSize(1);
         expireAllButTheHead("narrowed");
         assertThat(engine.sql("SELECT count(*) FROM narrowed")).containsExactly("3");
