@@ -8,7 +8,7 @@
 
 **Fix.** That shortcut is gone, so the footers are read. Checking the count at the commit would have slowed every commit, and left stored tables
 wrong. Only the number that `TRUNCATE` reports still comes from the commits, so that a table with unreadable files can be emptied. Bounds that a
-writer states wrongly still hide rows from filters, as in every Iceberg engine: only reading every row of every file could show them wrong.
+writer states wrongly were [dealt with later](stated-bounds-hide-rows.md).
 
 **Cost.** A bare `count(*)` fetches each file's footer again, as in 0.3.0.
 

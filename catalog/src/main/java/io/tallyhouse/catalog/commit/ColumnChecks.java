@@ -4,6 +4,7 @@ import io.tallyhouse.catalog.table.proto.FileChanges.Addition;
 import io.tallyhouse.data.columns.Footers;
 import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.data.columns.NewFileIds;
+import io.tallyhouse.data.columns.StatedMetrics;
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.formats.StoredTypes;
@@ -12,6 +13,7 @@ import io.tallyhouse.data.parquet.NewFileTypes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
@@ -40,6 +42,7 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the footers of a commit's files with the schema that the commit is for. A known upload is spared this, unless
@@ -51,12 +54,8 @@ final class ColumnChecks {
     private static final int LARGE_SCHEMAS_ON_NODE = 4;
     private static final int SEARCHES_ON_NODE = 2;
 
-    private enum Finding {
-        NOTHING,
-        /** Readers refuse the file, and no filter may skip it. */
-        MISNUMBERED,
-        MAY_REPEAT_KEYS
-    }
+    /** @param credible those of the file's statistics by which a filter may skip it */
+    private record Finding(List<ColumnMetrics> credible, boolean mayRepeatKeys) {}
 
     private final Tables tables;
 
@@ -146,10 +145,12 @@ final class ColumnChecks {
                                 object -> check(table, rules, entries.get(index), store, object, onPassed))))
                 .toList();
         IntStream.range(0, files.size())
-                .filter(index -> findings.get(index) == Finding.MISNUMBERED)
-                .forEach(index -> files.get(index).getFileBuilder().clearColumns());
+                .forEach(index -> files.get(index)
+                        .getFileBuilder()
+                        .clearColumns()
+                        .addAllColumns(findings.get(index).credible()));
         List<FileEntry> withMaps = IntStream.range(0, files.size())
-                .filter(index -> findings.get(index) == Finding.MAY_REPEAT_KEYS)
+                .filter(index -> findings.get(index).mayRepeatKeys())
                 .mapToObj(entries::get)
                 .toList();
         if (!withMaps.isEmpty()) {
@@ -173,6 +174,7 @@ final class ColumnChecks {
             StoredObject object,
             ObjLongConsumer<FileEntry> onPassed) {
         String location = TablePaths.uri(table, file.getPath());
+        Finding nothing = new Finding(file.getColumnsList(), false);
         try (LargeWork.Place usual = usualSchemas.placeFor(table.tenant());
                 LargeWork.Place large = largeSchemas.placeFor(table.tenant())) {
             AtomicBoolean readsValues = new AtomicBoolean();
@@ -187,27 +189,24 @@ final class ColumnChecks {
                             large.take();
                         })
                         .map(footer -> {
-                            if (!rules.check(footer, source, file, location)) {
-                                return Finding.MISNUMBERED;
+                            StoredColumn identified = rules.check(footer, source, file, location);
+                            if (identified == null) {
+                                return new Finding(List.of(), false);
                             }
                             if (!readsValues.get()) {
                                 onPassed.accept(file, footer.digest());
                             }
-                            return maps(footer, file);
+                            return new Finding(
+                                    StatedMetrics.credible(file, footer.metrics(), identified),
+                                    footer.mayRepeatKeys() && rules.forNewRows() && file.getKind() == FileKind.DATA);
                         })
-                        .orElse(Finding.NOTHING);
+                        .orElse(nothing);
             }
             if (isAvroOrOrc(file) && isDoubtful(rules.definition())) {
                 rules.check(NewFileTypes.read(source, file, location), file, location);
             }
-            return Finding.NOTHING;
+            return nothing;
         }
-    }
-
-    /** Compaction copies rows exactly, also those that an earlier release let in. */
-    private static Finding maps(Footers.Stored footer, FileEntry file) {
-        boolean hasNewRows = file.getKind() == FileKind.DATA && !file.getPath().startsWith(TablePaths.COMPACTED);
-        return footer.mayRepeatKeys() && hasNewRows ? Finding.MAY_REPEAT_KEYS : Finding.NOTHING;
     }
 
     private static boolean isAvroOrOrc(FileEntry file) {
@@ -248,7 +247,12 @@ final class ColumnChecks {
         Schema schema = schema(table, change, now, schemaId);
         NameHistory names = definition.getNames();
         return new Rules(
-                definition, schema, now.specs(), TableColumns.of(schema, names), new NewFileIds(schema, names));
+                definition,
+                schema,
+                now.specs(),
+                TableColumns.of(schema, names),
+                new NewFileIds(schema, names),
+                !commit.getAddsOnlyCopies());
     }
 
     private Schema schema(TableId table, DefinitionChange change, TableLayout now, int id) {
@@ -268,35 +272,38 @@ final class ColumnChecks {
             Schema schema,
             Map<Integer, PartitionSpec> specs,
             TableColumns columns,
-            NewFileIds ids) {
-        /** False if readers refuse the file. */
-        boolean check(Footers.Stored footer, NewFileTypes.Source source, FileEntry file, String location) {
+            NewFileIds ids,
+            boolean forNewRows) {
+        /** The file's columns with the table's ids, or null if readers refuse it. */
+        @Nullable
+        StoredColumn check(Footers.Stored footer, NewFileTypes.Source source, FileEntry file, String location) {
+            checkNames(footer.root(), location);
             NewFileIds.requireAllOrNone(footer.root(), location);
-            checkNames(footer.root(), file, location);
+            StoredColumn identified;
             try {
-                columns.identify(footer.root(), location);
+                identified = columns.identify(footer.root(), location);
             } catch (RequestException _) {
                 columns.requireOwnIds(footer.root(), location);
                 // Readers refuse it, but only if no filter has skipped it by the bounds of other columns.
-                return false;
+                return null;
             }
             if (mayHaveHadOtherTypes(definition)) {
                 new NewFileTypes(schema, columns)
                         .requireFit(footer.elements(), source, file, spec(file.getSpecId()), location);
             }
-            return true;
+            return identified;
         }
 
         void check(StoredTypes stored, FileEntry file, String location) {
-            checkNames(stored.root(), file, location);
+            checkNames(stored.root(), location);
             if (mayHaveHadOtherTypes(definition)) {
                 new NewFileTypes(schema, columns).requireFit(stored, file, spec(file.getSpecId()), location);
             }
         }
 
-        private void checkNames(StoredColumn root, FileEntry file, String location) {
+        private void checkNames(StoredColumn root, String location) {
             // A copy that erasure made has the columns of its original, and they mean what they meant there.
-            if (!file.getPath().startsWith(TablePaths.COMPACTED)) {
+            if (forNewRows) {
                 if (definition.getNames().getReusesNames()) {
                     columns.requireNoReusedName(root, location);
                 }

@@ -45,7 +45,8 @@ final class CommitPlan {
     CommitPlan(Commit commit) {
         this.commit = commit;
         checkShape();
-        Commit.Builder bare = commit.toBuilder().clearKnownUploads().clearAttachments();
+        Commit.Builder bare =
+                commit.toBuilder().clearKnownUploads().clearAttachments().clearAddsOnlyCopies();
         for (int step = 0; step < commit.getSnapshotsCount(); step++) {
             plan(step, commit.getSnapshots(step));
             SnapshotDraft.Builder draft =

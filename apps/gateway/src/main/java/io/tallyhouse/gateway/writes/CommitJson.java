@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tallyhouse.data.columns.Footers;
 import io.tallyhouse.data.columns.Numbering;
+import io.tallyhouse.data.columns.StatedMetrics;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.routes.Fields;
 import io.tallyhouse.model.Failure;
@@ -132,7 +133,8 @@ final class CommitJson {
         }
         boolean numberedRightly = receipt.hasNumbering()
                 && (receipt.getNumbering() == Numbering.NONE || receipt.getNumbering() == numbering.get());
-        if (Footers.hasTableColumns(entry) && !numberedRightly) {
+        boolean statedRightly = !receipt.hasSchemaDigest() || StatedMetrics.areConfirmed(entry, receipt);
+        if (Footers.hasTableColumns(entry) && !(numberedRightly && statedRightly)) {
             return Optional.empty();
         }
         KnownUpload.Builder upload = KnownUpload.newBuilder()

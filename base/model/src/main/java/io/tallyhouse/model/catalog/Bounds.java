@@ -80,11 +80,11 @@ public final class Bounds {
                 : wide.toBuilder().setUpper(upper).build();
     }
 
-    static boolean isNan(BoundOrder order, ByteString bound) {
+    public static boolean isNan(BoundOrder order, ByteString bound) {
         return order == BoundOrder.FLOATING_POINT && Double.isNaN(floating(bound));
     }
 
-    private static long integer(ByteString bound) {
+    public static long integer(ByteString bound) {
         long value = bound.byteAt(bound.size() - 1);
         for (int position = bound.size() - 2; position >= 0; position--) {
             value = value << Byte.SIZE | Byte.toUnsignedLong(bound.byteAt(position));
@@ -92,7 +92,7 @@ public final class Bounds {
         return value;
     }
 
-    private static double floating(ByteString bound) {
+    public static double floating(ByteString bound) {
         long bits = integer(bound);
         return bound.size() == Float.BYTES ? Float.intBitsToFloat((int) bits) : Double.longBitsToDouble(bits);
     }

@@ -27,7 +27,7 @@ public final class UploadReceipts {
 
     private static final int FORMAT_VERSION = 1;
     private static final int SIGNATURE_BYTES = 16;
-    private static final int MAX_CHARS = 128;
+    private static final int MAX_CHARS = 1_024;
 
     private final HashFunction keyedHash;
 

@@ -20,6 +20,7 @@ import java.util.Optional;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import shaded.parquet.org.apache.thrift.TException;
@@ -29,7 +30,7 @@ import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
 
 /**
  * Reads the columns of a tenant's file inside a node. Parquet's own reader allocates whatever a length in the file says,
- * so this decodes only the schema, with every length bounded.
+ * so this decodes a piece at a time, with every length bounded.
  */
 public final class Footers {
     /** The footer's length and the magic number. */
@@ -54,7 +55,12 @@ public final class Footers {
      * @param mayRepeatKeys see {@link MapWriters}
      * @param digest of the footer's bytes up to the end of the schema
      */
-    public record Stored(StoredColumn root, List<SchemaElement> elements, boolean mayRepeatKeys, long digest) {}
+    public record Stored(
+            StoredColumn root,
+            List<SchemaElement> elements,
+            FooterMetrics metrics,
+            boolean mayRepeatKeys,
+            long digest) {}
 
     /** @param footerBytes zero if the object does not end as a Parquet file does */
     private record Glance(Optional<Stored> schema, int footerBytes) {}
@@ -80,9 +86,8 @@ public final class Footers {
      */
     public static Optional<Stored> schema(ObjectStore store, StoredObject object, Runnable beforeLargeRead) {
         Glance first = glance(store, object);
-        // A footer names its writer near its end, and reading that far is cheaper than decoding the file's maps.
         boolean isCut = first.footerBytes() > USUAL_SCHEMA_BYTES;
-        if (first.schema().filter(found -> !(isCut && found.mayRepeatKeys())).isPresent() || first.footerBytes() == 0) {
+        if ((first.schema().isPresent() && !isCut) || first.footerBytes() == 0) {
             return first.schema();
         }
         beforeLargeRead.run();
@@ -136,10 +141,14 @@ public final class Footers {
             long digest = Hashing.farmHashFingerprint64()
                     .hashBytes(footer, 0, bytes.position())
                     .asLong();
+            FooterMetrics metrics = new FooterMetrics(elements);
+            Optional<FileMetaData> rest = rest(elements, thrift, metrics);
             return Optional.of(new Stored(
                     StoredColumn.of(elements.stream().map(Footers::node).toList()),
                     elements,
-                    MapWriters.hasMap(elements) && mayRepeatKeys(elements, thrift),
+                    metrics,
+                    MapWriters.hasMap(elements)
+                            && rest.map(MapWriters::mayRepeatKeys).orElse(true),
                     digest));
         } catch (TException | RuntimeException | StackOverflowError damaged) {
             // Generated code skips unknown fields to any depth.
@@ -147,8 +156,8 @@ public final class Footers {
         }
     }
 
-    /** @param rest the footer after its schema, which may be cut short */
-    private static boolean mayRepeatKeys(List<SchemaElement> elements, TProtocol rest) {
+    /** What follows the schema, or empty if that is cut short. The row groups go to {@code metrics}, and are not kept. */
+    private static Optional<FileMetaData> rest(List<SchemaElement> elements, TProtocol rest, FooterMetrics metrics) {
         FileMetaData footer = new FileMetaData().setSchema(elements);
         try {
             for (TField field = rest.readFieldBegin(); field.type != END_OF_STRUCT; field = rest.readFieldBegin()) {
@@ -156,13 +165,19 @@ public final class Footers {
                     footer.setCreated_by(rest.readString());
                 } else if (field.id == FileMetaData._Fields.KEY_VALUE_METADATA.getThriftFieldId()) {
                     readNotes(rest, footer);
+                } else if (field.id == FileMetaData._Fields.ROW_GROUPS.getThriftFieldId()) {
+                    for (int left = rest.readListBegin().size; left > 0; left--) {
+                        RowGroup group = new RowGroup();
+                        group.read(rest);
+                        metrics.add(group);
+                    }
                 } else {
                     TProtocolUtil.skip(rest, field.type, MAX_SKIPPED_DEPTH);
                 }
             }
-            return MapWriters.mayRepeatKeys(footer);
+            return Optional.of(footer);
         } catch (TException | RuntimeException | StackOverflowError cutShort) {
-            return true;
+            return Optional.empty();
         }
     }
 

@@ -26,7 +26,8 @@ public final class Numbering {
         Footers.schemaIn(tail)
                 .filter(stored -> !stored.mayRepeatKeys())
                 .ifPresent(stored -> receipt.setNumbering(ofChildren(stored.root(), NameIndex.ROOT))
-                        .setSchemaDigest(stored.digest()));
+                        .setSchemaDigest(stored.digest())
+                        .addAllColumnDigests(StatedMetrics.digests(stored)));
     }
 
     public static long of(Schema schema) {

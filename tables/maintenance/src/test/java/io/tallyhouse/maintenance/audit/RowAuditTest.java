@@ -68,7 +68,7 @@ class RowAuditTest {
     @Test
     void namesAFileWhoseBoundsHideARow() {
         table.append(withUpperBound(rowsWithIds(1, 5), 5));
-        FileEntry untrue = table.append(withUpperBound(rowsWithIds(1, 5), 4));
+        FileEntry untrue = table.appendUnseen(withUpperBound(rowsWithIds(1, 5), 4));
 
         assertThat(problems()).containsExactly("WRONG_STATISTICS " + key(untrue));
     }

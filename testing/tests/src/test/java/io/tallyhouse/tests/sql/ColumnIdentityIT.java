@@ -11,6 +11,7 @@ import io.tallyhouse.client.Commit;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TablePaths;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -51,7 +52,7 @@ class ColumnIdentityIT extends ColumnsTest {
     void aNewFileNeedsAnIdForANameThatHasChangedHands() {
         run(PEOPLE);
         add(OSLO, "");
-        DataFile late = upload("2::BIGINT AS id, 'Rome' AS city", "");
+        DataFile late = uploadUnder(TablePaths.COMPACTED, "2::BIGINT AS id, 'Rome' AS city", "");
         alter("RENAME city TO town", "ADD City VARCHAR");
 
         assertFails(INVALID, "no field id for 'city'", () -> table("t").commit(Commit.append(List.of(late))));

@@ -36,11 +36,15 @@ abstract class ColumnsTest extends SqlTest {
 
     /** @param ids in DuckDB's syntax, or empty for a file without any */
     DataFile upload(String row, String ids) {
+        return uploadUnder("data/", row, ids);
+    }
+
+    DataFile uploadUnder(String prefix, String row, String ids) {
         Table table = table("t");
         Path local = scratch.resolve(UUID.randomUUID() + ".parquet");
         plain.run("COPY (SELECT %s) TO '%s' (FORMAT parquet%s)"
                 .formatted(row, local, ids.isEmpty() ? "" : ", FIELD_IDS {" + ids + "}"));
-        String location = table.location() + "/data/" + local.getFileName();
+        String location = table.location() + "/" + prefix + local.getFileName();
         try {
             table.storage().put(location, local);
             return DataFiles.builder(table.spec())

@@ -31,12 +31,20 @@ import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.Record;
+import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.bytes.BytesUtils;
+import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reading what other writers leave: deletes, old schemas, foreign files, and history. */
 class SqlReadsIT extends SqlTest {
@@ -302,17 +310,42 @@ class SqlReadsIT extends SqlTest {
         assertRows("SELECT count(*) FROM t", "3");
     }
 
+    @ParameterizedTest
+    @CsvSource({"id: 1, 0, 1, id = 2", "'', 0, 1, id = 2", "id: 1, 2, 0, id IS NULL", "id: 1, 2, 3, id = 2"})
+    void boundsThatACommitStatedWronglyHideNoRow(String ids, long upper, long nulls, String filter) throws IOException {
+        commitStating(write("SELECT unnest([0, NULL, 2])::BIGINT AS id", ids), upper, nulls);
+
+        assertRows("SELECT count(*) FROM t WHERE " + filter, "1");
+    }
+
     @Test
-    void boundsThatACommitStatedWronglyHideNoRow() throws IOException {
-        run("CREATE TABLE t (id BIGINT)" + UNCOMPACTED);
-        Table table = table("t");
-        Map<Integer, ByteBuffer> zero = Map.of(1, ByteBuffer.allocate(Long.BYTES));
-        DataFiles.Builder stated = DataFiles.builder(table.spec(0))
-                .withMetrics(new Metrics(3L, null, Map.of(1, 3L), Map.of(1, 0L), null, zero, zero));
-        table.commit(Commit.append(List.of(dataFile(table, stated, "FROM range(3) r(id)", "id: 1"))));
+    void norIfTheFooterHasNone() throws IOException {
+        Path file = scratch.resolve("bare.parquet");
+        MessageType type = MessageTypeParser.parseMessageType("message t { optional int64 id = 1; }");
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
+                .withType(type)
+                .withStatisticsEnabled(false)
+                .build()) {
+            for (long id = 0; id < 3; id++) {
+                writer.write(new SimpleGroup(type).append("id", id));
+            }
+        }
+        commitStating(file, 0, 0);
 
         List<String> found = rows("FROM t WHERE id = 2");
         KnownBug.stillFails("to contain exactly", () -> assertThat(found).containsExactly("2"));
+    }
+
+    private void commitStating(Path file, long upper, long nulls) throws IOException {
+        run("CREATE TABLE t (id BIGINT)" + UNCOMPACTED);
+        Table table = table("t");
+        Map<Integer, ByteBuffer> lowers = Map.of(1, ByteBuffer.allocate(Long.BYTES));
+        Map<Integer, ByteBuffer> uppers = Map.of(1, Conversions.toByteBuffer(Types.LongType.get(), upper));
+        table.commit(Commit.append(List.of(DataFiles.builder(table.spec(0))
+                .withMetrics(new Metrics(3L, null, Map.of(1, 3L), Map.of(1, nulls), null, lowers, uppers))
+                .withPath(upload(table, file))
+                .withFileSizeInBytes(Files.size(file))
+                .build())));
     }
 
     @Test
