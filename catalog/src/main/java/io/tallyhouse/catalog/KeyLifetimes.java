@@ -1,8 +1,11 @@
 package io.tallyhouse.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tallyhouse.model.Failure;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.UUID;
 
 /** How long request keys are kept, and how one that has been forgotten is told from a new one. */
@@ -24,6 +27,18 @@ public final class KeyLifetimes {
      */
     public static String forStatement(UUID dated) {
         return dated + STATEMENT_SUFFIX;
+    }
+
+    /** Another UUIDv7 of the same date, which this key alone gives. Empty unless that date is well within a lifetime of now. */
+    public static Optional<UUID> twin(String clientsKey, long wallTimeMs, long lifetimeMs) {
+        long timeMs = timeMs(origin(clientsKey));
+        if (timeMs == 0 || Math.abs(timeMs - wallTimeMs) > lifetimeMs / 2) {
+            return Optional.empty();
+        }
+        UUID hash = UUID.nameUUIDFromBytes(clientsKey.getBytes(UTF_8));
+        return Optional.of(new UUID(
+                timeMs << Short.SIZE | 0x7000 | (hash.getMostSignificantBits() & 0xFFF),
+                hash.getLeastSignificantBits()));
     }
 
     public static boolean isForStatement(String key) {

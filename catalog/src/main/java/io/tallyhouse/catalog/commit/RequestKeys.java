@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Remembers each keyed request's answer, so that a resend gets it again and changes nothing. */
 public final class RequestKeys {
+    public static final String REUSED = "was already used for a different request";
+
     private RequestKeys() {}
 
     public static long keptMs(TableView table) {
@@ -51,8 +53,7 @@ public final class RequestKeys {
         for (RequestKey key : keys) {
             RequestKeyRow known = find(table, key.getKey(), ordered);
             if (known != null && known.getFingerprint() != key.getFingerprint()) {
-                throw Failure.INVALID.because(
-                        "key '%s' was already used for a different request".formatted(key.getKey()));
+                throw Failure.INVALID.because("key '%s' %s".formatted(key.getKey(), REUSED));
             } else if (known != null) {
                 answer.setSnapshotId(known.getSnapshotId()).putKnownKeys(key.getKey(), known.getSnapshotId());
                 if (!known.getReply().isEmpty()) {

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Supplier;
 
 /** What one attempt at a statement needs from whoever keeps the query's state. An exception from it ends the attempt. */
@@ -34,6 +36,9 @@ public interface Attempt {
 
     /** The statement has its process, so the time from now on is its own. The supplier gives the CPU time that it has had. */
     default void started(Supplier<Duration> cpu) {}
+
+    /** A UUIDv7 that a resend of the query gets too, even if the ledger has lost this run. */
+    Optional<UUID> lastingKey();
 
     /** The cluster's clock. */
     InstantSource clock();

@@ -176,7 +176,7 @@ final class Execution {
             }
             last = change;
             Checkpoint next = Checkpoints.of(saved.getSourcesMap(), target)
-                    .setChange(StatementCommits.seal(tenant, change))
+                    .setChange(StatementCommits.seal(tenant, change, attempt.lastingKey()))
                     .build();
             attempt.saveBeforeCommit(next.toByteString());
             saved = next;

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Timer;
+import io.tallyhouse.catalog.KeyLifetimes;
 import io.tallyhouse.catalog.queries.QueryStates;
 import io.tallyhouse.catalog.queries.QuerySubmitters;
 import io.tallyhouse.catalog.queries.proto.Backlog;
@@ -373,6 +374,16 @@ final class QueryRun {
         @Override
         public boolean isCheapToRerun() {
             return !hasComputedFor(CHEAP_WORK) && results.storedRun().isEmpty();
+        }
+
+        @Override
+        public Optional<UUID> lastingKey() {
+            return query.getRequestKey().equals(query.getId().getUuid())
+                    ? Optional.empty()
+                    : KeyLifetimes.twin(
+                            query.getRequestKey(),
+                            workshop.clock().millis(),
+                            query.getLifetimes().getKeyMs());
         }
 
         @Override

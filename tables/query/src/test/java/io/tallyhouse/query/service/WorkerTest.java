@@ -16,6 +16,7 @@ import io.tallyhouse.runtime.DiskHealth;
 import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -153,6 +154,27 @@ class WorkerTest extends ScriptedWorkers {
         });
 
         assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    /** The client's clock is ahead, so the ledger takes the resend for a new query. */
+    @Test
+    void aResendThatPassesForNewAfterARebuildCommitsUnderTheSameKey() {
+        String key = new UUID((groups.clock().millis() + 600_000) << Short.SIZE | 0x7000, Long.MIN_VALUE).toString();
+        Runnable rebuild = groups.saveForRebuild(ledger.shard());
+        List<UUID> used = new CopyOnWriteArrayList<>();
+        for (int sending = 0; sending < 2; sending++) {
+            try (LocalQueryService node = newNode()) {
+                QueryId id = submit("INSERT INTO t VALUES (1)", key, 1);
+                startWorker(node, attempt -> {
+                    attempt.lastingKey().ifPresent(used::add);
+                    return ONE_ROW_CHANGED;
+                });
+                ended(id);
+            }
+            rebuild.run();
+            groups.advance(Duration.ofMinutes(11));
+        }
+        assertThat(used).hasSize(2).containsOnly(used.getFirst());
     }
 
     @Test

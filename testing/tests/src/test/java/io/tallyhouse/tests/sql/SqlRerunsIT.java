@@ -2,6 +2,7 @@ package io.tallyhouse.tests.sql;
 
 import static io.tallyhouse.harness.TestCluster.PATIENCE;
 import static io.tallyhouse.model.Failure.CONFLICT;
+import static io.tallyhouse.model.Failure.EXPIRED;
 import static io.tallyhouse.model.Failure.NO_SUCH_TABLE;
 import static io.tallyhouse.model.Failure.NO_SUCH_VIEW;
 import static io.tallyhouse.model.Failure.UNAVAILABLE;
@@ -90,6 +91,22 @@ class SqlRerunsIT extends SqlTest {
             assertThat(query.finish().rows()).as(sql).isEqualTo(rows);
         }
         assertRows("SELECT n, k FROM t", "4|0", "13|0");
+    }
+
+    @Test
+    void aWriteHappensOnceThoughTheLedgerHasLostItsQuery() {
+        run("CREATE TABLE t AS SELECT 1 AS n");
+        for (String sql : List.of(
+                "INSERT INTO t VALUES (10)",
+                "UPDATE t SET n = n + 1",
+                "CREATE OR REPLACE TABLE t AS SELECT n + 1 AS n FROM t")) {
+            TestEngine.Query lost = engine.query(tenant, sql);
+            lost.finish();
+            TestEngine.Query resent = engine.query(tenant, sql);
+            resent.lastingKey = lost.lastingKey;
+            assertFails(EXPIRED, "check its effect", resent::finish);
+        }
+        assertRows("SELECT n FROM t", "3", "12");
     }
 
     @Test

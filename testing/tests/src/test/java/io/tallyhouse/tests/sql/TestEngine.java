@@ -24,6 +24,7 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -39,6 +40,7 @@ final class TestEngine implements AutoCloseable {
         OutputStream sink;
         StatementOutcome landed;
         boolean readOnly;
+        UUID lastingKey = UUIDUtil.generateUuidV7();
         boolean describeOnly;
         String timeZone = "";
         InstantSource clock = InstantSource.system();
@@ -124,6 +126,11 @@ final class TestEngine implements AutoCloseable {
         @Override
         public void landed(StatementOutcome outcome) {
             landed = outcome;
+        }
+
+        @Override
+        public Optional<UUID> lastingKey() {
+            return Optional.of(lastingKey);
         }
 
         @Override

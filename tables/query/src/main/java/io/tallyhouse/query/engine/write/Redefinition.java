@@ -168,6 +168,7 @@ public final class Redefinition {
         }
         return StatementCommits.post(tenant.route(name), new UpdateTableRequest(requirements, updates))
                 .setStoredBody(destination().forLargeBody())
+                .setWritesRows(!creates)
                 .setRows(TableWriter.rowsIn(files));
     }
 

@@ -2,6 +2,7 @@ package io.tallyhouse.query.engine.write;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.KeyLifetimes;
+import io.tallyhouse.catalog.commit.RequestKeys;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Renewing;
 import io.tallyhouse.client.http.Resend;
@@ -17,6 +18,7 @@ import io.tallyhouse.query.engine.StoredBody;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.avro.AvroRuntimeException;
@@ -79,16 +81,21 @@ public final class StatementCommits {
                 .anyMatch(name -> name.startsWith("org.apache.iceberg."));
     }
 
-    /** The key is made only now, since the catalog may refuse one that is an hour old, as a long query's id would be. */
-    public static Change seal(Tenant tenant, Change change) {
+    /**
+     * The key is chosen only now, since the catalog may refuse one that is an hour old, as a long query's id would be.
+     * A table takes one change under a key, however many it has refused, so all of a statement's tries can share one.
+     */
+    public static Change seal(Tenant tenant, Change change, Optional<UUID> lastingKey) {
+        UUID fresh = newKey(tenant.rest().nodes().clock());
         Change.Builder sealed = change.toBuilder()
-                .setKey(KeyLifetimes.forStatement(newKey(tenant.rest().nodes().clock())));
+                .setKey(KeyLifetimes.forStatement(
+                        lastingKey.filter(_ -> change.getWritesRows()).orElse(fresh)));
         if (!change.hasStoredBody() || change.getBody().size() <= MAX_INLINE_BYTES) {
             return sealed.clearStoredBody().build();
         }
         StoredBody.Builder stored =
                 sealed.getStoredBodyBuilder().setSizeBytes(change.getBody().size());
-        stored.setLocation(stored.getLocation() + "/metadata/" + sealed.getKey() + ".commit.json");
+        stored.setLocation(stored.getLocation() + "/metadata/" + KeyLifetimes.forStatement(fresh) + ".commit.json");
         storage(tenant, stored.getTableUuid())
                 .put(stored.getLocation(), change.getBody().toByteArray());
         return sealed.clearBody().build();
@@ -130,6 +137,13 @@ public final class StatementCommits {
                     || (change.getFirstCount() > 0 && refused.failure() == Failure.NOT_EMPTY)
                     || Commits.isForLostUpload(refused)) {
                 throw Failure.CONFLICT.because(refused.getMessage(), refused);
+            }
+            if (change.getWritesRows()
+                    && refused.failure() == Failure.INVALID
+                    && refused.getMessage().endsWith(RequestKeys.REUSED)) {
+                throw Failure.EXPIRED.because(
+                        "a query with this key changed the table before the cluster was rebuilt; check its effect",
+                        refused);
             }
             if (!change.getToleratedList().contains(refused.failure().name())) {
                 throw refused;

@@ -150,6 +150,7 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
                         commit.withSummary(Map.of(SqlTransaction.QUERY_ID, queryId.toString()))
                                 .toJson(table.uuid(), _ -> spec))
                 .setStoredBody(Destination.of(table).forLargeBody())
+                .setWritesRows(true)
                 .setRows(rows)
                 .build();
     }
