@@ -12,8 +12,8 @@ and got 409 with "run it again" in each of six tries. It passed without the rest
 does not say which files it covers. So a fresh job looks like one that began before the restore, and that one would bring deleted rows back.
 
 ## The fix
-It is still open. Only reading the old and new delete files would tell the two jobs apart, and we did not build that. Any looser rule risks a wrong answer.
+Only the old and new delete files tell the two jobs apart, so a commit that would be refused now reads them. It lands if every position of a doubted file is kept. That costs one read of those files. If they are not Parquet, or have over 50 million positions in all, it is refused as before.
 The rule accepts new delete files that each name one data file, and stops applying once the revived files have been rewritten.
 
 ## The test
-`AncestryTest#aJobThatBeganAfterARestoreCanDropDanglingPositionsFromAPartitionsDeleteFile` is expected to fail.
+`MovedRowsIT#afterARestoreAJobMayDropOnlyDanglingPositions` failed before. It replaces an expected failure in `AncestryTest`, whose files had no rows to read.

@@ -1,7 +1,6 @@
 package io.tallyhouse.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
@@ -158,24 +157,6 @@ class AncestryTest {
                 .addFile(deletesOf(file, "file"), 3)
                 .addFile(deletesOf(other, "file"), 3)
                 .commit();
-    }
-
-    @Test
-    void aJobThatBeganAfterARestoreCanDropDanglingPositionsFromAPartitionsDeleteFile() {
-        DataFile file = lake.append(table, 0);
-        DataFile gone = lake.append(table, 3);
-        DeleteFile ofBoth = lake.deleteFile(table, file)
-                .ofPositionDeletes()
-                .withRecordCount(3)
-                .build();
-        lake.commit(table, Operation.DELETE, List.of(ofBoth), List.of());
-        lake.commit(table, Operation.DELETE, List.of(), List.of(gone));
-        restore(0);
-        restore(4);
-        RewriteFiles fresh =
-                lake.engine(table).newRewrite().deleteFile(ofBoth).addFile(deletesOf(file, "partition"), 3);
-
-        KnownBug.stillFails("drops deletes", () -> assertThatCode(fresh::commit).doesNotThrowAnyException());
     }
 
     @ParameterizedTest

@@ -8,8 +8,10 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,7 @@ import java.util.function.Function;
  * A job that tidies delete files drops the deletes of data files that were gone when it looked, and checks no history. If a
  * restore has revived such a file since, only the commit itself shows that it would bring deleted rows back.
  */
-record DroppedDeletes(Tables tables, TableListing head) {
+record DroppedDeletes(Tables tables, KeySearch search, TableListing head, TableLayout layout) {
     /** @param removedDeletes the delete files among those that the drafts remove, by path */
     void requireNoneApplies(List<SnapshotDraft> drafts, Map<String, FileEntry> removedDeletes) {
         List<FileEntry> dropped = drafts.stream()
@@ -42,14 +44,23 @@ record DroppedDeletes(Tables tables, TableListing head) {
         drafts.forEach(draft -> removed.addAll(draft.getRemoveList()));
         DeleteIndex<FileEntry> successors = new DeleteIndex<>(Function.identity());
         added.forEach(successors::add);
+        List<FileEntry> doubted = new ArrayList<>();
+        Set<FileEntry> before = new HashSet<>();
+        Set<FileEntry> after = new HashSet<>();
         new DeleteTargets(scan -> tables.files(TableRef.byId(head.table()), scan), head.snapshotId())
                 .forEach(dropped, (data, deletes) -> {
                     if (!removed.contains(data.getPath()) && losesDeletes(data, deletes, successors.applyingTo(data))) {
-                        throw Failure.CONFLICT.because(
-                                "the rewrite drops deletes that may apply to '%s', as after a restore: run it again, or rewrite that file first"
-                                        .formatted(data.getPath()));
+                        doubted.add(data);
+                        before.addAll(deletes);
+                        after.addAll(successors.applyingTo(data));
                     }
                 });
+        if (!doubted.isEmpty()
+                && !search.keepsPositions(head.table(), layout, doubted, List.copyOf(before), List.copyOf(after))) {
+            throw Failure.CONFLICT.because(
+                    "the rewrite drops deletes that may apply to '%s', as after a restore: run it again, or rewrite that file first"
+                            .formatted(doubted.getFirst().getPath()));
+        }
     }
 
     /** A delete file that names no one file may have nothing for this one, so it counts only if the job may be out of date. */

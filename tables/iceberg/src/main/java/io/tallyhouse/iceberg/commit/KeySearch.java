@@ -1,14 +1,18 @@
 package io.tallyhouse.iceberg.commit;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
 import io.tallyhouse.data.decoder.ReaderProcesses;
 import io.tallyhouse.data.decoder.RowFile;
 import io.tallyhouse.data.decoder.RowFiles;
 import io.tallyhouse.data.decoder.UnreadableFileException;
+import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.data.deletes.DeletedKeys;
 import io.tallyhouse.data.deletes.DeletedPositions;
 import io.tallyhouse.data.partition.Partitioner;
@@ -23,12 +27,16 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.LargeWork;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionField;
@@ -38,13 +46,14 @@ import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.util.StructLikeSet;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Reads whether data files hold a live row with a key of some equality deletes. A child process decodes them, and starts with the first search. */
+/** Reads which rows a commit's deletes concern, where their entries cannot tell. A child process decodes the files, and starts with the first search. */
 final class KeySearch {
     /** @param deletesOn the table's delete files that apply to a data file */
     record Scope(TableId table, TableLayout layout, Function<FileEntry, List<FileEntry>> deletesOn) {}
 
     static final long MAX_ROWS = 50_000_000;
     private static final long MAX_KEY_BYTES = 64 << 20;
+    private static final long BYTES_PER_CONTAINER = 64;
     private static final int SEARCHES_ON_NODE = 2;
     /** It sizes each process's heap as if there were this many. */
     private static final int HEAP_SHARES = 8;
@@ -69,6 +78,48 @@ final class KeySearch {
                 .orElse(false);
     }
 
+    /** Whether the new position deletes have all that the old ones have for these data files. False if that cannot be read. */
+    boolean keepsPositions(
+            TableId table, TableLayout layout, List<FileEntry> data, List<FileEntry> old, List<FileEntry> added) {
+        List<FileEntry> deletes = Stream.concat(old.stream(), added.stream()).toList();
+        if (rows(deletes.stream()) > MAX_ROWS
+                || deletes.stream().anyMatch(file -> file.getKind() != FileKind.POSITION_DELETES)) {
+            return false;
+        }
+        Map<ByteBuffer, FileEntry> byName =
+                Maps.uniqueIndex(data, file -> DeletedPositions.name(TablePaths.uri(table, file.getPath())));
+        Map<ByteBuffer, RoaringBitmap> lost = new HashMap<>();
+        try (LargeWork.Place place = searches.placeFor(table.tenant())) {
+            place.take();
+            RowFiles files = new RowFiles(store, table, layout, readers, () -> {});
+            AtomicLong room = new AtomicLong(MAX_KEY_BYTES);
+            files.open(stored(table, old))
+                    .forEach(delete -> apply(delete, byName, lost, (positions, position) -> {
+                        int before = positions.getContainerCount();
+                        positions.add(position);
+                        long bytes = Character.BYTES + BYTES_PER_CONTAINER * (positions.getContainerCount() - before);
+                        checkArgument(room.addAndGet(-bytes) >= 0, "its positions do not fit in memory");
+                    }));
+            files.open(stored(table, added)).forEach(delete -> apply(delete, byName, lost, RoaringBitmap::remove));
+            return lost.values().stream().allMatch(RoaringBitmap::isEmpty);
+        } catch (UnreadableFileException _) {
+            return false;
+        }
+    }
+
+    private static void apply(
+            RowFile delete,
+            Map<ByteBuffer, FileEntry> data,
+            Map<ByteBuffer, RoaringBitmap> positions,
+            ObjIntConsumer<RoaringBitmap> change) {
+        DeletedPositions.forEach(delete, (name, position) -> {
+            FileEntry file = data.get(name);
+            if (file != null && DeleteScope.applies(delete.entry(), file)) {
+                change.accept(positions.computeIfAbsent(name, _ -> new RoaringBitmap()), Math.toIntExact(position));
+            }
+        });
+    }
+
     static long rows(Stream<FileEntry> files) {
         return files.mapToLong(FileEntry::getRecordCount).sum();
     }
@@ -78,9 +129,7 @@ final class KeySearch {
         try (LargeWork.Place place = searches.placeFor(scope.table().tenant())) {
             place.take();
             RowFiles files = new RowFiles(store, scope.table(), scope.layout(), readers, () -> {});
-            List<FileEntry> stored = deletes.stream()
-                    .map(delete -> stored(scope.table(), delete))
-                    .toList();
+            List<FileEntry> stored = stored(scope.table(), deletes);
             return Optional.of(anyLot(
                     files.open(stored),
                     keys -> Iterables.any(files.open(data), file -> {
@@ -147,6 +196,10 @@ final class KeySearch {
             });
         });
         return rows;
+    }
+
+    private List<FileEntry> stored(TableId table, List<FileEntry> files) {
+        return files.stream().map(file -> stored(table, file)).toList();
     }
 
     private FileEntry stored(TableId table, FileEntry file) {

@@ -114,7 +114,8 @@ final class Translation {
                 checkGuards(new GuardedCommits(seen.get(), layout), sent, commit.getSnapshotsList());
                 correctForWhatItMissed(commit, tables, keys, layout, diff);
             }
-            new DroppedDeletes(tables, listing).requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
+            new DroppedDeletes(tables, keys, listing, layout)
+                    .requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
             if (request.pyIceberg().isPresent()) {
                 drops.refuse(commit.getSnapshotsList(), tables, table);
                 DoubledZeros.refuse(commit.getSnapshotsList(), layout);

@@ -9,17 +9,22 @@ import io.tallyhouse.harness.TestCluster;
 import java.io.IOException;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.GenericFileWriterFactory;
 import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.deletes.PositionDelete;
 import org.apache.iceberg.io.OutputFileFactory;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** An engine deletes by key under a spec whose rows have all moved to another. */
+/** An engine's deletes meet rows that have moved to another spec, or that a restore has brought back. */
 class MovedRowsIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(1);
@@ -64,6 +69,44 @@ class MovedRowsIT {
         assertThatThrownBy(() -> delete(30, 99)).hasMessageContaining("may have moved");
         deleteIn(table.spec(), 30);
         delete(30, 99);
+    }
+
+    @Test
+    void afterARestoreAJobMayDropOnlyDanglingPositions() throws IOException {
+        table.updateSpec().removeField("name_trunc").commit();
+        sql.run("INSERT INTO t VALUES (1, 'a'), (2, 'a'), (3, 'a')");
+        var ours = CLUSTER.client().tenant(credentials).table(StockClient.name("t"));
+        String data = ours.files().dataFiles().getFirst().location();
+        DeleteFile old = positions(2, data, data + ".gone");
+        table.newRowDelta().addDeletes(old).commit();
+        ours.restore(0);
+        ours.restore(2);
+        table.refresh();
+
+        RewriteFiles losing = table.newRewrite().deleteFile(old).addFile(positions(1, data, data + ".gone"), 4);
+        assertThatThrownBy(losing::commit).hasMessageContaining("drops deletes");
+        table.newRewrite().deleteFile(old).addFile(positions(2, data), 4).commit();
+    }
+
+    /** Deletes the first rows of each file. Its entry does not say which files it covers. */
+    private DeleteFile positions(int rows, String... locations) throws IOException {
+        var writer = new GenericFileWriterFactory.Builder(table)
+                .build()
+                .newPositionDeleteWriter(
+                        OutputFileFactory.builderFor(table, 0, 0).build().newOutputFile(), table.spec(), null);
+        try (writer) {
+            for (String location : locations) {
+                LongStream.range(0, rows)
+                        .forEach(row ->
+                                writer.write(PositionDelete.<Record>create().set(location, row)));
+            }
+        }
+        return FileMetadata.deleteFileBuilder(table.spec())
+                .ofPositionDeletes()
+                .withPath(writer.toDeleteFile().location())
+                .withFileSizeInBytes(writer.toDeleteFile().fileSizeInBytes())
+                .withRecordCount(writer.toDeleteFile().recordCount())
+                .build();
     }
 
     private void insertAndMove(String rows) {
