@@ -246,13 +246,17 @@ final class ColumnChecks {
                 : (commit.hasSchemaId() ? commit.getSchemaId() : definition.getCurrentSchemaId());
         Schema schema = schema(table, change, now, schemaId);
         NameHistory names = definition.getNames();
+        // A copy has the columns of its original. But a restore can narrow a type while compaction writes the wider
+        // one.
+        boolean forNewRows = !commit.hasCopiedUnderSchemaId();
         return new Rules(
                 definition,
                 schema,
                 now.specs(),
                 TableColumns.of(schema, names),
                 new NewFileIds(schema, names),
-                !commit.getAddsOnlyCopies());
+                forNewRows,
+                mayHaveHadOtherTypes(definition) && (forNewRows || commit.getCopiedUnderSchemaId() != schemaId));
     }
 
     private Schema schema(TableId table, DefinitionChange change, TableLayout now, int id) {
@@ -273,12 +277,15 @@ final class ColumnChecks {
             Map<Integer, PartitionSpec> specs,
             TableColumns columns,
             NewFileIds ids,
-            boolean forNewRows) {
+            boolean forNewRows,
+            boolean checksTypes) {
         /** The file's columns with the table's ids, or null if readers refuse it. */
         @Nullable
         StoredColumn check(Footers.Stored footer, NewFileTypes.Source source, FileEntry file, String location) {
-            checkNames(footer.root(), location);
-            NewFileIds.requireAllOrNone(footer.root(), location);
+            if (forNewRows) {
+                checkNames(footer.root(), location);
+                NewFileIds.requireAllOrNone(footer.root(), location);
+            }
             StoredColumn identified;
             try {
                 identified = columns.identify(footer.root(), location);
@@ -287,7 +294,7 @@ final class ColumnChecks {
                 // Readers refuse it, but only if no filter has skipped it by the bounds of other columns.
                 return null;
             }
-            if (mayHaveHadOtherTypes(definition)) {
+            if (checksTypes) {
                 new NewFileTypes(schema, columns)
                         .requireFit(footer.elements(), source, file, spec(file.getSpecId()), location);
             }
@@ -296,19 +303,16 @@ final class ColumnChecks {
 
         void check(StoredTypes stored, FileEntry file, String location) {
             checkNames(stored.root(), location);
-            if (mayHaveHadOtherTypes(definition)) {
+            if (checksTypes) {
                 new NewFileTypes(schema, columns).requireFit(stored, file, spec(file.getSpecId()), location);
             }
         }
 
         private void checkNames(StoredColumn root, String location) {
-            // A copy that erasure made has the columns of its original, and they mean what they meant there.
-            if (forNewRows) {
-                if (definition.getNames().getReusesNames()) {
-                    columns.requireNoReusedName(root, location);
-                }
-                ids.requireNoneReplaced(root, location);
+            if (definition.getNames().getReusesNames()) {
+                columns.requireNoReusedName(root, location);
             }
+            ids.requireNoneReplaced(root, location);
             if (definition.getGapsCount() > 0) {
                 ids.requireKnown(root, location);
             }

@@ -46,7 +46,7 @@ final class CommitPlan {
         this.commit = commit;
         checkShape();
         Commit.Builder bare =
-                commit.toBuilder().clearKnownUploads().clearAttachments().clearAddsOnlyCopies();
+                commit.toBuilder().clearKnownUploads().clearAttachments().clearCopiedUnderSchemaId();
         for (int step = 0; step < commit.getSnapshotsCount(); step++) {
             plan(step, commit.getSnapshots(step));
             SnapshotDraft.Builder draft =

@@ -41,7 +41,7 @@ record Replacement(List<FileEntry> remove, List<FileEntry> add) {
     private boolean commit(Job job, Commit.Builder terms) {
         Commit commit = terms.addKeys(RequestKey.newBuilder()
                         .setKey("compaction-" + job.context().uuids().get()))
-                .setAddsOnlyCopies(true)
+                .setCopiedUnderSchemaId(job.layout().schema().schemaId())
                 .addAllKnownUploads(job.uploadsAmong(add))
                 .addSnapshots(SnapshotDraft.newBuilder()
                         .setOperation(Operation.REPLACE)

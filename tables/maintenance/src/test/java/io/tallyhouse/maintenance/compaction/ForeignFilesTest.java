@@ -334,6 +334,22 @@ class ForeignFilesTest {
         assertThat(table.head().getTotals().getRecords()).isEqualTo(2);
     }
 
+    @Test
+    void alsoIfANewFileOfItsTypesWouldNowBeRefused() throws Exception {
+        table.append(table.writer.bytes(
+                duckDb("SELECT range AS id, 'eu'::BLOB AS region, 1 AS unmapped FROM range(3)", "COMPRESSION zstd"),
+                3));
+        table.deleteIds(0);
+        warehouse.memory.groups().saveForRebuild(1).run();
+        for (int step = 0; step < 5; step++) {
+            warehouse.advance(Duration.ofDays(3));
+            warehouse.maintain();
+        }
+
+        assertThat(table.layout().definition().getGapsCount()).isPositive();
+        assertThat(table.head().getTotals().getRecords()).isEqualTo(2);
+    }
+
     private Path downloadFirstFile() throws IOException {
         StoredObject merged = warehouse
                 .store
