@@ -1,6 +1,7 @@
 package io.tallyhouse.torture;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tallyhouse.bench.faults.Monitor;
@@ -79,7 +80,7 @@ public final class TortureCommand implements Subcommand {
             description = "More load: some of ${COMPLETION-CANDIDATES}.")
     Set<OptionalLoad> loads = EnumSet.noneOf(OptionalLoad.class);
 
-    @Option(names = "--all", description = "Every load, and every fault unless some are named.")
+    @Option(names = "--all", description = "Every load up to FILES, and every fault but REBUILD unless some are named.")
     boolean all;
 
     @Option(names = "--backups", description = "Also make backups throughout, and judge a restore of one.")
@@ -166,7 +167,7 @@ public final class TortureCommand implements Subcommand {
         if (given.isGiven()) {
             return new Witness(given.urls(), given.adminToken(), seed, length, chosenLoads(), out).run();
         }
-        List<Fault> unnamed = all ? List.of(Fault.values()) : Fault.basic();
+        List<Fault> unnamed = all ? Fault.usual() : Fault.basic();
         return new Torture(
                         directory,
                         seed,
@@ -181,7 +182,7 @@ public final class TortureCommand implements Subcommand {
     }
 
     private Set<OptionalLoad> chosenLoads() {
-        return all ? EnumSet.allOf(OptionalLoad.class) : loads;
+        return all ? Sets.union(OptionalLoad.usual(), loads) : loads;
     }
 
     private boolean judge(History history) {

@@ -3,6 +3,7 @@ package io.tallyhouse.torture.check;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.tallyhouse.torture.fault.Fault;
 import io.tallyhouse.torture.history.History;
 import io.tallyhouse.torture.history.HistoryEvent;
 import io.tallyhouse.torture.history.HistoryEvent.Answered;
@@ -14,12 +15,16 @@ import io.tallyhouse.torture.history.HistoryEvent.Kept;
 import io.tallyhouse.torture.history.HistoryEvent.Listed;
 import io.tallyhouse.torture.history.HistoryEvent.NameSeen;
 import io.tallyhouse.torture.history.HistoryEvent.Named;
+import io.tallyhouse.torture.history.HistoryEvent.Passed;
 import io.tallyhouse.torture.history.HistoryEvent.Probed;
 import io.tallyhouse.torture.history.HistoryEvent.Put;
 import io.tallyhouse.torture.history.HistoryEvent.Revoked;
 import io.tallyhouse.torture.history.HistoryEvent.RowsSeen;
 import io.tallyhouse.torture.history.HistoryEvent.Selected;
+import io.tallyhouse.torture.history.HistoryEvent.Skipped;
+import io.tallyhouse.torture.history.HistoryEvent.Struck;
 import io.tallyhouse.torture.history.HistoryEvent.Trespass;
+import io.tallyhouse.torture.history.HistoryEvent.Tried;
 import io.tallyhouse.torture.history.HistoryEvent.Unexpected;
 import io.tallyhouse.torture.history.HistoryEvent.Used;
 import io.tallyhouse.torture.history.Span;
@@ -45,6 +50,7 @@ public final class Checker {
         Checker checker = new Checker(history);
         checker.checkTables();
         checker.checkInserts();
+        checker.checkTransactions();
         checker.checkRevocations();
         checker.checkNames();
         checker.checkObjects();
@@ -61,6 +67,9 @@ public final class Checker {
                 all.stream().collect(groupingBy(commit -> commit.sent().table()));
         Map<String, List<HeadSeen>> heads = by(HeadSeen.class, HeadSeen::table);
         Map<String, List<Listed>> listed = by(Listed.class, Listed::table);
+        boolean wasRebuilt =
+                history.all(Struck.class).anyMatch(struck -> struck.fault().startsWith(Fault.REBUILD.name()));
+        Map<String, List<Skipped>> skipped = wasRebuilt ? by(Skipped.class, Skipped::table) : Map.of();
         Map<String, List<RowsSeen>> reads = by(RowsSeen.class, RowsSeen::table);
         Map<String, List<Selected>> queries = by(Selected.class, Selected::table);
         Stream.of(commits.keySet(), heads.keySet(), reads.keySet())
@@ -72,6 +81,7 @@ public final class Checker {
                                     own,
                                     heads.getOrDefault(table, List.of()),
                                     listed.getOrDefault(table, List.of()),
+                                    skipped.getOrDefault(table, List.of()),
                                     found::add)
                             .run();
                     ContentCheck contents = new ContentCheck(own, found::add);
@@ -106,6 +116,13 @@ public final class Checker {
         by(Inserted.class, Inserted::table)
                 .forEach((table, inserts) ->
                         queries.getOrDefault(table, List.of()).forEach(new InsertCheck(inserts, found::add)::check));
+    }
+
+    private void checkTransactions() {
+        Map<String, List<Selected>> queries = by(Selected.class, Selected::table);
+        by(Passed.class, Passed::table)
+                .forEach((table, passes) ->
+                        new TransactionCheck(passes, queries.getOrDefault(table, List.of()), found::add).run());
     }
 
     private void checkRevocations() {
@@ -169,6 +186,10 @@ public final class Checker {
         history.all(Trespass.class)
                 .filter(trespass -> trespass.status() / 100 == 2)
                 .forEach(trespass -> found.add(Promise.TENANTS.brokenBy("%s", trespass)));
+        history.all(Tried.class)
+                .filter(tried ->
+                        tried.granted() ? tried.status() != 200 : (tried.status() != 403 && tried.status() != 404))
+                .forEach(tried -> found.add(Promise.GRANTS.brokenBy("%s", tried)));
         history.all(Unexpected.class).forEach(event -> found.add(Promise.SOUND.brokenBy("%s", event)));
     }
 

@@ -12,6 +12,7 @@ import io.tallyhouse.torture.history.HistoryEvent.Mended;
 import io.tallyhouse.torture.history.HistoryEvent.Metric;
 import io.tallyhouse.torture.history.HistoryEvent.NameSeen;
 import io.tallyhouse.torture.history.HistoryEvent.Named;
+import io.tallyhouse.torture.history.HistoryEvent.Passed;
 import io.tallyhouse.torture.history.HistoryEvent.Probed;
 import io.tallyhouse.torture.history.HistoryEvent.Put;
 import io.tallyhouse.torture.history.HistoryEvent.Revoked;
@@ -21,6 +22,7 @@ import io.tallyhouse.torture.history.HistoryEvent.Sent;
 import io.tallyhouse.torture.history.HistoryEvent.Struck;
 import io.tallyhouse.torture.history.HistoryEvent.Terms;
 import io.tallyhouse.torture.history.HistoryEvent.Trespass;
+import io.tallyhouse.torture.history.HistoryEvent.Tried;
 import io.tallyhouse.torture.history.HistoryEvent.Used;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +39,20 @@ public final class Coverage {
 
     /** @param loads those that the run was given, which must get work done even if none of theirs has ended yet */
     public static List<Count> of(History history, Set<OptionalLoad> loads) {
-        return Stream.concat(ofClients(history, loads).stream(), ofStorage(history, loads).stream())
+        return Stream.of(ofClients(history, loads), ofNamedLoads(history, loads), ofStorage(history, loads))
+                .flatMap(List::stream)
                 .toList();
+    }
+
+    private static List<Count> ofNamedLoads(History history, Set<OptionalLoad> loads) {
+        int transactions = loads.contains(OptionalLoad.TRANSACTIONS) ? 5 : 0;
+        int grants = loads.contains(OptionalLoad.GRANTS) ? 20 : 0;
+        History faulty = sinceTheFirstFault(history);
+        return List.of(
+                count("transactions committed", faulty.all(Passed.class), pass -> pass.status() == 200, transactions),
+                count("transactions undone", faulty.all(Passed.class), pass -> pass.status() == 409, transactions),
+                count("requests within grants", faulty.all(Tried.class), Tried::granted, grants),
+                count("requests beyond grants", faulty.all(Tried.class), tried -> !tried.granted(), grants));
     }
 
     /** Only a run on its own cluster records metrics. */
@@ -132,7 +146,9 @@ public final class Coverage {
                         "names inherited",
                         faulty.all(Inherited.class),
                         _ -> true,
-                        loads.contains(OptionalLoad.SUCCESSIONS) ? 3 : 0),
+                        (loads.contains(OptionalLoad.SUCCESSIONS) || loads.contains(OptionalLoad.STRICT_SUCCESSIONS))
+                                ? 3
+                                : 0),
                 count("snapshots found expired", faulty.all(Probed.class), probe -> probe.status() == 410, 10),
                 count("changes of a name", faulty.all(Named.class), _ -> true, 4),
                 count("names looked up", faulty.all(NameSeen.class), _ -> true, 50),

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 import io.tallyhouse.torture.history.HistoryEvent.HeadSeen;
 import io.tallyhouse.torture.history.HistoryEvent.Listed;
 import io.tallyhouse.torture.history.HistoryEvent.Sent;
+import io.tallyhouse.torture.history.HistoryEvent.Skipped;
 import io.tallyhouse.torture.history.HistoryEvent.Terms;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +18,12 @@ import java.util.function.Consumer;
 import org.apache.iceberg.DataOperations;
 
 /** One table's snapshot ids, against real time and against the terms of its commits. */
-record OrderCheck(List<CommitFate> commits, List<HeadSeen> heads, List<Listed> listed, Consumer<Violation> report) {
+record OrderCheck(
+        List<CommitFate> commits,
+        List<HeadSeen> heads,
+        List<Listed> listed,
+        List<Skipped> skipped,
+        Consumer<Violation> report) {
     /** Returns the highest id that was known at each time. */
     HighWater run() {
         List<CommitFate> landed = commits.stream()
@@ -54,7 +60,7 @@ record OrderCheck(List<CommitFate> commits, List<HeadSeen> heads, List<Listed> l
         if (commit.snapshotId() <= base) {
             report.accept(Promise.CONFLICTS.brokenBy("%s landed before its base", commit));
         }
-        for (long id = base + 1; id < commit.snapshotId(); id++) {
+        for (long id = after(base); id < commit.snapshotId(); id = after(id)) {
             if (clients.contains(id)) {
                 report.accept(Promise.CONFLICTS.brokenBy("%s landed over another client's commit, %d", commit, id));
                 return;
@@ -69,6 +75,14 @@ record OrderCheck(List<CommitFate> commits, List<HeadSeen> heads, List<Listed> l
         }
     }
 
+    private long after(long snapshotId) {
+        return skipped.stream()
+                .filter(ids -> ids.first() == snapshotId + 1)
+                .findFirst()
+                .map(ids -> after(ids.last()))
+                .orElse(snapshotId + 1);
+    }
+
     private void checkConflicts(List<CommitFate> landed) {
         boolean restoresAreKnown = commits.stream().noneMatch(commit -> commit.isRestore() && commit.isInDoubt());
         Map<Long, Set<String>> operations =
@@ -77,7 +91,7 @@ record OrderCheck(List<CommitFate> commits, List<HeadSeen> heads, List<Listed> l
         Map<String, CommitFate> removers = new HashMap<>();
         for (CommitFate commit : landed) {
             Sent sent = commit.sent();
-            if (sent.terms() == Terms.BASE && commit.snapshotId() != sent.snapshotId() + 1) {
+            if (sent.terms() == Terms.BASE && commit.snapshotId() != after(sent.snapshotId())) {
                 report.accept(Promise.CONFLICTS.brokenBy("%s landed on another base", commit));
             }
             if (sent.terms() == Terms.OVER_COMPACTION) {

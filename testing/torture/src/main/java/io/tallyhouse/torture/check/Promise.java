@@ -15,6 +15,7 @@ public enum Promise {
     EXPIRED("expired snapshots never reappear"),
     NAMES("a name shows its last change, so dropped tables never reappear"),
     TENANTS("tenants see nothing of each other"),
+    GRANTS("a credential can do what its grants cover, and nothing else"),
     REVOKED("a credential works until it is revoked, and not a minute after"),
     WRITE_ONCE("an object keeps its first acknowledged bytes"),
     FULL_DISKS("reads go on while disks are full"),

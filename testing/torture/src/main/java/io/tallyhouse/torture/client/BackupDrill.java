@@ -135,7 +135,7 @@ public final class BackupDrill {
                     .toArray();
             String uuid = table.uuid().toString();
             RowIds found = RowIds.of(IntStream.of(ids));
-            if (name.equals(Clients.INSERTS)) {
+            if (Clients.WRITTEN_BY_SQL.contains(name)) {
                 history.add(new HistoryEvent.Selected(backup, uuid, found, ids.length));
                 return;
             }

@@ -2,6 +2,7 @@ package io.tallyhouse.torture.client;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
@@ -34,10 +35,12 @@ public final class Clients implements AutoCloseable {
     private static final String BUSY = "busy";
     private static final String SHARED = "shared";
     private static final String EVENTS = "events";
-    static final String INSERTS = "inserts";
+    private static final String INSERTS = "inserts";
+    private static final String ONE_ROW = "one_row";
     private static final String TWINS = "twins";
     private static final String REPLACED = "replaced";
     private static final String POSTED = "posted";
+    static final Set<String> WRITTEN_BY_SQL = Set.of(INSERTS, ONE_ROW);
     private static final Map<OptionalLoad, String> OWN_TABLES = Map.of(
             OptionalLoad.INGEST,
             EVENTS,
@@ -48,7 +51,9 @@ public final class Clients implements AutoCloseable {
             OptionalLoad.REPLACEMENTS,
             REPLACED,
             OptionalLoad.FILES,
-            POSTED);
+            POSTED,
+            OptionalLoad.TRANSACTIONS,
+            ONE_ROW);
     private static final List<String> TENANTS = List.of("acme", "globex", "initech");
 
     private record Customer(Caller caller, Map<String, TorturedTable> tables) {
@@ -134,6 +139,7 @@ public final class Clients implements AutoCloseable {
     public void retire() {
         running = false;
         threads.close();
+        readSkippedIds();
         customers.forEach(customer ->
                 customer.tables().values().forEach(table -> table.contents().clear()));
     }
@@ -142,6 +148,7 @@ public final class Clients implements AutoCloseable {
     public void finish() {
         running = false;
         threads.close();
+        readSkippedIds();
         var _ = Patient.together(customers.getFirst().caller(), customers.size(), (_, number) -> {
             Customer customer = customers.get(number);
             customer.tables().forEach((name, table) -> readEverything(customer.caller(), name, table));
@@ -149,9 +156,14 @@ public final class Clients implements AutoCloseable {
         });
     }
 
+    private void readSkippedIds() {
+        customers.forEach(customer ->
+                customer.tables().values().forEach(table -> new Watcher(customer.caller(), table).readSkippedIds()));
+    }
+
     private static void readEverything(Caller parent, String name, TorturedTable table) {
         for (Caller caller : parent.oneForEachNode()) {
-            if (name.equals(INSERTS)) {
+            if (WRITTEN_BY_SQL.contains(name)) {
                 new Analyst(caller, table).select();
             } else {
                 new Watcher(caller, table).readEverything();
@@ -234,7 +246,11 @@ public final class Clients implements AutoCloseable {
             }
             case REVOCATION -> repeat(parent, 6_000, caller -> new Revoker(caller, house, busy)::run);
             case TWINS -> repeat(parent, 500, caller -> new Twin(caller, customer.table(TWINS))::run);
-            case SUCCESSIONS -> repeat(parent, 1_000, caller -> new Succession(caller)::reign);
+            case SUCCESSIONS -> repeat(parent, 1_000, caller -> new Succession(caller, false)::reign);
+            case STRICT_SUCCESSIONS -> repeat(parent, 1_000, caller -> new Succession(caller, true)::reign);
+            case TRANSACTIONS -> startTransactions(parent, customer.table(ONE_ROW));
+            case GRANTS ->
+                repeat(parent, 4_000, caller -> new Grantee(caller, house, busy, customer.table(SHARED))::run);
             case REPLACEMENTS -> startReplacements(parent, customer.table(REPLACED));
             case FILES -> startFiles(parent, customer);
         }
@@ -256,6 +272,15 @@ public final class Clients implements AutoCloseable {
         repeat(parent, 20_000, caller -> new Watcher(caller, posted)::tagAndRestore);
         if (loads.contains(OptionalLoad.SQL)) {
             repeat(parent, 12_000, caller -> new Analyst(caller, posted)::select);
+        }
+    }
+
+    private void startTransactions(Caller parent, TorturedTable table) {
+        Commit first = Commit.append(List.of(Patient.get(table::uploadRow)));
+        Patient.get(() -> table.handle().commit(first));
+        repeat(parent, 2_000, caller -> new Analyst(caller, table)::select);
+        for (int twice = 0; twice < 2; twice++) {
+            repeat(parent, 2_000, caller -> new Analyst(caller, table)::replaceTheRow);
         }
     }
 

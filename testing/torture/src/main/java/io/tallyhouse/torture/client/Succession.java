@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes one name from table to table, and sends each the requests of the last, which give only that name. */
 final class Succession {
-    private static final String NAME = "heir";
-    private static final String FORMER_NAME = "retired";
-
     private final Caller caller;
+    private final boolean isStrict;
+    private final String formerName;
+    private String name;
     /** Every table gets the same post, so a copy that waited through several of them adds nothing unforeseen. */
     private UUID postKey = UUID.randomUUID();
 
@@ -21,14 +21,24 @@ final class Succession {
     private @Nullable KeyedRequest lastRestore;
     private boolean hasRetired;
 
-    Succession(Caller caller) {
+    /** @param isStrict it moves to a new name whenever a stray copy may be about, and so never has to accept a 404 */
+    Succession(Caller caller, boolean isStrict) {
         this.caller = caller;
+        this.isStrict = isStrict;
+        this.name = isStrict ? "strict_heir" : "heir";
+        this.formerName = isStrict ? "strict_retired" : "retired";
     }
 
     void reign() {
+        if (isStrict && hasStrayCopy) {
+            name = "strict_heir_" + caller.history().nowUs();
+            postKey = UUID.randomUUID();
+            hasStrayCopy = false;
+            lastRestore = null;
+        }
         long beginUs = caller.history().nowUs();
-        KeyedRequest.create(caller, NAME).mustSucceed(caller);
-        TorturedTable table = TorturedTable.named(caller.tenant(), NAME);
+        KeyedRequest.create(caller, name).mustSucceed(caller);
+        TorturedTable table = TorturedTable.named(caller.tenant(), name);
         SentChange post = new Poster(caller, table).repeatable(postKey);
         boolean mayBeRefused = hasStrayCopy;
         caller.oneForEachNode().forEach(loyal -> attempt(post, loyal));
@@ -76,10 +86,10 @@ final class Succession {
 
     private void vacate() {
         if (hasRetired) {
-            KeyedRequest.drop(caller, FORMER_NAME).mustSucceed(caller);
+            KeyedRequest.drop(caller, formerName).mustSucceed(caller);
         }
         hasRetired = caller.random().nextBoolean();
-        (hasRetired ? KeyedRequest.rename(caller, NAME, FORMER_NAME) : KeyedRequest.drop(caller, NAME))
+        (hasRetired ? KeyedRequest.rename(caller, name, formerName) : KeyedRequest.drop(caller, name))
                 .mustSucceed(caller);
     }
 }

@@ -1,8 +1,10 @@
 package io.tallyhouse.torture.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.torture.history.HistoryEvent.HeadSeen;
 import io.tallyhouse.torture.history.HistoryEvent.Kept;
 import io.tallyhouse.torture.history.HistoryEvent.Probed;
+import io.tallyhouse.torture.history.HistoryEvent.Skipped;
 import java.util.Map;
 import java.util.UUID;
 
@@ -48,6 +50,19 @@ final class Watcher {
     void readEverything() {
         try (Pinned pin = Pinned.head(caller, table)) {
             pin.read(Integer.MAX_VALUE);
+        }
+    }
+
+    void readSkippedIds() {
+        AttemptReply head =
+                caller.insist(() -> caller.get(table.route("/head"))).orThrow("the head of " + table.id());
+        for (JsonNode ids : head.json().path("skipped-snapshot-ids")) {
+            caller.history()
+                    .add(new Skipped(
+                            head.span(),
+                            table.id(),
+                            ids.required(0).asLong(),
+                            ids.required(1).asLong()));
         }
     }
 

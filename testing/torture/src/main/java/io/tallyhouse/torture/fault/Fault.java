@@ -44,17 +44,25 @@ public enum Fault {
     /** One node's syncs never return, and at times nor do its reads. Meanwhile a second node reboots. */
     HUNG_DISK,
     /** One node runs for a tenth of the time. At times a second is killed or cut off meanwhile. */
-    SLOW_NODE;
+    SLOW_NODE,
+    /** Two nodes lose their disks while the third has every acknowledged write, so its rebuild must lose nothing. */
+    REBUILD;
 
     /** A run that names no faults has these, so that an old seed draws what it always did. */
     public static List<Fault> basic() {
         return List.copyOf(EnumSet.range(KILL, OLD_DISK_BESIDE_LAGGARD));
     }
 
+    /** What {@code --all} stands for, for the same reason. */
+    public static List<Fault> usual() {
+        return List.copyOf(EnumSet.range(KILL, SLOW_NODE));
+    }
+
     /** It strikes only when everything has three copies. */
     boolean needsWholeCluster() {
         return EnumSet.range(EMPTY_DISK, OLD_DISK_BESIDE_LAGGARD).contains(this)
-                || EnumSet.range(FULL_DISK, HUNG_DISK).contains(this);
+                || EnumSet.range(FULL_DISK, HUNG_DISK).contains(this)
+                || this == REBUILD;
     }
 
     boolean needsImpairments() {

@@ -159,6 +159,7 @@ public final class Nemesis implements AutoCloseable {
             case REPLACE -> reshaper.replace(random);
             case HUNG_DISK -> hangDisk(victim, second, progress);
             case SLOW_NODE -> slowDown(victim, second);
+            case REBUILD -> loseAllDisksBut(victim, second, progress);
         }
         pause(2_000, 9_000);
         if (fault == Fault.PAUSE) {
@@ -192,6 +193,21 @@ public final class Nemesis implements AutoCloseable {
             network.heal();
             pause(10_000, 12_000);
         }
+    }
+
+    /** Once one node is dead, nothing is acknowledged without the survivor. */
+    private void loseAllDisksBut(Machine survivor, Machine first, Progress progress)
+            throws IOException, InterruptedException {
+        first.kill();
+        pause(10_000, 12_000);
+        progress.await(first + " was dead");
+        // A survivor that could prove its disk current would need no rebuild.
+        powerOff(machines);
+        for (Machine lost : otherThan(survivor)) {
+            lost.emptyDisk();
+        }
+        startAll();
+        reshaper.rebuild();
     }
 
     private void hangDisk(Machine victim, Machine second, Progress progress) throws IOException, InterruptedException {

@@ -1,9 +1,12 @@
 package io.tallyhouse.torture.fault;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.faults.Machine;
+import io.tallyhouse.bench.faults.Monitor;
 import io.tallyhouse.cli.local.LocalCluster;
 import io.tallyhouse.client.Admin;
+import io.tallyhouse.client.Admin.PartRebuild;
 import io.tallyhouse.client.ClusterStatus;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.model.Failure;
@@ -12,6 +15,7 @@ import io.tallyhouse.server.config.Members;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -61,9 +65,40 @@ final class Reshaper implements AutoCloseable {
         remove(add(Optional.of(lost.id()), random), random);
     }
 
+    /** Rebuilds until all is well, as the runbook says, since parts are found to be stopped one after another. */
+    void rebuild() throws IOException, InterruptedException {
+        List<PartRebuild> rebuilt = new ArrayList<>();
+        Instant latest = Instant.now().plus(PATIENCE);
+        try (Monitor monitor = new Monitor(cluster.adminToken())) {
+            while (rebuilt.isEmpty()
+                    || monitor.trouble(Lists.transform(founders, Machine::url)).isPresent()) {
+                if (Instant.now().isAfter(latest)) {
+                    throw new IOException("the cluster does not serve after the rebuild of " + rebuilt);
+                }
+                order(admin -> rebuilt.addAll(rebuildIfAllAnswer(admin)));
+                Thread.sleep(POLL);
+            }
+        }
+    }
+
     @Override
     public void close() {
         house.close();
+    }
+
+    private static List<PartRebuild> rebuildIfAllAnswer(Admin admin) {
+        try {
+            List<PartRebuild> plan = admin.planRebuild();
+            if (!plan.isEmpty() && plan.stream().allMatch(part -> part.unheard().isEmpty())) {
+                admin.rebuild(plan);
+                return plan;
+            }
+        } catch (RequestException refused) {
+            if (!refused.getMessage().contains("only while most of its nodes run")) {
+                throw refused;
+            }
+        }
+        return List.of();
     }
 
     private Machine add(Optional<String> replaces, Random random) throws IOException, InterruptedException {

@@ -82,6 +82,15 @@ public sealed interface HistoryEvent {
     /** A statement, from its submission to its end. */
     record Inserted(Span span, String table, RowIds rows, int status) implements HistoryEvent {}
 
+    /** A transaction read its table's only row, and put another in its place. A status of 409 includes a rollback. */
+    record Passed(Span span, String table, int from, int to, int status) implements HistoryEvent {}
+
+    /** A request by a credential with grants, which either cover it or do not. */
+    record Tried(Span span, String node, String request, boolean granted, int status) implements HistoryEvent {}
+
+    /** A table's head says that no snapshot has these ids. */
+    record Skipped(Span span, String table, long first, long last) implements HistoryEvent {}
+
     /** A table took a name, got the requests that its last table had got, and gave the name up. */
     record Inherited(Span span, String table) implements HistoryEvent {}
 

@@ -45,6 +45,10 @@ public final class RowIds {
         return combined(other, BitSet::and);
     }
 
+    public boolean has(int id) {
+        return ids.get(id);
+    }
+
     public int count() {
         return ids.cardinality();
     }
