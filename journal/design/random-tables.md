@@ -101,6 +101,10 @@ length only, and goes on to check that nothing changed.
 
 ## What is left out for PyIceberg
 
+PyIceberg was the only reader of our manifests, so nothing read them while a table had an equality delete. Iceberg's Java library now plans every whole table from them.
+We also gave it eight filters once. Of the 21 fixed seeds, two then failed, in ways that match the library's known faults: a constant whose `truncate` overflows, and `-0.0`. So it gets no filters.
+Spark still reads no random table. PyIceberg 0.12 was not on conda-forge, so no test runs it.
+
 `PyIcebergLimits` has these cases, and a run counts each. `test_pyiceberg_faults.py` shows the faults with no server, and fails when an upgrade
 fixes one. A crash is matched by its exception and function, so the filter is still tried wherever it works. A second reader takes only PyIceberg's
 plan, which keeps our manifests under test for the filters that Arrow cannot apply.

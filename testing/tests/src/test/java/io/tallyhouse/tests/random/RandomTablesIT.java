@@ -73,6 +73,7 @@ class RandomTablesIT {
             least.put("filters through %s after compaction".formatted(reader), 2L * SEEDS.length);
             least.put("rows through " + reader, 100L * SEEDS.length);
         }
+        least.put("rows through Java's plan", 10L * SEEDS.length);
         Stream.of(
                         "files compacted",
                         "files pruned by T/files",

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.TableIdentifier;
 
 /** The life of one seed's table. It ends at the first step that fails, or the first reading that is wrong. */
@@ -39,13 +40,13 @@ final class Trial {
     }
 
     /** The report of its failure, if it fails. The table is then kept. */
-    Optional<String> run(Tenant tenant, PyIcebergProcess pyIceberg, StepCounts tally) {
+    Optional<String> run(Tenant tenant, Catalog engine, PyIcebergProcess pyIceberg, StepCounts tally) {
         List<String> faults;
         try {
             SchemaDraws schemas = new SchemaDraws(dice);
             Type schema = schemas.table();
             Table table = create(tenant, schema);
-            faults = live(new Subject(tenant, table, schema, pyIceberg, tally, account), schemas);
+            faults = live(new Subject(tenant, table, schema, pyIceberg, tally, account), engine, schemas);
             if (faults.isEmpty()) {
                 tenant.dropTable(table.name());
                 return Optional.empty();
@@ -70,8 +71,8 @@ final class Trial {
                 properties);
     }
 
-    private List<String> live(Subject subject, SchemaDraws schemas) {
-        Readers readers = new Readers(subject, dice.fork());
+    private List<String> live(Subject subject, Catalog engine, SchemaDraws schemas) {
+        Readers readers = new Readers(subject, engine, dice.fork());
         AllSteps steps = new AllSteps(subject, dice, schemas);
         steps.partition();
         IntStream.range(0, dice.between(3, 5)).forEach(_ -> steps.insert());

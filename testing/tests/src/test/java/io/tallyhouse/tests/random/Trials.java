@@ -2,12 +2,14 @@ package io.tallyhouse.tests.random;
 
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.tests.iceberg.StockClient;
 import io.tallyhouse.tests.random.subject.PyIcebergProcess;
 import io.tallyhouse.tests.random.subject.StepCounts;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -16,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
+import org.apache.iceberg.rest.RESTCatalog;
 
 /** Runs seeds, several at once, and goes on past those that fail. */
 record Trials(Tenant tenant, TenantCredentials credentials, URI url, StepCounts tally) {
@@ -28,9 +31,10 @@ record Trials(Tenant tenant, TenantCredentials credentials, URI url, StepCounts 
         Iterator<Long> rest = seeds.iterator();
         SortedSet<Long> failed = Collections.synchronizedSortedSet(new TreeSet<>());
         Callable<Void> worker = () -> {
-            try (PyIcebergProcess pyIceberg = new PyIcebergProcess(python, url, credentials)) {
+            try (PyIcebergProcess pyIceberg = new PyIcebergProcess(python, url, credentials);
+                    RESTCatalog engine = StockClient.connect(url, credentials, Map.of())) {
                 for (Long seed = next(rest); seed != null; seed = next(rest)) {
-                    Optional<String> report = new Trial(seed).run(tenant, pyIceberg, tally);
+                    Optional<String> report = new Trial(seed).run(tenant, engine, pyIceberg, tally);
                     tally.count("tables");
                     if (report.isPresent()) {
                         failed.add(seed);

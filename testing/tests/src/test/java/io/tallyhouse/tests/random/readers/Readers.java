@@ -12,9 +12,10 @@ import io.tallyhouse.tests.random.subject.Subject;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Catalog;
 
 /** Asks every reader for the whole table, and for what some random filters keep. */
-public record Readers(Subject subject, Dice dice) {
+public record Readers(Subject subject, Catalog engine, Dice dice) {
     static final int FILTERS = 16;
 
     /** At most one for each reader. */
@@ -31,6 +32,8 @@ public record Readers(Subject subject, Dice dice) {
                         new FilesReader(subject, listing),
                         new PlanReader(subject, listing),
                         new ClientReader(subject),
+                        new JavaPlanReader(
+                                subject, engine.loadTable(subject.table().name())),
                         new PyIcebergReader(subject, listing, PyIcebergReader.Depth.SCAN),
                         new PyIcebergReader(subject, listing, PyIcebergReader.Depth.PLAN))
                 .map(reader -> new ReaderComparison(reader, subject.contents(), subject.tally(), when)
