@@ -8,11 +8,9 @@ import io.tallyhouse.harness.TestNode;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-@Tag("own-cores-8")
 class NodeDeathIT {
     @RegisterExtension
     final TestCluster cluster = new TestCluster(3);

@@ -34,12 +34,10 @@ import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Clients that know one address for the catalog, and are told one for the store. */
-@Tag("own-cores-6") // Starved nodes replace their leaders, which leaves commits in doubt.
 class BalancedAddressIT {
     private static final int FILES = 4;
     private static final int ROWS_PER_FILE = 150_000;
