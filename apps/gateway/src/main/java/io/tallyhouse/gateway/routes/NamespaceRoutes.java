@@ -13,7 +13,10 @@ import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
+import io.tallyhouse.iceberg.commit.NewTables;
+import io.tallyhouse.iceberg.compat.JavaLibrary;
 import io.tallyhouse.model.access.Privilege;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,8 +57,13 @@ public record NamespaceRoutes(Namespaces namespaces, Paging paging) implements R
     /** A grant on something inside the namespace shows only that it exists. */
     private Response describe(Request request) {
         Map<String, String> properties = properties(request);
-        return described(
-                request.namespace(), request.client().grants().covers(request.namespace()) ? properties : Map.of());
+        Map<String, String> shown =
+                new LinkedHashMap<>(request.client().grants().covers(request.namespace()) ? properties : Map.of());
+        if (JavaLibrary.isNamedIn(request::header)) {
+            // Without one, Trino creates a table before its query has run, and leaves it empty if that fails.
+            shown.putIfAbsent("location", NewTables.ANYWHERE);
+        }
+        return described(request.namespace(), shown);
     }
 
     private Response exists(Request request) {

@@ -18,11 +18,15 @@ import org.apache.iceberg.util.JsonUtil;
 
 /** Turns a request to create a table into its first definition. */
 public final class NewTables {
+    /** A new table that asks for a location below this one leaves the choice to the server. */
+    public static final String ANYWHERE = TableId.BUCKET_URI + "anywhere";
+
     private NewTables() {}
 
     public static DefinitionChange first(TableId table, ObjectNode request) {
         return IcebergRefusals.checked("table", () -> {
-            if (request.hasNonNull("location")) {
+            if (request.hasNonNull("location")
+                    && !JsonUtil.getString("location", request).startsWith(ANYWHERE + "/")) {
                 Unsupported.refuseLocation(table, JsonUtil.getString("location", request));
             }
             Map<String, String> properties = new HashMap<>(Definitions.DEFAULT_PROPERTIES);

@@ -3,8 +3,10 @@ package io.tallyhouse.engines;
 import static io.tallyhouse.engines.Lake.NO_COMPACTION;
 import static io.tallyhouse.engines.Lake.events;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.client.Table;
+import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,26 @@ class TrinoIT extends BatchEngineContract<Trino> {
     @Override
     void purge(String table) {
         engine.sql("DROP TABLE %s", table);
+    }
+
+    @Test
+    void aCreationThatFailsLeavesNoTableForItsRetryToFind() {
+        String create =
+                "CREATE TABLE IF NOT EXISTS retried AS SELECT CAST(s AS INT) AS n FROM UNNEST(ARRAY['%s']) t(s)";
+        assertThatThrownBy(() -> engine.sql(create, "x")).hasMessageContaining("Cannot cast");
+
+        engine.sql(create, "1");
+
+        assertThat(engine.sql("SELECT n FROM retried")).containsExactly("1");
+    }
+
+    @Test
+    void writesATableThatHasLostAFormerPartitionColumn() {
+        var sql = lake.tenant().queries().in("app");
+        sql.run("CREATE TABLE rebuilt PARTITIONED BY (p) AS SELECT 1 AS id, 2 AS p");
+        sql.run("CREATE OR REPLACE TABLE rebuilt AS SELECT 5 AS id");
+
+        KnownBug.stillFails("Type cannot be null", () -> engine.sql("INSERT INTO rebuilt VALUES 6"));
     }
 
     @Test
