@@ -69,7 +69,7 @@ final class QueryResults {
         }
     }
 
-    private static Consumer<QueryStatus> cancelling(Query query, BooleanSupplier callerIsGone) {
+    static Consumer<QueryStatus> cancelling(Query query, BooleanSupplier callerIsGone) {
         return _ -> {
             if (callerIsGone.getAsBoolean()) {
                 query.cancel();

@@ -167,6 +167,7 @@ final class SqlProducer extends CatalogProducer {
             Schema columns;
             try {
                 QueryStatus status = query.statusAtFirstPage(WAIT_FOR_SCHEMA);
+                QueryResults.cancelling(query, call::isCancelled).accept(status);
                 columns = status.hasEnded() || status.stream() != null
                         ? QueryResults.schema(query, call::isCancelled)
                         : null;

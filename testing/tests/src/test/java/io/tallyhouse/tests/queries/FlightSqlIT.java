@@ -43,10 +43,12 @@ import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.arrow.flight.CallOption;
+import org.apache.arrow.flight.CallOptions;
 import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightClientMiddleware;
 import org.apache.arrow.flight.FlightRuntimeException;
@@ -292,6 +294,29 @@ class FlightSqlIT {
         }
 
         TenantSql.awaitState(write, "cancelled");
+    }
+
+    @Test
+    @SuppressWarnings("try") // Closing the client may be interrupted, which fails the test.
+    void alsoIfItGoesBeforeItHasTheTicket() throws Exception {
+        sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
+        CallOption token =
+                new CredentialCallOption(new BearerCredentialWriter(sql.tenant().token()));
+        try (BufferAllocator memory = new RootAllocator();
+                FlightSqlClient client = new FlightSqlClient(flight(memory).build())) {
+            // On a slow machine, the time may be up before the call has arrived.
+            await().atMost(TestCluster.PATIENCE).until(() -> {
+                assertThatThrownBy(() -> client.execute(
+                                ENDLESS_WRITE.replace("FROM t", "FROM app.t"),
+                                token,
+                                CallOptions.timeout(400, TimeUnit.MILLISECONDS)))
+                        .isInstanceOf(FlightRuntimeException.class);
+                return sql.queries().list().count() > 1;
+            });
+        }
+
+        await().atMost(TestCluster.PATIENCE).until(() -> sql.queries().list().allMatch(QueryStatus::hasEnded));
+        assertThat(sql.queries().list()).anyMatch(query -> query.state().equals("cancelled"));
     }
 
     @Test
