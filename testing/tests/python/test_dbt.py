@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socketserver
 import subprocess
 import threading
 import time
@@ -26,6 +27,7 @@ class Project:
         self.tenant = tenant
         self.credential = tenant.narrowed("read:app", "write:marts")
         self.directory = directory
+        self.urls = [node.url for node in reversed(tenant.cluster.nodes)]
         shutil.copytree(ADAPTER / "example", directory)
         self.sql("CREATE SCHEMA app")
         self.sql("CREATE TABLE app.events (user_id BIGINT, name VARCHAR, happened TIMESTAMPTZ)")
@@ -39,7 +41,7 @@ class Project:
     def start(self, *arguments: str) -> subprocess.Popen[str]:
         environment = os.environ | {
             "PYTHONPATH": str(ADAPTER),
-            "TALLYHOUSE_URLS": ",".join(node.url for node in reversed(self.tenant.cluster.nodes)),
+            "TALLYHOUSE_URLS": ",".join(self.urls),
             "TALLYHOUSE_TENANT": self.tenant.name,
             "TALLYHOUSE_CLIENT_ID": self.credential.client_id,
             "DBT_ENV_SECRET_TALLYHOUSE": self.credential.client_secret,
@@ -288,6 +290,31 @@ def test_an_interrupt_leaves_each_model_its_table_or_its_view(project: Project) 
 
     run.communicate(timeout=120)
     assert set(names) <= set(relations(project.tenant))
+
+
+def test_a_node_that_has_failed_is_not_tried_first_by_each_model(project: Project) -> None:
+    calls: list[object] = []
+    for name in "abc":
+        project.model(name, "materialized='view'", "select 1 as n")
+    with socketserver.TCPServer(("127.0.0.1", 0), lambda *call: calls.append(call)) as broken:
+        threading.Thread(target=broken.serve_forever, daemon=True).start()
+        project.urls.insert(0, f"http://127.0.0.1:{broken.server_address[1]}")
+
+        project.dbt("run", "--threads", "1", "--select", "a", "b", "c")
+        broken.shutdown()
+
+    assert len(calls) == 1
+
+
+def test_unit_tests_of_different_models_can_share_a_name(project: Project) -> None:
+    project.sql("CREATE SCHEMA marts")
+    tests = []
+    for name in "abcd":
+        project.model(name, "materialized='view'", f"select 1 as {name}")
+        tests.append({"name": "happy_path", "model": name, "given": [], "expect": {"rows": [{name: 1}]}})
+    project.write("models/unit.yml", json.dumps({"unit_tests": tests}))
+
+    assert "PASS=4" in project.dbt("test", "--threads", "4", "--select", "test_type:unit")
 
 
 def relations(tenant: Tenant) -> list[str]:

@@ -1,5 +1,6 @@
 """Requests to a cluster, which go on to the next node when one does not answer."""
 
+import math
 import secrets
 import time
 import uuid
@@ -11,6 +12,9 @@ import requests
 PATIENCE_SECONDS = 120
 PAUSE_SECONDS = 0.5
 REPLY_SECONDS = 30
+
+# dbt connects anew for each model, which must not wait for a silent node again.
+_last_failures: dict[str, float] = {}
 
 
 class TallyhouseError(Exception):
@@ -31,8 +35,9 @@ class Nodes:
         key = _request_key()
         deadline = time.monotonic() + PATIENCE_SECONDS
         while True:
+            node = min(self._urls, key=lambda url: _last_failures.get(url, -math.inf))
             try:
-                reply = self._attempt(method, f"/v1/{self._tenant}/{route}", key, params=params, json=body)
+                reply = self._attempt(node, method, f"/v1/{self._tenant}/{route}", key, params=params, json=body)
                 if reply.ok:
                     return reply.json()
                 problem = f"{reply.status_code} {reply.text}"
@@ -42,27 +47,27 @@ class Nodes:
                 problem = str(unanswered)
             if time.monotonic() > deadline:
                 raise TallyhouseError(f"no node has answered, and a statement that was sent may still run: {problem}")
-            self._urls = self._urls[1:] + self._urls[:1]
+            _last_failures[node] = time.monotonic()
             time.sleep(PAUSE_SECONDS)
 
     def close(self) -> None:
         self._http.close()
 
-    def _attempt(self, method: str, path: str, key: str, **options: Any) -> requests.Response:
+    def _attempt(self, node: str, method: str, path: str, key: str, **options: Any) -> requests.Response:
         def send() -> requests.Response:
             headers = {"Authorization": f"Bearer {self._token}", "Idempotency-Key": key}
-            return self._send(method, path, headers=headers, **options)
+            return self._send(method, node + path, headers=headers, **options)
 
         if self._token and (reply := send()).status_code != HTTPStatus.UNAUTHORIZED:
             return reply
-        granted = self._send("POST", "/v1/oauth/tokens", data=self._sign_in)
+        granted = self._send("POST", node + "/v1/oauth/tokens", data=self._sign_in)
         if not granted.ok:
             return granted
         self._token = granted.json()["access_token"]
         return send()
 
-    def _send(self, method: str, path: str, **options: Any) -> requests.Response:
-        return self._http.request(method, self._urls[0] + path, timeout=REPLY_SECONDS, verify=self._verify, **options)
+    def _send(self, method: str, url: str, **options: Any) -> requests.Response:
+        return self._http.request(method, url, timeout=REPLY_SECONDS, verify=self._verify, **options)
 
 
 def _request_key() -> str:

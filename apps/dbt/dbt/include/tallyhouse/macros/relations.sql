@@ -18,6 +18,10 @@
 
 {# Runs may overlap, and under one name each could take the other's rows. What failed runs have left is dropped. #}
 {% macro tallyhouse__make_temp_relation(base_relation, suffix) %}
+  {% if model is defined and model.resource_type == 'unit_test' %}
+    {# Different models' tests may share a name. #}
+    {% set base_relation = default__make_temp_relation(base_relation, '_' ~ local_md5(model.unique_id)[:8]) %}
+  {% endif %}
   {% do adapter.drop_leftovers(base_relation, '__dbt_run_') %}
   {{ return(default__make_temp_relation(base_relation, '__dbt_run_' ~ invocation_id[:8] ~ suffix)) }}
 {% endmacro %}
