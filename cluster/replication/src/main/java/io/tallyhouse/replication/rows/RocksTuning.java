@@ -60,8 +60,6 @@ public final class RocksTuning implements Databases {
                     .setBlockSize(16 << 10)
                     .setFilterPolicy(filter))
             .setCompressionType(CompressionType.NO_COMPRESSION)
-            .setWriteBufferSize(64 << 20)
-            .setArenaBlockSize(256 << 10)
             .setMaxWriteBufferNumber(4);
 
     public RocksTuning(Settings settings, MeterRegistry metrics) {
@@ -70,6 +68,9 @@ public final class RocksTuning implements Databases {
         // Write buffers are charged to the cache, so its size is the whole budget.
         cache = new LRUCache(settings.get(ReplicationSettings.CACHE_BYTES) + writeBufferBytes, -1, false, 0.5);
         writeBuffers = new WriteBufferManager(writeBufferBytes, cache);
+        // Even an idle group's buffer has a filter and a block. If those used up the budget, every write would flush.
+        long bufferBytes = Math.min(32 << 20, writeBufferBytes / 16);
+        bulky.setWriteBufferSize(2 * bufferBytes).setArenaBlockSize(bufferBytes / 128);
         options = withFreshManifests()
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
@@ -77,7 +78,8 @@ public final class RocksTuning implements Databases {
                 .setAtomicFlush(true)
                 .setTableFormatConfig(tableFormat())
                 .setWriteBufferManager(writeBuffers)
-                .setWriteBufferSize(32 << 20)
+                .setWriteBufferSize(bufferBytes)
+                .setArenaBlockSize(bufferBytes / 32)
                 .setMaxWriteBufferNumber(4)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -101,6 +102,28 @@ class RocksTuningTest {
 
         flushed.join();
         assertThat(isStuckAfter(FlushWatch.STUCK_AFTER)).isFalse();
+    }
+
+    @Test
+    void idleGroupsDoNotUseUpASmallBudgetOfWriteBuffers(@TempDir Path groups) {
+        database.close();
+        Settings small = new Settings(Map.of("replication.write-buffer-bytes", Integer.toString(16 << 20)));
+        try (RocksTuning tight = new RocksTuning(small, new SimpleMeterRegistry())) {
+            List<Database> all = new ArrayList<>();
+            try {
+                for (int group = 0; group < 10; group++) {
+                    database = (RocksDatabase) tight.create(groups.resolve("g" + group));
+                    all.add(database);
+                    write(10 * VALUE_BYTES);
+                }
+
+                IntStream.range(0, 20).forEach(_ -> write(10 * VALUE_BYTES));
+
+                assertThat(groups.resolve("g9")).isDirectoryNotContaining("glob:**.sst");
+            } finally {
+                all.forEach(Database::close);
+            }
+        }
     }
 
     @Test
