@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -367,11 +368,11 @@ public final class BucketClient implements Closeable {
         return bucketKey.startsWith(own) ? CopyName.parse(bucketKey.substring(own.length())) : Optional.empty();
     }
 
-    /** A client that has been closed throws {@link IllegalStateException}. */
+    /** A client that has been closed throws either of the last two. */
     private <T> T call(Supplier<T> request) {
         try {
             return request.get();
-        } catch (SdkException | UncheckedIOException | IllegalStateException problem) {
+        } catch (SdkException | UncheckedIOException | IllegalStateException | RejectedExecutionException problem) {
             if (problem instanceof ApiCallAttemptTimeoutException) {
                 slowBytesPerSecond.updateAndGet(pace -> Math.max(pace / 2, SLOWEST_BYTES_PER_SECOND));
             }

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.membership.ClusterIdentity;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.bucket.LoopbackBucket.Step;
 import io.tallyhouse.store.format.Request;
@@ -21,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -57,6 +61,18 @@ class BucketFaultsTest extends BucketCase {
         awaitMoved(2);
         assertReadable(cold);
         assertReadable(buffered);
+    }
+
+    @Test
+    void aRequestThatComesWhileItsNodeStopsIsRefusedForNow() {
+        BucketClient client = new BucketClient(
+                BucketAddress.parse("s3://bucket/cold"),
+                () -> ClusterIdentity.NONE,
+                new Settings(Map.of("store.bucket.endpoint", bucket.endpoint())),
+                new SimpleMeterRegistry());
+        client.close();
+
+        assertFails(Failure.UNAVAILABLE, "bucket", client::requireListable);
     }
 
     @Test
