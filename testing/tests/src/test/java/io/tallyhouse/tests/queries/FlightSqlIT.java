@@ -1,5 +1,6 @@
 package io.tallyhouse.tests.queries;
 
+import static io.tallyhouse.tests.queries.JdbcRows.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -38,7 +39,6 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -491,19 +491,5 @@ class FlightSqlIT {
         URI flight = ClusterFile.read(CLUSTER.directory()).nodes().getFirst().flightUrl();
         return "jdbc:arrow-flight-sql://%s?namespace=app&allowWrites=true&tlsRootCerts=%s"
                 .formatted(flight.getAuthority(), TestAuthority.TRUSTED.certificate());
-    }
-
-    static List<String> rows(ResultSet result, String... columns) throws SQLException {
-        try (result) {
-            List<String> rows = new ArrayList<>();
-            while (result.next()) {
-                StringJoiner row = new StringJoiner(" ");
-                for (String column : columns) {
-                    row.add(result.getString(column));
-                }
-                rows.add(row.toString());
-            }
-            return rows;
-        }
     }
 }

@@ -1,6 +1,6 @@
 package io.tallyhouse.tests.queries;
 
-import static io.tallyhouse.tests.queries.FlightSqlIT.rows;
+import static io.tallyhouse.tests.queries.JdbcRows.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
