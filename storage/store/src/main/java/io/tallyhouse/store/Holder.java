@@ -31,6 +31,7 @@ import io.tallyhouse.store.repair.PartnerPoller;
 import io.tallyhouse.store.repair.Partners;
 import io.tallyhouse.store.repair.Refiller;
 import io.tallyhouse.store.repair.Repairer;
+import io.tallyhouse.store.repair.RuinedObjects;
 import io.tallyhouse.store.repair.Scrubber;
 import io.tallyhouse.store.repair.SparePace;
 import io.tallyhouse.store.repair.StoreIdentity;
@@ -91,7 +92,8 @@ final class Holder {
         recovery = new StoreRecovery(disk, coordinator, acceptor, holdings, poller, identity);
         RateLimiter movedRows = RateLimiter.create(settings.get(StoreSettings.MOVE_RATE));
         Repairer repairer = new Repairer(disk, coordinator, holdings, movedRows);
-        arrivals = new Arrivals(disk, coordinator, holdings, repairer);
+        arrivals = new Arrivals(
+                disk, coordinator, holdings, repairer, new RuinedObjects(disk.index(), coordinator.peers(), poller));
         absences = new AbsenceRecords(disk, coordinator, holdings, poller, repairer);
         Supplier<BucketTitle> title = bucket.map(
                         client -> keepBucket(new BucketDuties(disk, coordinator, poller, client), settings, meters))

@@ -223,7 +223,9 @@ record Requests(
     }
 
     private Response read(Read read) {
-        return Response.newBuilder().setBlocks(copies.readVerified(read)).build();
+        return Response.newBuilder()
+                .setBlocks(read.getUnverified() ? copies.readUnverified(read) : copies.readVerified(read))
+                .build();
     }
 
     private Response readAll(Reads reads) {
@@ -263,6 +265,8 @@ record Requests(
         entries.stream()
                 .filter(entry -> placement.holders(entry.getKey()).all().containsAll(both))
                 .filter(entry -> asked.isEmpty() || asked.contains(placement.groupOf(entry.getKey())))
+                .filter(entry -> !feed.hasMovedFrom()
+                        || (entry.getFirstSequence() != 0 && entry.getFirstSequence() <= feed.getMovedFrom()))
                 .forEach(page::addEntries);
         return page.build();
     }

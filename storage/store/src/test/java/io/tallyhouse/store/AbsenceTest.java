@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
@@ -352,15 +353,7 @@ class AbsenceTest {
 
     @Test
     void onlyTheGroupsThatLostTwoDisksStop() throws IOException {
-        start(5, 3_600_000);
-        putSome();
-        cluster.awaitRepaired();
-        for (String node : List.of("a", "b")) {
-            cluster.stop(node);
-            cluster.wipe(node);
-        }
-        List.of("a", "b").forEach(cluster::start);
-        cluster.awaitStoppage("c", MAJORITY_LOST, List.of("a", "b"), List.of());
+        emptyTwoOfFiveDisks();
 
         cluster.restartWith(CLIENT, StoreSettings.REQUEST_TIMEOUT, 60_000);
         Placement placement = new Placement(cluster.map());
@@ -379,6 +372,27 @@ class AbsenceTest {
         cluster.service("d").rebuild(Instant.MIN).join();
         cluster.awaitRepaired();
         assertAllThere();
+    }
+
+    @Test
+    void aNodeOfAStoppedGroupStillRecoversItsOtherGroups() throws IOException {
+        emptyTwoOfFiveDisks();
+
+        KnownBug.stillFails(
+                "greater than",
+                () -> assertThat(cluster.metric("a", "store.objects")).isPositive());
+    }
+
+    private void emptyTwoOfFiveDisks() throws IOException {
+        start(5, 3_600_000);
+        putSome();
+        cluster.awaitRepaired();
+        for (String node : List.of("a", "b")) {
+            cluster.stop(node);
+            cluster.wipe(node);
+        }
+        List.of("a", "b").forEach(cluster::start);
+        cluster.awaitStoppage("c", MAJORITY_LOST, List.of("a", "b"), List.of());
     }
 
     private void start(int size, long absenceMs) {

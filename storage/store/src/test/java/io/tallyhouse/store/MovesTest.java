@@ -81,6 +81,29 @@ class MovesTest {
     }
 
     @Test
+    void aDamagedObjectHoldsAMoveUpOnlyWhileTheLeaverHasOrMayHaveTheLastCopyOfABlock() throws IOException {
+        cluster.put("a", "k", StoreCluster.bytes(1, 1_500_000));
+        cluster.awaitRepaired();
+        cluster.flipByte("a", 1_200_000);
+        cluster.flipByte("b", 1_200_000);
+        for (String node : List.of("a", "b", "c")) {
+            cluster.flipByte(node, 10);
+        }
+        cluster.beginMove("c", "d");
+        cluster.tellAll();
+        eventually(
+                () -> assertThat(cluster.metric("d", "store.copies.unreadable")).isPositive());
+        await().during(Duration.ofSeconds(1)).until(() -> !cluster.areMovesComplete());
+        cluster.stop("c");
+        await().during(Duration.ofSeconds(3)).until(() -> !cluster.areMovesComplete());
+
+        cluster.flipByte("c", 1_200_000);
+        cluster.start("c");
+
+        cluster.endMoves();
+    }
+
+    @Test
     void oneNodeMayDieDuringAMove() throws IOException {
         putSome("first");
         cluster.beginMove("c", "d");

@@ -12,7 +12,6 @@ import io.tallyhouse.store.agreement.BallotClock;
 import io.tallyhouse.store.format.Request;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
@@ -114,7 +113,7 @@ class RepairTest extends ThreeNodeTest {
         byte[] bytes = bytes(1, size);
         StoredObject object = cluster.put("a", "k", bytes);
         cluster.awaitRepaired();
-        flipByte("a", size - 500);
+        cluster.flipByte("a", size - 500);
 
         try (InputStream range = cluster.via("a").read(object, size - 1_000, 1_000)) {
             assertThat(range.readAllBytes()).isEqualTo(Arrays.copyOfRange(bytes, size - 1_000, size));
@@ -130,9 +129,9 @@ class RepairTest extends ThreeNodeTest {
     void theScrubMendsThreeCopiesThatAreEachDamagedInADifferentPlace() throws IOException {
         StoredObject object = cluster.put("a", "k", bytes(1, LARGE));
         cluster.awaitRepaired();
-        flipByte("a", 10);
-        flipByte("b", 1_200_000);
-        flipByte("c", 2_400_000);
+        cluster.flipByte("a", 10);
+        cluster.flipByte("b", 1_200_000);
+        cluster.flipByte("c", 2_400_000);
 
         cluster.holders.forEach(node -> cluster.clockErrors.put(node, Duration.ofDays(2)));
 
@@ -150,9 +149,9 @@ class RepairTest extends ThreeNodeTest {
     void copiesThatAreDamagedInNeighbouringBlocksAreReadAndMended(int size) throws IOException {
         StoredObject object = cluster.put("a", "k", bytes(1, size));
         cluster.awaitRepaired();
-        flipByte("a", 10);
-        flipByte("b", 70_000);
-        flipByte("c", 140_000);
+        cluster.flipByte("a", 10);
+        cluster.flipByte("b", 70_000);
+        cluster.flipByte("c", 140_000);
 
         assertThat(cluster.read("a", object)).isEqualTo(bytes(1, size));
 
@@ -180,7 +179,7 @@ class RepairTest extends ThreeNodeTest {
         StoredObject object = cluster.put("a", "k", bytes(1, SMALL));
         cluster.awaitRepaired();
         for (String node : cluster.holders) {
-            flipByte(node, 10);
+            cluster.flipByte(node, 10);
         }
 
         ObjectStore caller = impatient();
@@ -195,15 +194,5 @@ class RepairTest extends ThreeNodeTest {
         assertThat(cluster.put("a", "k", bytes(1, SMALL))).isEqualTo(object);
         assertThat(cluster.read("b", object)).isEqualTo(bytes(1, SMALL));
         assertThat(cluster.via("a").findIntact(List.of("k"))).containsExactly(Optional.of(object));
-    }
-
-    private void flipByte(String node, long position) throws IOException {
-        try (RandomAccessFile file =
-                new RandomAccessFile(cluster.dataFiles(node).getFirst().toFile(), "rw")) {
-            file.seek(position);
-            int old = file.read();
-            file.seek(position);
-            file.write(~old);
-        }
     }
 }

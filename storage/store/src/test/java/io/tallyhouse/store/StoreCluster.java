@@ -35,6 +35,7 @@ import io.tallyhouse.transport.Transport;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -250,6 +251,16 @@ public final class StoreCluster implements AutoCloseable {
                 Files.walk(directory(node).resolve("packs")),
                 Files.walk(directory(node).resolve("files")))) {
             return files.filter(Files::isRegularFile).toList();
+        }
+    }
+
+    void flipByte(String node, long position) throws IOException {
+        try (RandomAccessFile file =
+                new RandomAccessFile(dataFiles(node).getFirst().toFile(), "rw")) {
+            file.seek(position);
+            int old = file.read();
+            file.seek(position);
+            file.write(~old);
         }
     }
 

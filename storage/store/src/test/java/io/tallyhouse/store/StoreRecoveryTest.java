@@ -8,12 +8,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.agreement.BallotClock;
+import io.tallyhouse.store.agreement.Placement;
 import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.Proposal;
 import io.tallyhouse.store.format.Request;
@@ -29,6 +31,8 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -39,6 +43,28 @@ class StoreRecoveryTest extends ThreeNodeTest {
         EMPTY_DISK,
         OLD_DISK,
         OLD_DISK_AFTER_REBOOT
+    }
+
+    @Test
+    void aNodeCatchesUpThoughAPageOfObjectsArrivesForEachThatItReads() throws IOException {
+        cluster.stop("c");
+        cluster.wipe("c");
+        putMany("a", "old/", Placement.BATCH_KEYS);
+        AtomicInteger pages = new AtomicInteger();
+        cluster.intercept((from, to, request) -> from.equals("c") && to.equals("a") && request.hasInspect()
+                ? CompletableFuture.runAsync(
+                        () -> putMany("a", pages.incrementAndGet() + "/", Placement.BATCH_KEYS),
+                        Thread::startVirtualThread)
+                : CompletableFuture.completedFuture(null));
+
+        cluster.start("c");
+
+        await().atMost(Duration.ofMinutes(5))
+                .until(() -> pages.get() > 12 || cluster.service("c").isCaughtUp());
+        assertThat(pages).hasValueLessThanOrEqualTo(12);
+        cluster.heal();
+        cluster.awaitRepaired();
+        assertThat(cluster.metric("c", "store.objects")).isEqualTo(cluster.metric("a", "store.objects"));
     }
 
     @ParameterizedTest
@@ -258,6 +284,33 @@ class StoreRecoveryTest extends ThreeNodeTest {
                 .failsWithin(60, SECONDS)
                 .withThrowableThat()
                 .withMessageContaining("may have forgotten the promise");
+    }
+
+    @Test
+    void aRowThatKeepsMovingToTheEndOfTheFeedIsCopiedBeforeTheNodeVotes() throws IOException {
+        cluster.settings.put(StoreSettings.MAINTENANCE_INTERVAL.key(), "3600000");
+        cluster.keepNobodyOut();
+        cluster.put("a", "k", contentOf("k"));
+        cluster.stop("c");
+        cluster.wipe("c");
+        AtomicBoolean copying = new AtomicBoolean();
+        cluster.intercept((from, _, request) -> CompletableFuture.runAsync(
+                () -> {
+                    if (from.equals("c") && request.hasInspect()) {
+                        copying.set(true);
+                    } else if (from.equals("c") && request.hasFeed() && !copying.get()) {
+                        cluster.via("a")
+                                .deleteAll(List.of(
+                                        cluster.via("a").stat("k").orElseThrow().version()));
+                        cluster.put("a", "k", contentOf("k"));
+                    }
+                },
+                Thread::startVirtualThread));
+
+        cluster.start("c");
+        cluster.awaitCaughtUp("c");
+
+        assertThat(copying).isTrue();
     }
 
     @ParameterizedTest

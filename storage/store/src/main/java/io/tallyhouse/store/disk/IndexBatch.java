@@ -109,6 +109,7 @@ public final class IndexBatch {
         if (claim.ballot() != 0 && !claim.equals(Index.Claim.of(claim.key(), vote.getWrite()))) {
             setClaim(Section.DROPPED_CLAIMS, claim, true);
         }
+        row.setFirstSequence(old.getFirstSequence() == 0 ? old.getSequence() : old.getFirstSequence());
         replace(proposal.getKey(), old, row.setVote(vote).setSequence(advanceFeed()));
         return true;
     }
@@ -263,6 +264,7 @@ public final class IndexBatch {
                 .setKey(key)
                 .setBallot(row.getVote().getBallot())
                 .setSequence(row.getSequence())
+                .setFirstSequence(row.getFirstSequence())
                 .setAtMs(nowMs)
                 .setVotesBefore(state.getVotes())
                 .build()

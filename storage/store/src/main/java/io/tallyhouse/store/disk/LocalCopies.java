@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,6 +42,23 @@ public final class LocalCopies {
     public ByteString readVerified(Read read) {
         try (OpenFiles files = new OpenFiles()) {
             return readVerified(read, files);
+        }
+    }
+
+    /** Throws unless it is sure: a read's error may pass, and after a rebuild a lost disk may be put back. */
+    public ByteString readUnverified(Read read) {
+        Row row = disk.index().row(read.getKey());
+        Path path = path(row.getLocation());
+        if (row.hasLocation()
+                ? Files.notExists(path) && Files.exists(path.resolveSibling("."))
+                : disk.index().state().getUnsureThrough() == 0) {
+            return ByteString.EMPTY;
+        }
+        try (OpenFiles files = new OpenFiles()) {
+            return Optional.of(row)
+                    .filter(Row::hasLocation)
+                    .flatMap(_ -> readStored(row, read.getFirstBlock(), read.getBlockCount(), files))
+                    .orElseThrow(() -> Failure.UNAVAILABLE.because("cannot read a copy of " + read.getKey()));
         }
     }
 

@@ -29,20 +29,23 @@ public final class Arrivals {
     private final Coordinator coordinator;
     private final Holdings holdings;
     private final Repairer repairer;
+    private final RuinedObjects ruined;
     private final Map<String, Position> positions = new HashMap<>();
     /** The groups of the present pass, with their epochs. */
     private Map<Integer, Long> pass = Map.of();
 
     private volatile Map<Integer, Long> complete = Map.of();
 
-    public Arrivals(StoreDisk disk, Coordinator coordinator, Holdings holdings, Repairer repairer) {
+    public Arrivals(
+            StoreDisk disk, Coordinator coordinator, Holdings holdings, Repairer repairer, RuinedObjects ruined) {
+        this.ruined = ruined;
         this.disk = disk;
         this.coordinator = coordinator;
         this.holdings = holdings;
         this.repairer = repairer;
     }
 
-    /** By moving group: the epoch in which this node has all of its rows and bytes. */
+    /** By moving group: the epoch in which this node has all of its rows, and the bytes that can be had. */
     public Map<Integer, Long> complete() {
         return complete;
     }
@@ -89,7 +92,12 @@ public final class Arrivals {
             if (page.isEmpty()) {
                 break;
             }
-            page.forEach(wanted -> groups.remove(placement.groupOf(wanted.key())));
+            for (Index.Wanted wanted : page) {
+                int group = placement.groupOf(wanted.key());
+                if (groups.contains(group) && !ruined.canMove(placement, wanted.key())) {
+                    groups.remove(group);
+                }
+            }
             last = page.getLast();
         }
         complete = Maps.toMap(groups, group -> placement.holders(group).epoch());

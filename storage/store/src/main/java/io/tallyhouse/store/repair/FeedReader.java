@@ -15,19 +15,42 @@ public record FeedReader(StoreDisk disk, Peers peers, Holdings holdings, String 
     /** Saving waits for a turn of the writer, and a busy one casts more votes in a turn than a page has. */
     private static final int PAGES_PER_SAVE = 16;
 
+    private static final int FULL_PASSES = 3;
+
+    /**
+     * Covers every row that the partner has now, though one that is voted on meanwhile moves to the feed's end. New rows
+     * could keep that end out of reach, so the last of them are left to repair.
+     */
+    void readPresentRows(Placement placement, Consumer<List<FeedEntry>> catchUp) {
+        long present = readThrough(placement, 0, catchUp).getHead();
+        long through = present;
+        for (int pass = 1; ; pass++) {
+            long head = readThrough(placement, through, catchUp).getHead();
+            if (head == through || pass == FULL_PASSES) {
+                break;
+            }
+            through = head;
+        }
+        for (boolean more = true; more; ) {
+            Response page = ask(
+                    placement,
+                    Feed.newBuilder()
+                            .setAfter(through)
+                            .setThrough(Long.MAX_VALUE)
+                            .setMovedFrom(present));
+            catchUp.accept(page.getEntriesList());
+            through = page.getReached();
+            more = page.getMore();
+        }
+    }
+
     /** Returns the last page. {@code catchUp} must leave this node with each entry's vote or a later one. */
     Response readThrough(Placement placement, long sequence, Consumer<List<FeedEntry>> catchUp) {
         // A new generation starts the cursors afresh.
         long generation = disk.index().state().getGeneration();
         long cursor = disk.index().cursorInto(partner);
         for (int pages = 1; ; pages++) {
-            Feed.Builder feed = Feed.newBuilder().setAfter(cursor).setThrough(sequence);
-            Response page = peers.ask(
-                    partner,
-                    Request.newBuilder()
-                            .setEpoch(placement.version())
-                            .setFeed(feed)
-                            .build());
+            Response page = ask(placement, Feed.newBuilder().setAfter(cursor).setThrough(sequence));
             catchUp.accept(page.getEntriesList());
             long reached = Math.max(cursor, page.getReached());
             cursor = reached;
@@ -45,5 +68,11 @@ public record FeedReader(StoreDisk disk, Peers peers, Holdings holdings, String 
                 return page;
             }
         }
+    }
+
+    private Response ask(Placement placement, Feed.Builder feed) {
+        return peers.ask(
+                partner,
+                Request.newBuilder().setEpoch(placement.version()).setFeed(feed).build());
     }
 }

@@ -208,11 +208,9 @@ public final class StoreRecovery {
             return;
         }
         for (String partner : copied.keySet()) {
-            // To the very end: a key that is voted on meanwhile moves there.
             new FeedReader(disk, peers, holdings, partner)
-                    .readThrough(
+                    .readPresentRows(
                             placement,
-                            Long.MAX_VALUE,
                             entries -> adopt(placement, partner, disk.index().missed(entries)));
         }
         Map<String, Report> afterwards = new HashMap<>();

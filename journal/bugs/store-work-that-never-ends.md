@@ -1,0 +1,30 @@
+# Three kinds of the store's work could never end
+
+**Found by** a reviewer (a model), in the manual's list of the store's limits. None had been seen in a run, so each was first shown by a test.
+
+## Catching up under load
+
+**Cause.** A recovering node read each feed to its very end, because a row that is voted on moves there. New objects could keep that end out of reach.
+
+**Fix.** A row that moves keeps its first place in the feed. After three passes, the node asks only for rows that have moved from where the feed was when it began. It gets newer rows by repair, as any node does that has missed writes.
+
+**Cost.** Nine bytes in a row that is voted on again, and nine in its feed entry. Recovery makes two more calls to each partner.
+
+**Tests.** `StoreRecoveryTest#aNodeCatchesUpThoughAPageOfObjectsArrivesForEachThatItReads` failed before. `#aRowThatKeepsMovingToTheEndOfTheFeedIsCopiedBeforeTheNodeVotes` checks that no older row is left out.
+
+## A move with a ruined object
+
+**Cause.** A move ended only once no holder lacked any bytes, even those that nobody had.
+
+**Fix.** If no holder has the object intact, its blocks are looked at one by one. The move may end unless the leaver has a block that those who stay lack.
+It still waits if the leaver is silent or gets a read error, or if a rebuild may have left the bytes on a lost disk, since ending then could delete the last copy.
+
+**Cost.** About one look-up for each unfinished group, each time that a node reviews its moves.
+
+**Test.** `MovesTest#aDamagedObjectHoldsAMoveUpOnlyWhileTheLeaverHasOrMayHaveTheLastCopyOfABlock` failed before.
+
+## One stopped group keeps a node out of the others (open)
+
+A disk has one standing, and one cursor into each partner's feed, and pacts and witnesses rest on both. Recovering by group would need all of those for each group. No fix was tried, since a mistake there loses writes, while this bug costs only slack after two disks are lost.
+
+**Test.** `AbsenceTest#aNodeOfAStoppedGroupStillRecoversItsOtherGroups` is expected to fail.
