@@ -6,6 +6,7 @@ import static io.tallyhouse.store.StoreCluster.eventually;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Stoppage.Cause;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.DiskProbe;
@@ -27,6 +28,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,18 +108,7 @@ class LastCopyTest extends ThreeNodeTest {
     void soDoesOneWhoseClockWasAhead(boolean rebooted) throws IOException {
         StoredObject replaced = cluster.put("a", "replaced", bytes(3, SMALL));
         StoredObject undeleted = cluster.put("a", "undeleted", bytes(2, SMALL));
-        cluster.awaitRepaired();
-        cluster.keepNobodyOut();
-        cluster.stop("c");
-        cluster.clockErrors.put("a", Duration.ofHours(1));
-        deleteAll("a", List.of(replaced, undeleted));
-        cluster.put("a", "replaced", bytes(4, SMALL));
-        StoredObject last = cluster.put("a", "k", bytes(1, SMALL));
-        List.of("a", "b").forEach(cluster::stop);
-        cluster.clockErrors.clear();
-        cluster.wipe("b");
-        rebuildOn("b", "c");
-        assertThat(cluster.via("b").list("", "", 10)).containsExactly(replaced, undeleted);
+        StoredObject last = rebuildWithoutChangesTo(replaced, undeleted);
 
         if (rebooted) {
             cluster.powerOff("a");
@@ -125,13 +117,29 @@ class LastCopyTest extends ThreeNodeTest {
         cluster.refuse((to, request) -> !to.equals("a") && request.hasRollCall());
         cluster.start("a");
         assertThat(cluster.via("a").stat("undeleted")).contains(undeleted);
-        cluster.heal();
+        // One partner's word of the rebuild comes before the other's.
+        cluster.intercept((from, to, request) -> from.equals("a") && to.equals("c") && request.hasRollCall()
+                ? new CompletableFuture<>().completeOnTimeout(to, 300, TimeUnit.MILLISECONDS)
+                : CompletableFuture.completedFuture(to));
 
         assertComesBackToB(last, 2);
         assertThat(cluster.via("b").list("", "", 10)).containsExactly(last, replaced, undeleted);
         assertThat(readOwnCopy("a", undeleted)).isEqualTo(bytes(2, SMALL));
         cluster.stop("c");
         assertThat(cluster.read("a", replaced)).isEqualTo(bytes(3, SMALL));
+    }
+
+    @Test
+    void evenIfAPartnerIsDownWhenItReturns() throws IOException {
+        StoredObject replaced = cluster.put("a", "replaced", bytes(3, SMALL));
+        rebuildWithoutChangesTo(replaced, cluster.put("a", "undeleted", bytes(2, SMALL)));
+        cluster.stop("c");
+
+        cluster.start("a");
+        cluster.restartWith(StoreCluster.CLIENT, StoreSettings.REQUEST_TIMEOUT, 60_000);
+        StoredObject found = cluster.via(StoreCluster.CLIENT).stat("replaced").orElseThrow();
+
+        KnownBug.stillFails("but was", () -> assertThat(found).isEqualTo(replaced));
     }
 
     /** A ran on an empty disk meanwhile, so its partners' cursors have passed all that its own disk has. */
@@ -225,6 +233,22 @@ class LastCopyTest extends ThreeNodeTest {
         StoreCluster.eventually(() ->
                 assertThat(cluster.service(CLIENT).rebuild(Instant.MIN).join()).isPresent());
         List.of(nodes).forEach(cluster::awaitCaughtUp);
+    }
+
+    private StoredObject rebuildWithoutChangesTo(StoredObject replaced, StoredObject undeleted) throws IOException {
+        cluster.awaitRepaired();
+        cluster.keepNobodyOut();
+        cluster.stop("c");
+        cluster.clockErrors.put("a", Duration.ofHours(1));
+        deleteAll("a", List.of(replaced, undeleted));
+        cluster.put("a", "replaced", bytes(4, SMALL));
+        StoredObject last = cluster.put("a", "k", bytes(1, SMALL));
+        List.of("a", "b").forEach(cluster::stop);
+        cluster.clockErrors.clear();
+        cluster.wipe("b");
+        rebuildOn("b", "c");
+        assertThat(cluster.via("b").list("", "", 10)).containsExactly(replaced, undeleted);
+        return last;
     }
 
     private void assertComesBackToB(StoredObject object, int otherObjects) throws IOException {

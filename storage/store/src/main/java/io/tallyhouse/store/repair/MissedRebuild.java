@@ -31,12 +31,15 @@ record MissedRebuild(StoreDisk disk, Coordinator coordinator, Holdings holdings,
         state.setGeneration(Math.max(generation, state.getGeneration()));
     }
 
-    void giveWayIfShownBy(Map<String, Report> reports) {
+    void giveWayIfShownBy(Map<String, Report> first, PartnerPoller poller) {
         long generation =
-                reports.values().stream().mapToLong(Report::getGeneration).reduce(0, Math::max);
+                first.values().stream().mapToLong(Report::getGeneration).reduce(0, Math::max);
+        if (disk.index().state().getGeneration() >= generation) {
+            return;
+        }
+        Map<String, Report> reports = poller.completed(first);
         // The order itself may be on its way to the disk.
-        if (disk.index().state().getGeneration() >= generation
-                || Futures.await(acceptor.afterAdmittedVotes()).getGeneration() >= generation) {
+        if (Futures.await(acceptor.afterAdmittedVotes()).getGeneration() >= generation) {
             return;
         }
         Placement placement = holdings.aligned();

@@ -2,6 +2,7 @@ package io.tallyhouse.store.repair;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.runtime.WakingTime;
 import io.tallyhouse.store.agreement.Coordinator;
 import io.tallyhouse.store.disk.StoreDisk;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps asking the partners how they stand, and remembers their answers. It never waits for one. */
+/** Keeps asking the partners how they stand, and remembers their answers. */
 public final class PartnerPoller {
     public static final Duration PAUSE = Duration.ofMillis(100);
     private static final Logger LOG = LoggerFactory.getLogger(PartnerPoller.class);
@@ -148,6 +149,17 @@ public final class PartnerPoller {
 
     public Map<String, Report> reports() {
         return Maps.transformValues(answers(), Answer::report);
+    }
+
+    /** For a step that is taken once. It gives the partners that these reports lack time to answer. */
+    Map<String, Report> completed(Map<String, Report> first) {
+        Map<String, Report> all = new HashMap<>(first);
+        long startNanos = System.nanoTime();
+        while (!all.keySet().containsAll(coordinator.partners()) && System.nanoTime() - startNanos < MEMORY_NANOS) {
+            Uninterruptibles.sleepUninterruptibly(PAUSE);
+            all.putAll(reports());
+        }
+        return all;
     }
 
     /** The partners that have lost data, or have been silent, recovering or without a working disk for too long. */

@@ -110,7 +110,7 @@ public final class StoreRecovery {
     public synchronized void catchUp() {
         Map<String, Report> reports = poller.reports();
         if (ordered == null) {
-            new MissedRebuild(disk, coordinator, holdings, acceptor).giveWayIfShownBy(reports);
+            new MissedRebuild(disk, coordinator, holdings, acceptor).giveWayIfShownBy(reports, poller);
         }
         if (isCaughtUp()) {
             return;
