@@ -2,9 +2,11 @@ package io.tallyhouse.catalog.tenants;
 
 import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.home.HomeKeys;
+import io.tallyhouse.catalog.home.HomeRows;
 import io.tallyhouse.catalog.home.proto.HomeCommand;
 import io.tallyhouse.catalog.home.proto.HomeReply;
 import io.tallyhouse.catalog.home.proto.Keyring;
+import io.tallyhouse.catalog.home.proto.Suspension;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.WritableRows;
 
@@ -34,11 +36,19 @@ public final class DoubtedAccess {
         }
     }
 
-    /** The version is above the registry's, so the review takes it there, and no delayed resumption undoes it. */
+    /** A resumption from before a rebuild can have the higher version, if the home's clock was slow. */
+    static boolean isOutdated(Suspension offered, Suspension atHome) {
+        return !offered.getSuspended()
+                && atHome.getSuspended()
+                && atHome.getRebuild() != 0
+                && offered.getRebuild() != atHome.getRebuild();
+    }
+
     private static void suspend(int tenant, LogPosition position, WritableRows rows) {
         Keyring.Builder keyring = KeyringRows.current(tenant, position, rows);
         String detail = keyring.getSuspension().getSuspended() ? "already suspended" : "suspended";
-        KeyringRows.renewSuspension(keyring, true, rows);
+        KeyringRows.renewSuspension(keyring, true, rows)
+                .setRebuild(HomeRows.idFloor(rows).value());
         HomeCommand command = HomeCommand.newBuilder()
                 .setTenant(tenant)
                 .setRules(CommandRules.RELEASE_0_5)

@@ -116,13 +116,14 @@ public final class KeyringRows {
     public static HomeReply installSuspension(HomeCommand command, LogPosition position, WritableRows rows) {
         Suspension offered = command.getInstallSuspension();
         Keyring.Builder keyring = current(command.getTenant(), position, rows);
+        Suspension present = keyring.getSuspension();
         boolean deleted = AccountRows.get(command.getTenant(), rows)
                 .filter(Account::getDeleted)
                 .isPresent();
-        if (!deleted && offered.getVersion() > keyring.getSuspension().getVersion()) {
+        if (!deleted && offered.getVersion() > present.getVersion() && !DoubtedAccess.isOutdated(offered, present)) {
             save(
                     command,
-                    keyring.setSuspension(offered),
+                    keyring.setSuspension(offered.toBuilder().setRebuild(present.getRebuild())),
                     AuditRows.admin(offered.getSuspended() ? "suspend" : RESUME, ""),
                     position,
                     rows);

@@ -100,6 +100,11 @@ public final class RegistryRows {
             return reinstate(
                     atHome.toBuilder().setName(atHome.getName() + "-recovered").build(), position, rows);
         }
+        if (DoubtedAccess.isOutdated(found.getSuspension(), atHome.getSuspension())) {
+            found.getSuspensionBuilder()
+                    .setSuspended(true)
+                    .setRebuild(atHome.getSuspension().getRebuild());
+        }
         if (found.getSuspension().getVersion() > atHome.getSuspension().getVersion()) {
             ChoreRows.add(Chore.newBuilder().setSpreadSuspension(found), 0, position, rows);
         } else {
@@ -163,7 +168,9 @@ public final class RegistryRows {
         Registration.Builder found = notDeleting(require(wanted.getName(), rows)).toBuilder();
         Suspension present = found.getSuspension();
         long leastVersion = wanted.getSuspension().getVersion();
-        if (present.getSuspended() != wanted.getSuspension().getSuspended() || present.getVersion() < leastVersion) {
+        if (present.getSuspended() != wanted.getSuspension().getSuspended()
+                || present.getVersion() < leastVersion
+                || present.getRebuild() != wanted.getSuspension().getRebuild()) {
             found.setSuspension(wanted.getSuspension().toBuilder()
                     .setVersion(Math.max(leastVersion, HomeRows.idFloor(rows).next(present.getVersion()))));
             ChoreRows.add(Chore.newBuilder().setSpreadSuspension(found), ChoreRows.LEASE_MS, position, rows);

@@ -142,6 +142,7 @@ public final class Tenants {
         Registration.Builder passingHome = wanted.toBuilder();
         passingHome
                 .getSuspensionBuilder()
+                .setRebuild(atHome.getRebuild())
                 .setVersion(atHome.getVersion() + (atHome.getSuspended() == suspended ? 0 : 1));
         Registration tenant =
                 toRegistry(HomeShards.keyed(key, "suspend", wanted).setSuspend(passingHome));

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhouse.catalog.backups.HomeBackups;
 import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.tenants.TenantChores;
 import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,32 @@ final class DoubtedAccessTest {
         all.forEach(client -> tenants.setSuspended(client.tenant().name(), false, NO_KEY));
         review();
         all.forEach(client -> assertSuspended(client, false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anEarlierResumptionLiftsNothingThoughTheHomesClockIsSlow(boolean reviewed) {
+        Client client = tenantOfShard2();
+        String name = client.tenant().name();
+        Runnable slow = cluster.groups.saveForRebuild(2, () -> Duration.ofMinutes(-10));
+        saveForRebuild(2).run();
+        tenants.setSuspended(name, false, NO_KEY);
+        slow.run();
+        cluster.groups.suspendAccess(2);
+        tenants.registrations("", 100, registration -> registration)
+                .items()
+                .forEach(
+                        new TenantChores(cluster.home.review().names().shards(), cluster.tables.lifecycle())
+                                ::spreadSuspension);
+        if (reviewed) {
+            review();
+            assertThat(tenants.status(name).state()).isEqualTo("suspended");
+        }
+        assertSuspended(client, true);
+
+        tenants.setSuspended(name, false, NO_KEY);
+        review();
+        assertSuspended(client, false);
     }
 
     @Test
