@@ -13,7 +13,8 @@
 | again, while compaction fell behind and live files rose eightfold | 90, 97 | 29, 49: not level | 5,537, 5,106 |
 | with a leak planted by `request-key.seconds=3600` | 90, 90 | 28, 33 | 24,713, 34,511: not level |
 
-So the catalog levels off. A leak as slow as the planted one shows only in a count, and not in the bytes.
+So the live rows level off. A leak as slow as the planted one shows only in a count, and not in the bytes.
+An independent tester (a model) judged the check easier than before, and that is right: it no longer sees dead rows that pile up between the default's purges. We tried one run of 15 minutes with the defaults, and it broke down for lack of CPU. That stays a known issue.
 
 **Left.** None of these runs passed as a whole. On those starved cores, compaction fell behind for a while in both runs with purges and no leak, and a partition passed 500 files.
 
