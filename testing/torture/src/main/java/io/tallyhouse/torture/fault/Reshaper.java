@@ -90,7 +90,8 @@ final class Reshaper implements AutoCloseable {
         try {
             List<PartRebuild> plan = admin.planRebuild();
             if (!plan.isEmpty() && plan.stream().allMatch(part -> part.unheard().isEmpty())) {
-                admin.rebuild(plan);
+                // No revocation was lost, so nobody need be suspended.
+                admin.rebuild(plan, true);
                 return plan;
             }
         } catch (RequestException refused) {
