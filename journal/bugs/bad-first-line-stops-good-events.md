@@ -11,3 +11,5 @@
 **Cost.** A CSV with no stated format has its first 4,096 characters looked at once more.
 
 **Test.** `SkippedEventsTest#aBrokenLineCostsNoOtherThoughItComesFirst` and the next.
+
+**A repair.** Another tester (a model) showed that a TSV with JSON in its first column and empty cells after it was now read as JSON, since tabs are white space there. A line must now end with its brace. One object is enough if the first line has no delimiter. A first line such as `[WARN` or `["a"]` still gets 400.

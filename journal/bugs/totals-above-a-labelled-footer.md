@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `SkippedEventsTest#aRowOfTotalsIsKnownAboveAFooter`.
+
+**A repair.** That took the event `C:,5` for a footer, as another tester (a model) showed. The label must be followed only by words or dates. `#aLabelBeforeNumbersIsNoFooter` covers it.

@@ -82,6 +82,28 @@ class SkippedEventsTest {
     }
 
     @Test
+    void norDoCellsOfJsonBeforeEmptyOnes() {
+        Receipt receipt = send("region\tid\n{'id':7}\t\n{'id':8}\t\n{'id':9}\t1\n", SKIP);
+
+        assertThat(table.ids()).containsExactly(1L);
+        assertThat(receipt.rejected()).hasSize(2);
+    }
+
+    @Test
+    void norDoesALongPreamble() {
+        send("Starting the server\nReading settings\nReady now\n{'id':1}\n", SKIP);
+
+        assertThat(table.ids()).containsExactly(1L);
+    }
+
+    @Test
+    void aLabelBeforeNumbersIsNoFooter() {
+        send("region,id\neu,1\nTotal,2\nC:,3\n", SKIP);
+
+        assertThat(table.ids()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
     void noPartOfABrokenEventOfSeveralLinesLands() {
         Receipt receipt = send("{\n 'id':1 'cart':[\n  {'id':7}\n ]\n}\n{\n 'id':2\n}\n{'id':3},", SKIP);
 

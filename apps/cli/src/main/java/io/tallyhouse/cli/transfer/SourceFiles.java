@@ -74,7 +74,7 @@ final class SourceFiles implements FileIO {
 
     static String withoutLinks(String location) {
         try {
-            return IN_BUCKET.matcher(location).matches()
+            return IN_BUCKET.matcher(location).matches() || !Files.exists(local(location))
                     ? location
                     : local(location).toRealPath().toString();
         } catch (IOException problem) {

@@ -156,19 +156,24 @@ final class CsvSyntax implements EventReader.Syntax {
                 .formatted(record.line(), evidence, TITLE_ADVICE));
     }
 
-    /** A footer's lines have the wrong number of cells, were padded with empty ones, or start with a label. */
     private boolean onlyAFooterFollows() throws IOException {
         for (Event record = record(); record != null; record = record()) {
             readAhead.add(record);
-            if (readAhead.size() > MAX_FOOTER_LINES
-                    || (record.fields().stream()
-                                    .skip(1)
-                                    .anyMatch(cell -> !text(cell).isEmpty())
-                            && !text(record.fields().getFirst()).endsWith(":"))) {
+            if (readAhead.size() > MAX_FOOTER_LINES || !looksLikeAFooter(record)) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** It has the wrong number of cells, was padded with empty ones, or has a label and then only words and dates. */
+    private static boolean looksLikeAFooter(Event record) {
+        return record.fields().stream()
+                .skip(1)
+                .map(CsvSyntax::text)
+                .allMatch(text -> text.isEmpty()
+                        || (text(record.fields().getFirst()).endsWith(":")
+                                && WORD_OR_DATE.matcher(text).find()));
     }
 
     /** A word such as Total, and after it only numbers and empty cells. */

@@ -156,14 +156,17 @@ public final class EventReader implements AutoCloseable {
     /** A log may start with other text. Below a single word, though, such lines may be the cells of one column. */
     private static boolean hasALineOfJson(TextHead text) throws IOException {
         List<String> lines = text.linesStartingWithin(PREAMBLE_CHARS, HEAD_CHARS);
-        return !lines.isEmpty()
+        long objects = lines.stream().filter(EventReader::isObject).count();
+        return objects > 0
                 && !ONE_WORD.matcher(lines.getFirst()).matches()
-                && 2 * lines.stream().filter(EventReader::isObject).count() >= lines.size();
+                && (2 * objects >= lines.size()
+                        || EventOptions.DELIMITERS.values().stream()
+                                .allMatch(mark -> lines.getFirst().indexOf(mark) < 0));
     }
 
     private static boolean isObject(String line) {
         try {
-            return line.startsWith("{") && line.contains("\"") && JsonSyntax.parse(line) != null;
+            return line.startsWith("{") && line.endsWith("}") && line.contains("\"") && JsonSyntax.parse(line) != null;
         } catch (IllegalArgumentException other) {
             return false;
         }
