@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None.
+**Test.** `TrinoIT#aDeleteByComparisonKeepsAPartitionOfNan` is expected to fail.

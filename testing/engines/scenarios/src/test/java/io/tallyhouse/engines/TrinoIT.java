@@ -54,6 +54,20 @@ class TrinoIT extends BatchEngineContract<Trino> {
     }
 
     @Test
+    void aDeleteByComparisonKeepsAPartitionOfNan() {
+        lake.tenant()
+                .queries()
+                .in("app")
+                .run("CREATE TABLE floats PARTITIONED BY (v) AS FROM (VALUES (1, 'nan'::DOUBLE), (2, 1)) t(id, v)");
+
+        engine.sql("DELETE FROM floats WHERE v >= 0");
+
+        KnownBug.stillFails(
+                "could not find",
+                () -> assertThat(engine.sql("SELECT id FROM floats")).containsExactly("1"));
+    }
+
+    @Test
     void optimizesAndAnalyzesNativeFiles() {
         Table table = lake.create("optimized", NO_COMPACTION);
         Lake.appendEach(table, 1, 5);
