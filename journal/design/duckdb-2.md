@@ -102,7 +102,7 @@ Of 2,668 new or changed test files we left out 854, on storage, indexes, CSV, se
 another answer, and we read the first difference of each. We also read the first query of each file that hung, that should have failed, or that differed after a failed set-up.
 
 Most are new features, changes of intent such as wider decimals, or faults of DuckDB's own tables. [Some we now mend or refuse](../bugs/duckdbs-newer-tests-showed-more-faults.md),
-and [most of the others](../bugs/eleven-forms-stayed-wrong.md) too. Six are in [the known issues](../../docs/reference/known-issues.md#wrong-answers-in-sql). These rarer ones are also open, and were seen only with the library:
+and [most of the others](../bugs/eleven-forms-stayed-wrong.md) too. Six more stayed open for a time, as did these rarer ones. [A later entry](../bugs/six-forms-and-rarer-ones-stayed-wrong.md) says what became of each:
 
 - A filter that tells 0.0 from -0.0 passes an `EXCEPT`, or moves along an equality. Two aggregates that differ in `1 month` and `30 days` inside a struct are taken for one.
 - `< ALL` and `> ANY` over structs whose fields are in another order.

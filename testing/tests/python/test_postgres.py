@@ -324,6 +324,7 @@ def test_other_spellings_of_constants_keep_their_values_too(url: str) -> None:
     with psycopg.connect(url, autocommit=True) as db:
         found = db.execute(r"SELECT E'\\x6869'::bytea, $$\x6869$$::pg_catalog.bytea, '\x6869'::varchar(9)::bytea")
         assert found.fetchall() == [(b"hi",) * 3]
+        assert db.execute(r"SELECT '\x'::bytea").fetchall() == [(b"",)]
         assert db.execute("SELECT numeric '1.23456', 1.23456::dec").fetchall() == [(Decimal("1.23456"),) * 2]
 
 
@@ -350,6 +351,15 @@ def test_an_empty_list_fits_a_column_of_any_type(url: str) -> None:
     with psycopg.connect(url, autocommit=True) as db:
         query = "SELECT n = ANY(%s), n::text <> ALL(%s), n = ANY(%s), n = ANY(%s) FROM range(1) r(n)"
         assert db.execute(query, [[], [], [None], None]).fetchall() == [(False, True, None, None)]
+
+
+def test_a_list_of_text_is_a_list_after_in(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        query = "SELECT 'a' IN %s, 'a' NOT IN %s, 'a' NOT IN %s, 2 IN %s, position(lower('B') IN %s)"
+        found = db.execute(query, [["a", "b"], ["a", "b"], [], [1, 2], "ab"]).fetchall()
+        assert found == [(True, False, True, True, 2)]
+        with pytest.raises(psycopg.Error, match="array"):
+            db.execute("SELECT 'a' NOT IN %s", [("a", "b")])
 
 
 def test_an_expression_keeps_its_digits_as_a_numeric(url: str) -> None:
@@ -430,8 +440,25 @@ def test_a_long_numeric_can_be_compared_with_a_large_number(url: str) -> None:
         assert found == [(True, False), (False, True), (False, True)]
 
 
-@pytest.mark.xfail(strict=True, raises=pd.errors.DatabaseError, reason="with its parameters, it takes over 256 KiB")
 def test_to_sql_can_put_ten_thousand_values_in_one_insert(url: str) -> None:
-    address = url.replace("postgresql:", "postgresql+psycopg:")
-    engine = sa.create_engine(address, poolclass=sa.NullPool, isolation_level="AUTOCOMMIT")
-    pd.DataFrame({f"c{n}": range(500) for n in range(20)}).to_sql("t", engine, index=False, method="multi")
+    engine = sa.create_engine(url.replace("postgresql:", "postgresql+psycopg:"), poolclass=sa.NullPool)
+    frame = pd.DataFrame({f"c{n}": range(n, n + 500) for n in range(20)})
+    frame.to_sql("t", engine, index=False, method="multi")
+    assert pd.read_sql_query("FROM t ORDER BY c0", engine).equals(frame)
+
+
+def test_a_long_insert_lands_whole_or_not_at_all(url: str) -> None:
+    with psycopg.connect(url, autocommit=True, cursor_factory=psycopg.RawCursor) as db:
+        db.execute("CREATE TABLE t (n int, s text)")
+        insert = "INSERT INTO t VALUES (1, $2), (2, $2), ($1, $2)"
+        with pytest.raises(psycopg.Error, match="three"):
+            db.execute(insert, ["three", "é" * 50_000])
+        assert db.execute(insert, ["3", "é" * 50_000]).rowcount == 3
+        assert db.execute("SELECT sum(n), sum(length(s)) FROM t").fetchall() == [(6, 150_000)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.ProgramLimitExceeded, reason="a message has at most 2 MiB")
+def test_an_insert_can_take_over_two_mebibytes(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("CREATE TABLE t (s text)")
+        db.execute(("INSERT INTO t VALUES (%s)" + ", (%s)" * 29).encode(), ["x" * 100_000] * 30)

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 /** Serves one connection from its first byte to its last, on a virtual thread of its own. */
 public final class PgConversation implements Runnable {
     private static final int SIGN_IN_SECONDS = 60;
-    private static final int MAX_MESSAGE_BYTES = 1 << 20;
+    private static final int MAX_MESSAGE_BYTES = 2 << 20;
     /** A shorter message is read even with no memory to spare, so that a client can close what it holds. */
     private static final int UNCOUNTED_BYTES = 1 << 10;
     /** What a message can take on the heap once it is parsed, for each of its bytes. */
@@ -153,7 +153,7 @@ public final class PgConversation implements Runnable {
 
     private PortMemory.Reservation reserve(Tenant tenant, int length) {
         if (length > MAX_MESSAGE_BYTES) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a statement has at most 256 KiB, with its parameters");
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a message has at most 2 MiB of SQL, or of parameters");
         }
         return port.memory().reserve(tenant, length <= UNCOUNTED_BYTES ? 0 : (long) GROWTH * length);
     }

@@ -1,7 +1,6 @@
 package io.tallyhouse.postgres.session;
 
 import com.google.common.base.Ascii;
-import io.tallyhouse.postgres.wire.SqlState;
 import io.tallyhouse.query.engine.statement.Statements;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import java.util.List;
@@ -20,14 +19,8 @@ record PgStatement(String sql, Kind kind, String verb) {
         SESSION
     }
 
-    private static final int MAX_CHARS = 256 << 10;
-
     /** An empty script counts as one empty statement. */
     static List<String> inScript(String script) {
-        if (script.length() > MAX_CHARS) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because(
-                    "a message has at most %d KiB of SQL".formatted(MAX_CHARS >> 10));
-        }
         List<String> statements = SqlTokens.statements(script);
         return statements.isEmpty() ? List.of("") : statements;
     }

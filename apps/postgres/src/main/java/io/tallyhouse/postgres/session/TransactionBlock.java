@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 
 /**
  * What lies between BEGIN and its end. Changes of rows wait for COMMIT. Any other write commits at once, so this counts
@@ -158,6 +159,23 @@ final class TransactionBlock {
     /** @param submit takes the token to send with a write that commits by itself */
     QueryStatus.Result runAlone(Function<String, Query> submit, Function<Query, QueryStatus.Result> await) {
         return isOpen() ? handle.runAlone(submit, await) : await.apply(submit.apply(""));
+    }
+
+    /** Outside a block, these writes get one of their own, and then count as one write of their script. */
+    long atomically(LongSupplier writes, Runnable land) {
+        if (isOpen()) {
+            return writes.getAsLong();
+        }
+        marks.add(new Mark("", 0, Optional.empty(), settings.save(), memory.apply(0)));
+        try {
+            long rows = writes.getAsLong();
+            land.run();
+            committedWrites++;
+            return rows;
+        } finally {
+            forgetMarksFrom(0);
+            handle.reset();
+        }
     }
 
     /** Such a write has landed, or may have. */

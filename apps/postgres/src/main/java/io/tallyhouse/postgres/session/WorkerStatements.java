@@ -68,6 +68,12 @@ record WorkerStatements(
             // It changes no answer, and pandas sends one unasked, after it has dropped the table's former rows.
             return 0;
         }
+        if (statement.verb().equals("INSERT")) {
+            List<InsertParts.Part> parts = InsertParts.of(statement.sql(), parameters);
+            if (parts.size() > 1) {
+                return transaction.atomically(() -> insert(parts), this::commit);
+            }
+        }
         if (transaction.isOpen() && (statement.changesRows() || statement.verb().equals("TRUNCATE"))) {
             return rowsChanged(submit(transaction.token(), statement.sql(), parameters));
         }
@@ -88,6 +94,18 @@ record WorkerStatements(
             }
             throw failed;
         }
+    }
+
+    private long insert(List<InsertParts.Part> parts) {
+        Stopwatch running = Stopwatch.createStarted();
+        long rows = 0;
+        for (InsertParts.Part part : parts) {
+            if (isLate(running)) {
+                throw SqlState.QUERY_CANCELED.because("the statement was cancelled by statement_timeout");
+            }
+            rows += rowsChanged(submit(transaction.token(), part.sql(), part.parameters()));
+        }
+        return rows;
     }
 
     /** Lands the transaction's writes as one commit. As a query, that happens once even if its worker dies. */

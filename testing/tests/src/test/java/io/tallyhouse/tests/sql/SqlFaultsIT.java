@@ -164,12 +164,9 @@ class SqlFaultsIT extends SqlTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '@', quoteCharacter = '`', textBlock = """
-            1     @ SELECT count(*) FROM t WHERE id = 1 AND TIMESTAMPTZ '2027-01-05 06:30Z' = '2027-01-05 12:00:00 ' || zone
-            true  @ SELECT json_valid([NULL, '1']::JSON[]::JSON)
-            true  @ SELECT try_strptime('2023-02-30 +0000', ['%Y-%m-%d %z', '%d %z']) IS NULL
-            1969  @ SELECT year(n) FROM (VALUES ('1969-12-31 23:59:59.999999999'::TIMESTAMP_NS)) v(n)
-            0     @ SELECT date_diff('quarter', DATE '0002-10-01 (BC)', DATE '0002-11-01 (BC)')
-            true  @ SELECT 10::BIGNUM + 1.5::FLOAT < 12
+            0     @ SELECT count(*) FROM (SELECT s.x FROM t WHERE id = 1 EXCEPT SELECT s.x FROM t WHERE id = 2) WHERE 1 / x > 0
+            false @ SELECT isfinite(median(m)) FROM (VALUES ('infinity'::TIMESTAMP), ('-infinity')) r(m)
+            false @ SELECT ('é' || chr(0) || 'z') COLLATE NOACCENT = 'e'
             """)
     void isStillAnsweredWrongly(String right, String sql) {
         List<String> answer = rows(sql);

@@ -86,6 +86,7 @@ final class Dialect {
                     TextCasts.MACROS.stream(),
                     FaultyCalls.MACROS.stream(),
                     Numerics.MACROS.stream(),
+                    MendedFunctions.MACROS.stream(),
                     Stream.of("list_select", "array_select", "list_where", "array_where")
                             .map(SELECTION::formatted),
                     Stream.of(MATCHING, ELEMENTS, StrayFields.MACRO))

@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine.scan;
 import static io.tallyhouse.query.engine.syntax.RefusedForms.refuseIf;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 
@@ -21,8 +22,23 @@ final class FaultyTypes {
             if (node.path("type").asText().equals("BOUND_FUNCTION")) {
                 checkCall(node);
             }
+            if (node.path("type").asText(node.path("comparison").asText()).startsWith("COMPARE_")) {
+                Iterables.concat(node, node.path("children")).forEach(FaultyTypes::checkCompared);
+            }
             node.path("conditions").forEach(condition -> checkJoin(condition.path("right")));
         }
+    }
+
+    /** The cast would drop the minutes of a zone such as UTC+05:30. One that was written has been mended by a replacement. */
+    private static void checkCompared(JsonNode operand) {
+        JsonNode value = operand.at("/children/0");
+        refuseIf(
+                operand.path("type").asText().equals("OPERATOR_CAST")
+                        && typeOf(operand).equals(INSTANT)
+                        && typeOf(value).equals("VARCHAR")
+                        && value.findValues("qname").stream()
+                                .noneMatch(name -> name.at("/path/2").asText().equals("regexp_replace")),
+                "some texts that are compared with a TIMESTAMPTZ; cast the text to TIMESTAMPTZ");
     }
 
     private void checkJoin(JsonNode key) {

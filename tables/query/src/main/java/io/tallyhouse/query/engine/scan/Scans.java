@@ -18,6 +18,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 
 /**
  * Gives one statement its tables. Each starts as a stream of all its files, which is enough to plan with and always
@@ -53,6 +55,7 @@ public final class Scans implements AutoCloseable {
     private final FaultyTypes faults;
     private final TypedForms forms;
     private final NumericScale numerics;
+    private final QuotedFractions fractions = new QuotedFractions();
     private final ListedFiles listedFiles = new ListedFiles();
     private final boolean prunes;
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
@@ -87,16 +90,21 @@ public final class Scans implements AutoCloseable {
     public void notice(JsonNode tree) {
         forms.notice(tree);
         numerics.notice(tree);
+        fractions.notice(tree);
     }
 
-    /** Settles how many decimals the query's casts to a bare numeric give. */
-    public void fitNumerics(String query, int mostDecimals) {
-        numerics.settle(mostDecimals, () -> {
-            scans.forEach(scan -> define(scan, StandIn.query(scan)));
-            Optional<JsonNode> asBound = plan(query, false);
-            scans.forEach(this::defineAsStream);
-            return asBound;
-        });
+    /** Settles how many decimals a bare numeric has, and returns the query in a form that rounds none of its strings. */
+    public String withFittedNumbers(String query, int mostDecimals) {
+        String mended = fractions.mended(query, this::planAsBound);
+        numerics.settle(mostDecimals, () -> planAsBound(mended));
+        return mended;
+    }
+
+    private Optional<JsonNode> planAsBound(String query) {
+        scans.forEach(scan -> define(scan, StandIn.query(scan)));
+        Optional<JsonNode> asBound = plan(query, false);
+        scans.forEach(this::defineAsStream);
+        return asBound;
     }
 
     /** Readies the files that this query needs. Call it once, for the only query that reads the views so far. */
@@ -172,7 +180,7 @@ public final class Scans implements AutoCloseable {
         Optional<JsonNode> asBound = forms.needsPlan() ? plan(query, false) : Optional.empty();
         Optional<JsonNode> tree = plan(query, true);
         scans.forEach(this::defineAsStream);
-        asBound.ifPresent(forms::avoid);
+        asBound.ifPresentOrElse(forms::avoid, () -> forms.avoidWithNoPlan(this::readsFloats));
         if (tree.isPresent()) {
             faults.avoid(tree.get());
             return Demands.of(tree.get(), id -> scans.get(id).table().schema(), sandbox.isInUtc());
@@ -180,6 +188,11 @@ public final class Scans implements AutoCloseable {
         // A mistake in the query shows here, before any file is fetched. Otherwise the plan has no form in JSON.
         sandbox.run("SELECT count(*) FROM (DESCRIBE %s)".formatted(query));
         return scans.stream().collect(Collectors.toMap(Scan::id, _ -> Demands.Demand.EVERYTHING));
+    }
+
+    private boolean readsFloats() {
+        return scans.stream()
+                .anyMatch(scan -> TypeUtil.find(scan.table().schema(), Types.FloatType.get()::equals) != null);
     }
 
     private Optional<JsonNode> plan(String query, boolean isOptimized) {

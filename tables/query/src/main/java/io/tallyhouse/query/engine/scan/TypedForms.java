@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -21,12 +22,19 @@ import java.util.stream.IntStream;
 final class TypedForms {
     private static final int MAX_COMPARED = 16;
     private static final String EXTREMES = "(arg_?)?(min|max)(_by)?";
+    private static final String DATE_PARTS =
+            "(iso)?year|quarter|month(name)?|week(day|ofyear)?|yearweek|day(name|of.*)?|isodow"
+                    + "|last_day|decade|century|millennium|hour|minute";
 
     private final Sandbox sandbox;
 
     /** The JSON paths that DuckDB would make of this statement's keys, and that mean something else. */
     private final Set<String> wrongPaths = new HashSet<>();
 
+    private final Set<String> cutParts = new HashSet<>();
+    private boolean quantifiesAnOrder;
+    private boolean hasBignums;
+    private boolean hasFloats;
     private boolean unnestsAValue;
     private boolean isSuspect;
     private boolean comparesByValue;
@@ -37,11 +45,16 @@ final class TypedForms {
     }
 
     void notice(JsonNode tree) {
+        asofJoins += asofJoinsIn(tree, tree.findValuesAsText("table_name"));
         for (JsonNode node : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(tree)) {
             if (!node.has("type")) {
                 continue;
             }
-            asofJoins += node.path("ref_type").asText().equals("ASOF") ? 1 : 0;
+            quantifiesAnOrder |= node.path("comparison_type").asText().contains("THAN");
+            if (SyntaxTree.function(node).matches("struct_pack|row|list_value") && mentionsAnInterval(node)) {
+                // It takes a nested month for 30 days.
+                sandbox.leaveOut("common_aggregate");
+            }
             if (node.path("type").asText().equals("ARRAY_EXTRACT")
                     && node.at("/children/1/literal/kind").asText().equals("STRING")) {
                 String key = node.at("/children/1/literal/text").asText();
@@ -55,6 +68,8 @@ final class TypedForms {
                     && !node.at("/arguments/0/expression").has("column_names")
                     && !SyntaxTree.function(node.at("/arguments/0/expression")).matches("list|array_agg");
             isSuspect |= isSuspect(node);
+            hasBignums |= node.at("/type_expr/type_name").asText().matches("(?i)bignum|varint");
+            hasFloats |= node.at("/type_expr/type_name").asText().matches("(?i)float4?|real");
             if (SyntaxTree.function(node).matches("least|greatest")) {
                 isSuspect = true;
                 // Intervals that are compared are folded before there is any plan.
@@ -66,7 +81,14 @@ final class TypedForms {
     }
 
     boolean needsPlan() {
-        return isSuspect || unnestsAValue || asofJoins > 0 || !wrongPaths.isEmpty();
+        return isSuspect || hasBignums || quantifiesAnOrder || unnestsAValue || asofJoins > 0 || !wrongPaths.isEmpty();
+    }
+
+    /** A plan that has a BIGNUM constant has no form in JSON, so nothing shows which values meet. */
+    void avoidWithNoPlan(BooleanSupplier readsFloats) {
+        refuseIf(
+                hasBignums && (hasFloats || readsFloats.getAsBoolean()),
+                "a BIGNUM beside a FLOAT; cast the float to DOUBLE, and write a BIGNUM constant as (SELECT 1)::BIGNUM");
     }
 
     void avoid(JsonNode plan) {
@@ -90,9 +112,25 @@ final class TypedForms {
         }
     }
 
+    /** A WITH query that nothing reads is not in the plan. */
+    private static int asofJoinsIn(JsonNode node, List<String> tables) {
+        if (node.has("key") && tables.stream().noneMatch(node.path("key").asText()::equalsIgnoreCase)) {
+            return 0;
+        }
+        int count = node.path("ref_type").asText().equals("ASOF") ? 1 : 0;
+        for (JsonNode part : node) {
+            count += asofJoinsIn(part, tables);
+        }
+        return count;
+    }
+
     private static boolean isSuspect(JsonNode node) {
         String function = SyntaxTree.function(node);
-        return function.matches("entropy|fill")
+        return function.matches("entropy|fill|make_timestamp_ns")
+                || node.at("/type_expr/type_name").asText().equalsIgnoreCase("timestamp_ns")
+                || (node.at("/type_expr/type_name").asText().equalsIgnoreCase("timestamp")
+                        && node.path("type_expr").has("children"))
+                || node.at("/literal/text").asText().contains(".%n")
                 || (function.matches(EXTREMES) && node.path("arguments").size() > (function.matches("min|max") ? 1 : 2))
                 || (node.path("try_cast").asBoolean()
                         && node.at("/type_expr/type_name").asText().equalsIgnoreCase("timestamp_s"))
@@ -137,17 +175,50 @@ final class TypedForms {
                 call.path("type").asText().equals("WINDOW_FILL")
                         && result.stream().anyMatch(type -> type.matches("U?(TINY|SMALL)INT")),
                 "fill of small integers; cast them to BIGINT");
+        refuseIf(
+                call.path("type").asText().equals("WINDOW_AGGREGATE")
+                        && name.equals("sum")
+                        && result.contains("BIGNUM"),
+                "a sum of BIGNUM over a window; cast the values to HUGEINT, or use a join");
+        if (name.matches(DATE_PARTS) && typesIn(operands.at("/0/children/0")).contains("TIMESTAMP_NS")) {
+            cutNanoseconds(name);
+        }
         if (call.path("type").asText().equals("OPERATOR_CAST")) {
-            String constant = operands.at("/0/value/value").asText();
-            if (result.contains("DECIMAL")) {
-                TextCasts.EXPONENT.refuse(constant);
-            }
-            if (result.contains("TIMESTAMP WITH TIME ZONE")) {
-                TextCasts.ZONE.refuse(constant);
-            }
-            refuseIf(
-                    result.contains("TIMESTAMP_S") && typesIn(operands.path(0)).contains("TIMESTAMP_NS"),
-                    "a cast from TIMESTAMP_NS to TIMESTAMP_S; cast to TIMESTAMP first");
+            checkCast(call, operands.path(0));
+        }
+    }
+
+    private void checkCast(JsonNode cast, JsonNode value) {
+        List<String> result = typesIn(cast);
+        refuseIf(
+                result.contains("BIGNUM") && typesIn(value).contains("FLOAT"),
+                "a BIGNUM beside a FLOAT; cast the float to DOUBLE");
+        List<String> fields = cast.path("return_type").findValuesAsText("first");
+        List<String> former = value.path("return_type").findValuesAsText("first");
+        // DuckDB finds the subquery's extreme before it casts.
+        refuseIf(
+                quantifiesAnOrder
+                        && !fields.equals(former)
+                        && Set.copyOf(fields).equals(Set.copyOf(former)),
+                "< or > with ANY or ALL over structs whose fields are in another order; use EXISTS");
+        String constant = value.at("/value/value").asText();
+        if (result.contains("DECIMAL")) {
+            TextCasts.EXPONENT.refuse(constant);
+        }
+        if (result.contains("TIMESTAMP WITH TIME ZONE")) {
+            TextCasts.ZONE.refuse(constant);
+        }
+        refuseIf(
+                result.contains("TIMESTAMP_S") && typesIn(value).contains("TIMESTAMP_NS"),
+                "a cast from TIMESTAMP_NS to TIMESTAMP_S; cast to TIMESTAMP first");
+    }
+
+    /** DuckDB would first round to the nearest microsecond, which can be in the next year. */
+    private void cutNanoseconds(String part) {
+        if (cutParts.add(part)) {
+            sandbox.post("""
+                    CREATE MACRO "%1$s"(value) AS system.main."%1$s"(CASE WHEN typeof(value) = 'TIMESTAMP_NS'
+                        THEN cast_to_type(left(value::VARCHAR, 26), value) ELSE value END)""".formatted(part));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.statement;
 
 import com.google.common.base.Ascii;
+import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.child.StrayFields;
 import io.tallyhouse.query.engine.scan.PinnedTable;
@@ -82,6 +83,9 @@ final class NewRow {
 
     private String value(Types.NestedField column, Function<Types.NestedField, String> otherwise) {
         String given = values.get(column.fieldId());
+        if (given != null && DeclaredTypes.isJson(column)) {
+            given = "tallyhouse_as_json((%s))".formatted(given);
+        }
         return Sql.cast(
                 given == null ? otherwise.apply(column) : typed(TextCasts.checked(given, column.type()), column),
                 column.type());

@@ -117,9 +117,7 @@ public final class StatementContext {
 
     /** @param mostDecimals of a bare numeric */
     String bind(String query, int mostDecimals) {
-        String bound = binder.bind(query, home());
-        scans.fitNumerics(bound, mostDecimals);
-        return bound;
+        return scans.withFittedNumbers(binder.bind(query, home()), mostDecimals);
     }
 
     /** Settles the statement's snapshots, and readies their files for this bound query. */

@@ -7,12 +7,15 @@ import java.util.stream.Collectors;
 
 /** Respells the calls that DuckDB gets wrong, and that no macro can stand in for, since a macro takes no FILTER. */
 public final class FaultyCalls {
-    /** Each passes a value on: unless its type matches the pattern, or unless it is a decimal that a double has rounded. */
+    /** Each passes a value on: unless its type matches the pattern, or unless it is a quantile that a double has spoilt. */
     public static final List<String> MACROS = List.of("""
             CREATE MACRO tallyhouse_unless(pattern, value) AS [value][CASE WHEN typeof(value) SIMILAR TO pattern THEN error(
                 'DuckDB gives wrong rows if a struct is unnested beside DISTINCT, or under such an order; '
                 || 'unnest it in a subquery') ELSE 1 END]""", """
-            CREATE MACRO tallyhouse_exact(value) AS CASE WHEN typeof(value) NOT SIMILAR TO 'DECIMAL[(]1[678],.*' THEN value
+            CREATE MACRO tallyhouse_exact(value) AS CASE
+                WHEN typeof(value) LIKE 'TIMESTAMP%' AND value::VARCHAR SIMILAR TO '.*[0-9]{5}-[0-9]{2}-.*' THEN tallyhouse_fail(value,
+                    'DuckDB gives a wrong quantile between a time and an infinite one; use quantile_disc')
+                WHEN typeof(value) NOT SIMILAR TO 'DECIMAL[(]1[678],.*' THEN value
                 WHEN replace(value::VARCHAR, '.', '') SIMILAR TO '.*([1-9][0-9]|[4-9])[0-9]{15}.*' THEN tallyhouse_fail(value,
                     'DuckDB gives wrong last digits for a quantile of such long decimals; cast them to DECIMAL(38, n) first')
                 ELSE value END""");
@@ -35,6 +38,8 @@ public final class FaultyCalls {
             case "median", "quantile_cont", "percentile_cont", "mad", "list_median", "list_mad" ->
                 text.replace(call, "tallyhouse_exact(%s)".formatted(text.operand(call)));
             case "json_merge_patch" -> patchAnObject(call);
+            case "date_diff", "datediff" -> countQuarters(call);
+            case "strptime", "try_strptime" -> requireRealDay(call);
             default -> {}
         }
     }
@@ -129,6 +134,31 @@ public final class FaultyCalls {
         List<JsonNode> arguments = SyntaxTree.arguments(call);
         for (JsonNode patch : arguments.subList(arguments.size() > 1 ? 1 : 0, arguments.size())) {
             text.replace(text.withParentheses(patch), "'{}', " + text.operand(patch));
+        }
+    }
+
+    private void countQuarters(JsonNode call) {
+        if (call.at("/arguments/0/expression/literal/text").asText().matches("(?i)quarters?")) {
+            text.replace(
+                    call, "tallyhouse_quarters(%s)".formatted(Sql.list(SyntaxTree.arguments(call), text::operand)));
+        }
+    }
+
+    /** With the day read as a second, the same text gives the first of its month. */
+    private void requireRealDay(JsonNode call) {
+        List<JsonNode> arguments = SyntaxTree.arguments(call);
+        if (arguments.size() == 2
+                && SyntaxTree.strings(arguments.getLast())
+                        .anyMatch(format -> format.matches("(?s)(?=.*%-?d).*%[zZ].*"))) {
+            String formats = text.operand(arguments.getLast());
+            text.replace(
+                    call,
+                    "tallyhouse_%s(%s, %s, %s)"
+                            .formatted(
+                                    SyntaxTree.function(call),
+                                    text.operand(arguments.getFirst()),
+                                    formats,
+                                    formats.replaceAll("%-?d", "%-S")));
         }
     }
 

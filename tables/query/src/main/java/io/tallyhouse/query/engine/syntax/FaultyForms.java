@@ -25,6 +25,7 @@ public final class FaultyForms {
     private final Numerics numerics;
     private final FaultyCalls calls;
     private final Set<String> aliases;
+    private final Set<String> keys;
     private final UnaryOperator<String> duckDb;
 
     private FaultyForms(SqlTokens query, JsonNode tree, UnaryOperator<String> duckDb) {
@@ -34,6 +35,10 @@ public final class FaultyForms {
         this.calls = new FaultyCalls(text, tree);
         this.aliases =
                 tree.findValuesAsText("alias").stream().map(Ascii::toLowerCase).collect(Collectors.toSet());
+        this.keys = Streams.stream(Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(tree))
+                .filter(node -> node.has("children"))
+                .flatMap(node -> subscriptOf(node, "STRING").stream())
+                .collect(Collectors.toSet());
         this.duckDb = duckDb;
     }
 
@@ -77,11 +82,43 @@ public final class FaultyForms {
             heedNullsInList(node);
             hideTestOfInfiniteDate(node);
             drawOperandOnce(node);
+            ZoneMinutes.respell(node, text);
             calls.respell(node);
             numerics.respell(node);
-            ZoneMinutes.respell(node, text);
             TextCasts.respell(node, text);
+            mendCast(node);
+            tellIndexFromKey(node);
         }
+    }
+
+    private void mendCast(JsonNode cast) {
+        String type = cast.at("/type_expr/type_name").asText();
+        JsonNode value = cast.path("child");
+        if (value.has("literal")) {
+            return;
+        }
+        if (cast.path("try_cast").asBoolean()) {
+            if (type.matches("(?i)timestamp.*|datetime") && value.findValue("column_names") != null) {
+                // A comparison would drop the cast, and with it the NULL for a date that is out of range.
+                text.replace(cast, "([%s][1])".formatted(text.operand(cast)));
+            }
+        } else if (type.equalsIgnoreCase("JSON")) {
+            text.replace(cast, "tallyhouse_as_json%s(%s)".formatted(TextCasts.suffixFor(value), text.operand(value)));
+        }
+    }
+
+    /** In a plan, {@code json[0]} looks like the faulty {@code json['0']}, unless its index is computed. */
+    private void tellIndexFromKey(JsonNode subscript) {
+        if (subscriptOf(subscript, "INTEGER").filter(keys::contains).isPresent()) {
+            text.replace(subscript.at("/children/1"), "0 + " + text.operand(subscript.at("/children/1")));
+        }
+    }
+
+    private static Optional<String> subscriptOf(JsonNode node, String kind) {
+        return Optional.of(node.at("/children/1/literal"))
+                .filter(literal -> SyntaxTree.type(node).equals("ARRAY_EXTRACT")
+                        && literal.path("kind").asText().equals(kind))
+                .map(literal -> literal.path("text").asText());
     }
 
     /** A column with no alias is named after its expression, and a view or a program may read it by that name. */

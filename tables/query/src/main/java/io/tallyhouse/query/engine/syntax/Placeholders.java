@@ -95,7 +95,7 @@ public final class Placeholders {
 
     /**
      * For each parameter, the type that the statement casts it to, in upper case, or else empty.
-     * One that stands alone in ANY or ALL counts as a list of text.
+     * One that stands alone in ANY or ALL, or after IN, counts as a list of text.
      */
     public List<String> casts() {
         ListMultimap<Integer, Place> byIndex = Multimaps.index(places, Place::index);
@@ -196,6 +196,22 @@ public final class Placeholders {
         return text.append(sql, copied, sql.length()).toString();
     }
 
+    /** The statement with a {@code ?} in each place. */
+    public String unnumbered() {
+        StringBuilder text = new StringBuilder();
+        int copied = 0;
+        for (Place place : places) {
+            text.append(sql, copied, place.start()).append('?');
+            copied = place.end();
+        }
+        return text.append(sql, copied, sql.length()).toString();
+    }
+
+    /** The value of each place. */
+    public List<?> inOrder(List<?> values) {
+        return Lists.transform(places, place -> values.get(place.index()));
+    }
+
     static int index(Token sign, Token number) {
         Integer position =
                 number.kind() == Token.Kind.OTHER && number.start() == sign.end() ? Ints.tryParse(number.text()) : null;
@@ -212,7 +228,19 @@ public final class Placeholders {
         }
         boolean isCast =
                 rest.accept(": :") || (first >= 2 && tokens.get(first - 2).is("CAST") && rest.accept("AS"));
+        if (!isCast && isAny(tokens, first - 1, "IN") && !rest.peek("|", "[") && !isInPosition(tokens, first - 1)) {
+            return IN_ANY;
+        }
         return isCast && !rest.isEmpty() ? typeName(rest) : "";
+    }
+
+    /** The IN of {@code position(a IN b)} takes a text. */
+    private static boolean isInPosition(List<Token> tokens, int in) {
+        int at = in;
+        for (int depth = 0; depth < 1 && at > 0 && (depth < 0 || !isAny(tokens, at - 1, "IN")); ) {
+            depth += tokens.get(--at).nesting();
+        }
+        return tokens.get(at).is("(") && isAny(tokens, at - 1, "POSITION");
     }
 
     /** A type may hold more than its first word does, as FLOAT(53) does. */
@@ -229,7 +257,7 @@ public final class Placeholders {
     }
 
     /** The parentheses keep a string from being read as a name, or as the rest of the string before it. */
-    private static String literal(JsonNode value) {
+    public static String literal(JsonNode value) {
         return switch (value.getNodeType()) {
             case NULL, BOOLEAN -> "(" + value.asText() + ")";
             case NUMBER -> numberForm(value).formatted(value.asText());

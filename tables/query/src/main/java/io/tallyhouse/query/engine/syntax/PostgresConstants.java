@@ -163,7 +163,7 @@ public final class PostgresConstants {
     }
 
     private void decodeIfHex(int first, int after, List<String> values) {
-        if (values.stream().anyMatch(HEX_BYTES.asMatchPredicate())) {
+        if (values.equals(List.of("\\x")) || values.stream().anyMatch(HEX_BYTES.asMatchPredicate())) {
             if (values.getFirst().length() % 2 != 0) {
                 throw Failure.INVALID.because("bytes in the hex format need an even number of digits");
             }

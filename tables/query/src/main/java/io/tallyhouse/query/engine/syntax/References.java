@@ -176,6 +176,8 @@ public final class References {
         if (!(namespace.isEmpty() || namespace.equals("recurring"))
                 || !inScope.contains(lowerCase(table.path("table_name")))) {
             tablesByByteOffset.put(table.path("query_location").asLong(Long.MAX_VALUE), table);
+        } else if (table.has("at_clause")) {
+            throw Failure.INVALID.because("a WITH query has no snapshots; put the AT clause on its tables");
         }
     }
 

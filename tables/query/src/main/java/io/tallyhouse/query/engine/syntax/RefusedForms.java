@@ -12,6 +12,10 @@ public final class RefusedForms {
 
     static void check(JsonNode node, Respelling text) {
         checkCall(node);
+        if (SyntaxTree.type(node).equals("LAMBDA")
+                && !node.path("syntax_type").asText().equals("LAMBDA_KEYWORD")) {
+            checkKey(node.path("expr"));
+        }
         if (SyntaxTree.type(node.path("from_table")).equals("JOIN")) {
             // Its WITH queries, which are in a map, have their own FROM clauses.
             node.valueStream()
@@ -56,6 +60,14 @@ public final class RefusedForms {
                 refuseIf(
                         call.has("arg_orders") && !call.path("start").asText().equals("UNBOUNDED_PRECEDING"),
                         "a rank with its own ORDER BY in a frame whose start moves; count the lesser rows with a join");
+            case "regexp_extract" ->
+                refuseIf(
+                        call.at("/arguments/3/expression/literal/text").asText().contains("k")
+                                && call.at("/arguments/2")
+                                        .findValuesAsText("kind")
+                                        .contains("STRING"),
+                        "regexp_extract with both names and the option k; extract each group by its number");
+            case "->>", "json_extract", "json_extract_string" -> checkKey(call.at("/arguments/1/expression"));
             case "arg_min_nulls_last", "arg_max_nulls_last" ->
                 refuseIf(true, SyntaxTree.function(call) + "; use first(value ORDER BY key NULLS LAST)");
             case "quantile", "quantile_cont", "quantile_disc" -> {
@@ -84,6 +96,13 @@ public final class RefusedForms {
             }
             default -> {}
         }
+    }
+
+    /** DuckDB makes a JSON pointer of a key that has a quote, and does not escape it. */
+    private static void checkKey(JsonNode key) {
+        refuseIf(
+                key.at("/literal/text").asText().matches("(?s)(?![$/])(?=.*\").*[/~].*"),
+                "a JSON key that has a quote and also / or ~; write a pointer, which begins with / and has ~1 for / and ~0 for ~");
     }
 
     private static void checkStar(JsonNode part, JsonNode from) {

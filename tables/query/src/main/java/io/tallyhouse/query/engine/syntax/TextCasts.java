@@ -2,6 +2,7 @@ package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.types.Type;
@@ -38,12 +39,18 @@ public enum TextCasts {
         this.advice = advice;
     }
 
+    /** Given a value of the cast's type too, it passes over the texts that stay text. */
     private String macro(String mending) {
-        return """
-                CREATE MACRO tallyhouse_no_%s(value) AS CASE
-                    WHEN typeof(value) NOT SIMILAR TO '(?s).*(VARCHAR|JSON).*' THEN value %s
-                    WHEN system.main.regexp_matches(value::VARCHAR, '%s') THEN tallyhouse_fail(value, 'DuckDB misreads %s')
-                    ELSE value END""".formatted(this, mending, pattern, advice);
+        String count = "len(regexp_extract_all(%s::VARCHAR, '%s'))";
+        UnaryOperator<String> body = test -> """
+                CASE WHEN typeof(value) NOT SIMILAR TO '(?s).*(VARCHAR|JSON).*' THEN value %s
+                    WHEN %s THEN tallyhouse_fail(value, 'DuckDB misreads %s') ELSE value END""".formatted(mending, test, advice);
+        return "CREATE MACRO tallyhouse_no_%s(value) AS %s, (value, target) AS %s"
+                .formatted(
+                        this,
+                        body.apply("system.main.regexp_matches(value::VARCHAR, '%s')".formatted(pattern)),
+                        body.apply(count.formatted("value", pattern) + " > "
+                                + count.formatted("cast_to_type(value, target)", pattern)));
     }
 
     /** A macro repeats its value, so nested ones grow exponentially. This one does not, but DuckDB cannot fold it away. */
@@ -58,16 +65,18 @@ public enum TextCasts {
         if (type.equals(Types.TimestampType.withZone())) {
             return ZoneMinutes.mended(value);
         }
+        boolean keepsText = TypeUtil.find(type, Types.StringType.get()::equals) != null;
         return checked(
                 value,
-                "",
+                keepsText ? "((%s), NULL::" + SqlTypes.name(type).replace("%", "%%") + ")" : "((%s))",
                 TypeUtil.find(type, Types.DecimalType.class::isInstance) != null,
                 TypeUtil.find(type, Types.TimestampType.withZone()::equals) != null);
     }
 
-    private static String checked(String value, String suffix, boolean toDecimal, boolean toInstants) {
-        String number = toDecimal ? "tallyhouse_no_%s%s((%s))".formatted(EXPONENT, suffix, value) : value;
-        return toInstants ? "tallyhouse_no_%s%s((%s))".formatted(ZONE, suffix, number) : number;
+    /** @param call what follows the macro's name, with a place for the value */
+    private static String checked(String value, String call, boolean toDecimal, boolean toInstants) {
+        String number = toDecimal ? "tallyhouse_no_" + EXPONENT + call.formatted(value) : value;
+        return toInstants ? "tallyhouse_no_" + ZONE + call.formatted(number) : number;
     }
 
     public static boolean mayBeMisread(String text) {
@@ -85,9 +94,20 @@ public enum TextCasts {
         boolean toInstants = types.size() > 1 && types.stream().anyMatch(ZoneMinutes.ZONED_TYPE.asMatchPredicate());
         JsonNode value = cast.path("child");
         if ((toDecimal || toInstants) && mayHoldSuchText(value)) {
-            String suffix = value.findValue("type_expr") == null ? "" : "_once";
-            text.replace(value, checked(text.operand(value), suffix, toDecimal, toInstants));
+            String operand = text.operand(value);
+            String call = suffixFor(value) + "((%s))";
+            if (!cast.path("try_cast").asBoolean()
+                    && types.stream().anyMatch(type -> type.matches("(?i)varchar|text"))) {
+                text.replace(value, "NULL");
+                call = "((%s), " + text.operand(cast).replace("%", "%%") + ")";
+            }
+            text.replace(value, checked(operand, call, toDecimal, toInstants));
         }
+    }
+
+    /** Chooses the form of a macro that does not repeat its value, if that has casts of its own. */
+    static String suffixFor(JsonNode value) {
+        return value.findValue("type_expr") == null ? "" : "_once";
     }
 
     private static boolean mayHoldSuchText(JsonNode value) {

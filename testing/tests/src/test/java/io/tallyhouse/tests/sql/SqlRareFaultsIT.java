@@ -1,0 +1,93 @@
+package io.tallyhouse.tests.sql;
+
+import static io.tallyhouse.model.Failure.INVALID;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** More of the pinned DuckDB's wrong answers, beside the sound forms that resemble them. */
+class SqlRareFaultsIT extends SqlTest {
+    @BeforeEach
+    void createTable() {
+        run("""
+                CREATE TABLE t AS SELECT 1 AS id, '2027-01-05 12:00:00 UTC+05:30' AS said, TIMESTAMPTZ '2027-01-05 06:30Z' AS seen,
+                    DATE '2027-01-05' AS day""");
+    }
+
+    @Test
+    void areAnsweredRightly() {
+        forEachLine("""
+                [null,1]  @ SELECT [NULL, '1']::JSON[]::JSON::VARCHAR
+                1|[1]     @ SELECT (('{"a": ' || id || '}')::JSON -> 'a')::JSON::VARCHAR, [id]::JSON::VARCHAR FROM t
+                true      @ SELECT try_strptime('2023-02-30 +0000', ['%Y-%m-%d %z', '%d %z']) IS NULL
+                true      @ SELECT try_strptime('Apr 31 10:00:00 Asia/Tokyo 2023', '%b %d %H:%M:%S %Z %Y') IS NULL
+                1         @ SELECT day(strptime('2024-02-29 23:00 -1100', ['%d %z', '%Y-%m-%d %H:%M %z']))
+                true      @ SELECT strptime(said, '%Y-%m-%d %H:%M:%S %Z') = seen FROM t
+                1969|31   @ SELECT year(n), day(last_day(n)) FROM (VALUES ('1969-12-31 23:59:59.999999999'::TIMESTAMP_NS)) v(n)
+                0|3       @ SELECT date_diff('quarter', DATE '0002-10-01 (BC)', DATE '0002-11-01 (BC)'), datediff('quarter', day, '2027-10-01') FROM t
+                true      @ SELECT 10::BIGNUM + 1.5::DOUBLE = 11.5
+                true      @ SELECT (SELECT 10)::BIGNUM + 1.5::FLOAT::DOUBLE = 11.5
+                1         @ SELECT count(*) FROM t a JOIN t b ON a.said::TIMESTAMPTZ = b.seen WHERE a.seen = '2027-01-05 06:30Z'
+                0         @ SELECT count(*) FROM t WHERE TRY_CAST(day + 1000000000 AS TIMESTAMP) > TIMESTAMP '2020-01-01'
+                3|e       @ SELECT length(strip_accents('é' || chr(0) || 'z')), strip_accents('é')
+                10|4      @ SELECT uuid_extract_version('00000000-0000-a000-8000-000000000000'), uuid_extract_version(uuidv4())
+                30|0      @ SELECT day(first({i: INTERVAL 30 DAY}).i), day(first({i: INTERVAL 1 MONTH}).i) FROM t
+                true      @ SELECT {a: 2, b: 1} > ANY (SELECT {a: id, b: 9} FROM t)
+                4|1       @ SELECT ('[4]'::JSON)[0]::INTEGER, (MAP {'0': 1})['0']
+                0         @ WITH u AS (FROM t a ASOF JOIN t b ON a.id >= b.id) SELECT (SELECT count(*) FROM t b WHERE b.id < t.id) FROM t
+                """, (right, sql) -> assertRows(sql, right));
+    }
+
+    @Test
+    void areRefusedWithTheWayRound() {
+        forEachLine(
+                """
+                cast the text @ FROM t WHERE seen = said
+                cast the text @ FROM t a JOIN t b ON a.seen = b.said
+                cast the text @ FROM t WHERE said IN (seen, now())
+                out of range  @ SELECT strptime('2023-02-30 UTC', '%Y-%m-%d %Z')
+                to DOUBLE     @ SELECT 10::BIGNUM + 1.5::FLOAT
+                to HUGEINT    @ SELECT sum(id::BIGNUM) OVER (ROWS 5 PRECEDING) FROM t
+                use EXISTS    @ SELECT {b: 1, a: 5} > ANY (FROM (VALUES ({a: 1, b: 9}), ({a: 2, b: 0})))
+                quantile_disc @ SELECT median(m)::VARCHAR FROM (VALUES ('infinity'::TIMESTAMP), ('2020-01-01')) r(m)
+                a pointer     @ SELECT '{}'::JSON -> 'a"/b'
+                a pointer     @ SELECT '{}'::JSON ->> 'a"/b'
+                by its number @ SELECT regexp_extract('abc', '(x)', ['a'], 'k')
+                on its tables @ WITH c AS (FROM t) FROM c AT (VERSION => 1)
+                """,
+                (wayRound, sql) -> assertThatThrownBy(() -> run(sql), "%s", sql).hasMessageContaining(wayRound));
+    }
+
+    @Test
+    void aWriteMindsOnlyTheTextsThatItCasts() {
+        run("CREATE TABLE w (s STRUCT(seen TIMESTAMPTZ, price DECIMAL(4, 2), said VARCHAR), j JSON)");
+        run("INSERT INTO w SELECT {seen: seen, price: 1, said: said || ' 0.05e2'}, [NULL, '1']::JSON[] FROM t");
+        assertRefused(INVALID, "+05:30", "INSERT INTO w (s) SELECT {seen: said, price: 1, said: said} FROM t");
+        assertRows("SELECT minute(s.seen), j::VARCHAR FROM w", "30|[null,1]");
+        run("INSERT INTO w (s) VALUES ({seen: now(), price: 1, said: 'see .05e3'})");
+        assertRefused(INVALID, "DOUBLE first", "INSERT INTO w (s) VALUES ({price: '.05e2', said: 'see .05e3'})");
+        assertRows(
+                "SELECT s::STRUCT(price DECIMAL(9, 1), said TEXT)::JSON ->> 'said' FROM w WHERE j IS NULL",
+                "see .05e3");
+    }
+
+    @Test
+    void aQuotedFractionIsRoundedOnlyByACastOrAColumn() {
+        run("CREATE TABLE w (quantity INTEGER, price DECIMAL(9, 2), code VARCHAR)");
+        run("INSERT INTO w VALUES ('100.4', '9.994', '0.250')");
+        run("DELETE FROM w WHERE code = 'é' OR price >= '9.994' OR quantity IN ('99.9', '7')");
+        run("UPDATE w SET quantity = quantity * '0.25', price = '9.994' WHERE code = '0.250'");
+        assertRows(
+                "SELECT quantity * '2.5e-1', price, '1.5'::INTEGER, price BETWEEN '9.991' AND 10 FROM w",
+                "6.25|9.99|2|false");
+        assertRows("SELECT sum(quantity * '0.1') FROM w HAVING sum(quantity * '0.1') > 0", "2.5");
+    }
+
+    private static void forEachLine(String cases, BiConsumer<String, String> check) {
+        assertAll(
+                cases.lines().map(line -> line.split(" +@ ", 2)).map(parts -> () -> check.accept(parts[0], parts[1])));
+    }
+}
