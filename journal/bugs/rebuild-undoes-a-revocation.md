@@ -20,4 +20,4 @@ The same mistake was in the review. It opens a lost account again with the regis
 
 **Cost.** The operator must resume those tenants, or pass `--resume`. A script that rebuilds needs one or the other.
 
-**Tests.** `UndoneRevocationIT` was the expected failure, and now passes. `DoubtedAccessTest` covers who is spared, a deleted tenant and a lost account. `RebuildIT` now passes `--resume`.
+**Tests.** `UndoneRevocationIT` was the expected failure, and now passes. `DoubtedAccessTest` covers who is spared, a deleted tenant and a lost account. `RebuildIT` runs on three nodes with and without `--resume`.

@@ -83,7 +83,16 @@ class RebuildIT {
         second.rollBackDisk();
 
         startAndSeeStopped(EVERYTHING);
-        rebuildAndSeeNewIds();
+        rebuild("");
+        assertThatThrownBy(events::head).hasMessageContaining("suspended");
+        run("tenant resume " + tenant.name()).lines();
+        for (TestNode node : cluster.nodes()) {
+            URI namespaces = node.url().resolve(tenant.prefix().to("namespaces").toString());
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() ->
+                            RawHttp.send("GET", namespaces, tenant.token(), "").statusCode() == 200);
+        }
+        seeNewIds();
     }
 
     @Test
@@ -93,7 +102,8 @@ class RebuildIT {
         second.rollBackDisk();
 
         startAndSeeStopped(EVERYTHING);
-        rebuildAndSeeNewIds();
+        rebuild(" --resume");
+        seeNewIds();
     }
 
     @Test
@@ -161,11 +171,13 @@ class RebuildIT {
         assertThat(cluster.admin().cluster().stopped()).isNotEmpty();
     }
 
-    private void rebuildAndSeeNewIds() throws Exception {
-        assertThat(run("rebuild --confirm --resume").lines().getLast()).startsWith("Rebuilt");
+    private void rebuild(String options) {
+        assertThat(run("rebuild --confirm" + options).lines().getLast()).startsWith("Rebuilt");
         awaitAllWell();
         assertThat(run("rebuild --confirm").lines()).singleElement().asString().contains("nothing to rebuild");
+    }
 
+    private void seeNewIds() throws Exception {
         assertThat(events.head().snapshotId()).isEqualTo(KEPT_COMMITS);
         assertThat(tenant.tables(Clicks.NAMESPACE)).containsExactlyInAnyOrder(DROPPED, events.name());
         long next = Clicks.uploadAndCommit(events, Clicks.rows(0));
