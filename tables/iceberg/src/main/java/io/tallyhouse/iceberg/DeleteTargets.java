@@ -14,7 +14,7 @@ import java.util.function.Function;
 
 /** Finds the data files of a snapshot that some delete files apply to, whether or not the snapshot has those. */
 public record DeleteTargets(Function<FileScan, FilePage> files, long snapshotId) {
-    private static final int PAGE_FILES = 2000;
+    public static final int PAGE_FILES = 2000;
 
     /** Passes each data file, without its statistics, and those of the deletes that apply to it. */
     public void forEach(List<FileEntry> deletes, BiConsumer<FileEntry, List<FileEntry>> action) {

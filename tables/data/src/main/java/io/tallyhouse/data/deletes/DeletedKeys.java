@@ -95,6 +95,20 @@ public final class DeletedKeys {
         }
     }
 
+    /** Moves to the other set each key that one of these rows has. */
+    public void handOver(RowSource data, IntPredicate positions, DeletedKeys other) {
+        byColumns.forEach((columns, keys) -> {
+            Keys taken = other.byColumns.computeIfAbsent(columns, _ -> new Keys(keys));
+            data.forEachRow(keys.columns, (row, position) -> {
+                Object key = keys.of(row);
+                Long deletedAt = positions.test(position) ? keys.deletedAt.remove(key) : null;
+                if (deletedAt != null) {
+                    taken.deletedAt.put(key, deletedAt);
+                }
+            });
+        });
+    }
+
     private static final class Keys {
         final Schema columns;
         final List<int[]> leaves;
@@ -107,6 +121,13 @@ public final class DeletedKeys {
         Keys(Schema columns, List<Integer> ids) {
             this.columns = columns;
             this.leaves = ids.stream().map(id -> path(columns, id)).toList();
+        }
+
+        /** An empty set of the same kind. */
+        Keys(Keys model) {
+            this.columns = model.columns;
+            this.leaves = model.leaves;
+            this.newest = model.newest;
         }
 
         @Nullable

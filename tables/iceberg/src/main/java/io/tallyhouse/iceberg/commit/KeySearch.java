@@ -16,6 +16,7 @@ import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.data.deletes.DeletedKeys;
 import io.tallyhouse.data.deletes.DeletedPositions;
 import io.tallyhouse.data.partition.Partitioner;
+import io.tallyhouse.iceberg.DeleteTargets;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -27,6 +28,7 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.LargeWork;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -48,7 +51,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Reads which rows a commit's deletes concern, where their entries cannot tell. A child process decodes the files, and starts with the first search. */
 final class KeySearch {
-    /** @param deletesOn the table's delete files that apply to a data file */
+    /** @param deletesOn the delete files that will apply to a data file once the commit has landed */
     record Scope(TableId table, TableLayout layout, Function<FileEntry, List<FileEntry>> deletesOn) {}
 
     static final long MAX_ROWS = 50_000_000;
@@ -66,16 +69,56 @@ final class KeySearch {
         this.store = store;
     }
 
-    /** True also if they are too large to search, or unreadable. The deletes need not be committed. */
-    boolean mayFind(Scope scope, List<FileEntry> deletes, List<FileEntry> data) {
+    /** Whether a row with one of the keys would stay. Empty if the files are unreadable, or too large to search. */
+    Optional<Boolean> finds(Scope scope, List<FileEntry> deletes, List<FileEntry> data) {
         return rows(data.stream()) > MAX_ROWS
-                || search(scope, deletes, data, (_, _) -> {}).orElse(true);
+                ? Optional.empty()
+                : search(scope, deletes, (files, keys) -> anyStays(scope, files, keys, data, (_, _) -> {}));
     }
 
     /** Only a row counts that would belong to one of the deletes' partitions. False if the files are unreadable. */
     boolean findsOfTheirPartitions(Scope scope, List<FileEntry> deletes, List<FileEntry> data) {
-        return search(scope, deletes, data, (file, rows) -> rows.and(ofPartitions(scope.layout(), deletes, file)))
+        return search(scope, deletes, (files, keys) -> anyStays(scope, files, keys, data, toPartitions(scope, deletes)))
                 .orElse(false);
+    }
+
+    /**
+     * Whether such a row came from the deletes' one partition, which its key shows by having left one of the sources.
+     * True if that cannot be read.
+     */
+    boolean findsMoved(Scope scope, List<FileEntry> deletes, List<FileEntry> data, List<Moves.Source> sources) {
+        return rows(sources.stream().map(Moves.Source::data)) > MAX_ROWS
+                || search(scope, deletes, (files, keys) -> {
+                            DeletedKeys moved = new DeletedKeys(MAX_KEY_BYTES);
+                            for (Moves.Source source : sources) {
+                                RowFile file = files.open(List.of(source.data()))
+                                        .iterator()
+                                        .next();
+                                RoaringBitmap rows =
+                                        live(scope, files, file, matches(keys, file), source.before()::deletesOn);
+                                if (!source.isRemoved()) {
+                                    rows.andNot(live(scope, files, file, rows.clone(), source.after()::deletesOn));
+                                }
+                                handOver(keys, file, rows, moved);
+                            }
+                            return anyStays(scope, files, moved, data, toPartitions(scope, deletes));
+                        })
+                        .orElse(true);
+    }
+
+    /** Whether such a row has a key that the deletes' one partition lacks in the head. True if that cannot be read. */
+    boolean findsOnlyElsewhere(Scope scope, List<FileEntry> deletes, List<FileEntry> data, DeleteTargets head) {
+        List<FileEntry> own = new ArrayList<>();
+        head.forEach(deletes, (file, _) -> own.add(file));
+        return rows(own.stream()) > MAX_ROWS
+                || search(scope, deletes, (files, keys) -> {
+                            for (RowFile file : files.open(own)) {
+                                RoaringBitmap rows = live(scope, files, file, matches(keys, file), head::deletesOn);
+                                handOver(keys, file, rows, new DeletedKeys(MAX_KEY_BYTES));
+                            }
+                            return anyStays(scope, files, keys, data, toPartitions(scope, deletes));
+                        })
+                        .orElse(true);
     }
 
     /** Whether the new position deletes have all that the old ones have for these data files. False if that cannot be read. */
@@ -124,24 +167,41 @@ final class KeySearch {
         return files.mapToLong(FileEntry::getRecordCount).sum();
     }
 
-    private Optional<Boolean> search(
-            Scope scope, List<FileEntry> deletes, List<FileEntry> data, BiConsumer<RowFile, RoaringBitmap> narrow) {
+    /** The deletes need not be committed. */
+    private Optional<Boolean> search(Scope scope, List<FileEntry> deletes, BiPredicate<RowFiles, DeletedKeys> test) {
         try (LargeWork.Place place = searches.placeFor(scope.table().tenant())) {
             place.take();
             RowFiles files = new RowFiles(store, scope.table(), scope.layout(), readers, () -> {});
-            List<FileEntry> stored = stored(scope.table(), deletes);
-            return Optional.of(anyLot(
-                    files.open(stored),
-                    keys -> Iterables.any(files.open(data), file -> {
-                        RoaringBitmap rows = new RoaringBitmap();
-                        keys.match(file, rows::add);
-                        if (!rows.isEmpty()) {
-                            narrow.accept(file, rows);
-                        }
-                        return !rows.isEmpty() && !areDeleted(scope, files, file, rows);
-                    })));
+            return Optional.of(anyLot(files.open(stored(scope.table(), deletes)), keys -> test.test(files, keys)));
         } catch (UnreadableFileException _) {
             return Optional.empty();
+        }
+    }
+
+    private boolean anyStays(
+            Scope scope,
+            RowFiles files,
+            DeletedKeys keys,
+            List<FileEntry> data,
+            BiConsumer<RowFile, RoaringBitmap> narrow) {
+        return Iterables.any(files.open(data), file -> {
+            RoaringBitmap rows = matches(keys, file);
+            if (!rows.isEmpty()) {
+                narrow.accept(file, rows);
+            }
+            return !live(scope, files, file, rows, scope.deletesOn()).isEmpty();
+        });
+    }
+
+    private static RoaringBitmap matches(DeletedKeys keys, RowFile file) {
+        RoaringBitmap rows = new RoaringBitmap();
+        keys.match(file, rows::add);
+        return rows;
+    }
+
+    private static void handOver(DeletedKeys keys, RowFile file, RoaringBitmap rows, DeletedKeys other) {
+        if (!rows.isEmpty()) {
+            keys.handOver(file, rows::contains, other);
         }
     }
 
@@ -161,9 +221,18 @@ final class KeySearch {
         return test.test(lot);
     }
 
-    private static boolean areDeleted(Scope scope, RowFiles files, RowFile file, RoaringBitmap rows) {
+    /** Takes the deleted ones out of the rows, and returns those. */
+    private RoaringBitmap live(
+            Scope scope,
+            RowFiles files,
+            RowFile file,
+            RoaringBitmap rows,
+            Function<FileEntry, List<FileEntry>> deletesOn) {
+        if (rows.isEmpty()) {
+            return rows;
+        }
         ListMultimap<FileKind, FileEntry> deletes =
-                Multimaps.index(scope.deletesOn().apply(file.entry()), FileEntry::getKind);
+                Multimaps.index(stored(scope.table(), deletesOn.apply(file.entry())), FileEntry::getKind);
         ByteBuffer own =
                 DeletedPositions.name(TablePaths.uri(scope.table(), file.entry().getPath()));
         for (RowFile delete : files.open(deletes.get(FileKind.POSITION_DELETES))) {
@@ -173,10 +242,15 @@ final class KeySearch {
                 }
             });
         }
-        return anyLot(files.open(deletes.get(FileKind.EQUALITY_DELETES)), keys -> {
+        boolean _ = anyLot(files.open(deletes.get(FileKind.EQUALITY_DELETES)), keys -> {
             keys.match(file, rows::remove);
             return rows.isEmpty();
         });
+        return rows;
+    }
+
+    private static BiConsumer<RowFile, RoaringBitmap> toPartitions(Scope scope, List<FileEntry> deletes) {
+        return (file, rows) -> rows.and(ofPartitions(scope.layout(), deletes, file));
     }
 
     private static RoaringBitmap ofPartitions(TableLayout layout, List<FileEntry> deletes, RowFile file) {
@@ -199,7 +273,9 @@ final class KeySearch {
     }
 
     private List<FileEntry> stored(TableId table, List<FileEntry> files) {
-        return files.stream().map(file -> stored(table, file)).toList();
+        return files.stream()
+                .map(file -> file.getWriteId() == 0 ? stored(table, file) : file)
+                .toList();
     }
 
     private FileEntry stored(TableId table, FileEntry file) {

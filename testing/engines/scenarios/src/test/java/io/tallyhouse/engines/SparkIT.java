@@ -302,6 +302,18 @@ class SparkIT extends SparkNullsContract {
     }
 
     @Test
+    void aStreamDoesNotPassOverAReplacementThatOnlyDropsAColumn() {
+        Table table = lake.create("thinned", NO_COMPACTION);
+        Lake.appendEach(table, 1, 2);
+        lake.tenant().queries().run("CREATE OR REPLACE TABLE app.thinned AS SELECT id FROM app.thinned");
+        long replacedMs = table.load().currentSnapshot().timestampMillis();
+        engine.sql("INSERT INTO thinned VALUES (3)");
+
+        assertThat(engine.sql("follow thinned 1")).containsExactlyInAnyOrder("1", "2", "3");
+        assertThat(engine.sql("follow thinned %d", replacedMs)).containsExactly("3");
+    }
+
+    @Test
     void aStreamDoesNotPassOverTheRowsThatAReplacementHides() {
         Table table = lake.create("narrowed", NO_COMPACTION);
         Lake.appendEach(table, 1, 2);

@@ -1,33 +1,43 @@
 package io.tallyhouse.tests.iceberg;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Streams;
 import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.GenericFileWriterFactory;
 import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.deletes.PositionDelete;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.OutputFileFactory;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An engine's deletes meet rows that have moved to another spec, or that a restore has brought back. */
 class MovedRowsIT {
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster(1);
+    static final TestCluster CLUSTER = new TestCluster(1).with("maintenance.poll-ms", 100);
 
     private final TenantCredentials credentials = CLUSTER.newTenant();
     private final Queries sql = CLUSTER.client().tenant(credentials).queries().in("app");
@@ -69,6 +79,80 @@ class MovedRowsIT {
         assertThatThrownBy(() -> delete(30, 99)).hasMessageContaining("may have moved");
         deleteIn(table.spec(), 30);
         delete(30, 99);
+    }
+
+    @Test
+    void alsoIfItsNewSpecHasPartitions() throws IOException {
+        sql.run("INSERT INTO t VALUES (10, 'a'), (30, 'a')");
+        table.updateSpec().addField("name").commit();
+        sql.run("UPDATE t SET name = 'moved'");
+        sql.run("UPDATE t SET name = 'rewritten'");
+
+        delete(20);
+        assertThatThrownBy(() -> delete(30)).hasMessageContaining("may have moved");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(1, 'a stayer'), (99, 'a stayer')", "(1, 'b stayer')"})
+    void alsoIfItsCommitDeletesOtherKeysInTheNewSpec(String stayers) throws IOException {
+        sql.run("INSERT INTO t VALUES " + stayers);
+        insertAndMove("(10, 'a'), (30, 'a'), (40, 'a')");
+        RowDelta missing = table.newRowDelta().addDeletes(keys(firstSpec(), 30)).addDeletes(keys(table.spec(), 10, 40));
+
+        assertThatThrownBy(missing::commit).hasMessageContaining("may have moved");
+        table.newRowDelta()
+                .addDeletes(keys(firstSpec(), 30))
+                .addDeletes(keys(table.spec(), 30))
+                .commit();
+        assertThat(namesOf(30)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100_000})
+    void alsoIfAnotherRowWithThatKeyStays(int othersInItsFile) {
+        sql.run("INSERT INTO t VALUES (30, 'a stayer')");
+        insertAndMove("(30, 'a') UNION ALL SELECT 100 + range, 'a' || md5(range::TEXT) FROM range(%d)"
+                .formatted(othersInItsFile));
+
+        assertThatThrownBy(() -> delete(30)).hasMessageContaining("may have moved");
+    }
+
+    @Test
+    void alsoOnceItsFirstSpecIsTheTablesAgain() throws IOException {
+        insertAndMove("(10, 'a'), (30, 'a')");
+        sql.run("INSERT INTO t VALUES (20, 'a newcomer')");
+        sql.run("UPDATE t SET name = name || '!'");
+        table.updateSpec()
+                .addField("name_trunc", Expressions.truncate("name", 1))
+                .commit();
+        assertThat(table.spec().specId()).isZero();
+
+        delete(20);
+        assertThatThrownBy(() -> delete(30)).hasMessageContaining("may have moved");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStaleRowCanBeDeletedThoughItsSuccessorSharesAFileWithMovedRows(boolean hasMoveExpired) throws IOException {
+        sql.run("INSERT INTO t VALUES (1, 'a stayer'), (30, 'a stale one'), (99, 'a stayer')");
+        insertAndMove("(50, 'a')");
+        sql.run("INSERT INTO t VALUES (30, 'a fresh one'), (31, 'a')");
+        sql.run("UPDATE t SET name = name || '!' WHERE id IN (31, 50)");
+        if (hasMoveExpired) {
+            table.refresh();
+            table.updateProperties()
+                    .set("history.expire.max-snapshots-to-keep", "1")
+                    .commit();
+            sql.run("INSERT INTO t VALUES (2, 'b')");
+            await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> {
+                table.refresh();
+                assertThat(table.snapshots()).hasSize(1);
+            });
+        }
+
+        assertThatThrownBy(() -> delete(30, 50)).hasMessageContaining("may have moved");
+        delete(30);
+        assertThat(namesOf(30)).containsExactly("a fresh one");
     }
 
     @Test
@@ -116,10 +200,25 @@ class MovedRowsIT {
     }
 
     private void delete(long... ids) throws IOException {
-        deleteIn(table.specs().get(0), ids);
+        deleteIn(firstSpec(), ids);
+    }
+
+    private PartitionSpec firstSpec() {
+        return table.specs().get(0);
+    }
+
+    private List<Object> namesOf(long id) throws IOException {
+        try (var rows =
+                IcebergGenerics.read(table).where(Expressions.equal("id", id)).build()) {
+            return Streams.stream(rows).map(row -> row.getField("name")).toList();
+        }
     }
 
     private void deleteIn(PartitionSpec spec, long... ids) throws IOException {
+        table.newRowDelta().addDeletes(keys(spec, ids)).commit();
+    }
+
+    private DeleteFile keys(PartitionSpec spec, long... ids) throws IOException {
         var partition = GenericRecord.create(spec.partitionType());
         spec.fields().forEach(field -> partition.setField(field.name(), "a"));
         var writer = new GenericFileWriterFactory.Builder(table)
@@ -131,6 +230,6 @@ class MovedRowsIT {
         try (writer) {
             writer.write(Clicks.rows(ids));
         }
-        table.newRowDelta().addDeletes(writer.toDeleteFile()).commit();
+        return writer.toDeleteFile();
     }
 }
