@@ -15,3 +15,14 @@
 **Still open.** A node that reaches nobody who has heard cannot know.
 
 **Test.** `HomeOutageIT#soDoesANodeThatTheTenantHadNeverCalled` failed without the fix. `MissedRevocationIT` and `KeyringLeaseTest#itDoesIfAPeerHasHeard` cover the second, and the former failed with it undone.
+
+## Why the rest has no fix
+
+Take a node that reaches a table's shard and its files, but neither the tenant's home nor any node that has heard. It gets the same messages whether or not the secret was revoked on the other side.
+So it must either serve both cases, or end every pinned query whenever a home shard is away, which breaks another promise. The only other way is a revocation that waits for every node, and so fails while one is down.
+
+**The token's renewal** makes the same check as a pinned read, and the new token is checked again at each use. So it ends when the pins do. `MissedRevocationIT` now checks that too, and passed unchanged.
+
+**Just after a cut is mended,** an independent tester (a model) once saw a node list a pin's files for a secret that had ended 70 s before. That is the same limit: the node had not yet heard.
+For ten seconds after a failed read, pinned reads do not wait for the next, or each would wait for a timeout throughout an outage.
+`KeyringLeaseTest#tenSecondsAfterItsLastFailedReadANodeAsksBeforeItServesAPin` checks that bound, which the manual now states.

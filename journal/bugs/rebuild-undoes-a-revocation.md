@@ -21,3 +21,8 @@ The same mistake was in the review. It opens a lost account again with the regis
 **Cost.** The operator must resume those tenants, or pass `--resume`. A script that rebuilds needs one or the other.
 
 **Tests.** `UndoneRevocationIT` was the expected failure, and now passes. `DoubtedAccessTest` covers who is spared, a deleted tenant and a lost account. `RebuildIT` runs on three nodes with and without `--resume`.
+
+## Copies of all directories
+
+A copy of every node's directory that starts after a reboot has the same bytes as a cluster that lost power at the moment of the copy. Nothing that it can read records the later revocation.
+To suspend its tenants, every cluster would have to suspend them after each power cut. `UndoneRevocationIT#norDoesACopyThatStartsAfterAReboot` is the expected failure.

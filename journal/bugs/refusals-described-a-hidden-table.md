@@ -11,3 +11,14 @@
 **Cost.** None.
 
 **Test.** `test_grants.py#test_a_refusal_does_not_describe_a_hidden_table` failed before the fix. Its cases for posted files and events already passed.
+
+## A large commit staged its parts in the hidden table
+
+**Found by** an auditor (a model), from the note above.
+
+**Fix.** Each part now carries the name, which the shard checks in the command that stages it. So it needs no read after all.
+
+**Test.** `LargeCommitTest#oneUnderANameThatTheTableLacksStagesNothing` failed before the fix.
+
+**What still comes before the check.** The node reads the layout and the store, which changes nothing and is shown to nobody. A large posted file is stored before its commit, if the node remembers that the table had the name.
+The first refusal makes the node forget that. The file is then an orphan, just as if the rename had come during its upload, which no earlier check could prevent.

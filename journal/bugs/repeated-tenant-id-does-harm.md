@@ -12,3 +12,5 @@
 **Cost.** After such a rebuild, no tenant can be made while any shard is down. The registry has one more row.
 
 **What is left.** Ids can still repeat. A node that cannot reach a token's home serves its pinned reads unless it has heard that the secret ended, and a lost token is no exception.
+That reaches nothing of the new tenant. Every pin and storage key names one table by its id, and each tenant's table ids start at a random number, so the lost ones name no table that the new tenant has.
+The routes that would tell its ids all need the keyring. `TenantIdsTest#theTwoShareNoTableIds` checks the ids.

@@ -72,8 +72,11 @@ class Tenant:
     def narrowed(self, *grants: str, name: str | None = None) -> "Tenant":
         """The same tenant, through a new credential of the role write with these grants."""
         request = {"credential": name or uuid.uuid4().hex, "role": "write", "grants": grants}
+        return self.through(self.call("POST", "credentials", json=request))
+
+    def through(self, issued: dict[str, str]) -> "Tenant":
         other = copy.copy(self)
-        other._sign_in(self.call("POST", "credentials", json=request))
+        other._sign_in(issued)
         return other
 
     def _sign_in(self, created: dict[str, str]) -> None:

@@ -92,16 +92,72 @@ def test_a_narrowed_credential_sees_only_its_own_queries(tenant: Tenant) -> None
     refused(403, tenant, "POST", "queries", json={"sql": "SELECT 1"}, headers={"Idempotency-Key": "1"})
 
 
-def test_a_pin_does_not_pass_to_a_namesake_with_other_grants(tenant: Tenant, table: NativeTable) -> None:
+@pytest.mark.parametrize("grant", ["read:other", f"read:{NAMESPACE}"])
+def test_a_pin_does_not_pass_to_a_namesake(tenant: Tenant, table: NativeTable, grant: str) -> None:
     reader = tenant.narrowed(f"read:{NAMESPACE}", name="reader")
     pin = reader.call("POST", f"{TABLES}/{table.name}/pins", json={})["pin-id"]
     hide(table)
     assert reader.call("POST", f"pins/{pin}/renew", json={})["storage-credentials"]
     tenant.call("DELETE", "credentials/reader")
-    namesake = tenant.narrowed("read:other", name="reader")
+    namesake = tenant.narrowed(grant, name="reader")
 
     refused(403, namesake, "POST", f"pins/{pin}/renew", json={})
     refused(403, namesake, "GET", f"pins/{pin}/files")
+
+
+def test_nor_does_a_writers_reservation(tenant: Tenant, table: NativeTable) -> None:
+    writer = tenant.through(tenant.call("POST", "credentials", json={"credential": "job", "role": "write"}))
+    pin = writer.call("POST", f"{TABLES}/{table.name}/pins", json={"reserve": True})["pin-id"]
+    tenant.call("DELETE", "credentials/job")
+    namesake = tenant.through(tenant.call("POST", "credentials", json={"credential": "job", "role": "read"}))
+
+    refused(403, namesake, "POST", f"pins/{pin}/renew", json={})
+    refused(403, namesake, "DELETE", f"pins/{pin}")
+
+
+def test_pins_and_queries_outlast_a_rotation_but_no_query_passes_to_a_namesake(
+    tenant: Tenant, table: NativeTable
+) -> None:
+    reader = tenant.narrowed(f"read:{NAMESPACE}", name="reader")
+    pin = reader.call("POST", f"{TABLES}/{table.name}/pins", json={})["pin-id"]
+    query = reader.call("POST", "queries", json={"sql": "SELECT 1"})["query-id"]
+    rotated = tenant.through(tenant.call("POST", "credentials/reader/rotate", json={"overlap-seconds": 0}))
+    assert rotated.call("POST", f"pins/{pin}/renew", json={})["pin-id"] == pin
+    assert rotated.call("GET", f"queries/{query}")["query-id"] == query
+
+    tenant.call("DELETE", "credentials/reader")
+
+    refused(404, tenant.narrowed(f"read:{NAMESPACE}", name="reader"), "GET", f"queries/{query}")
+
+
+@pytest.mark.parametrize("grant", ["read:app,read:hr", "read:app, write:hr", "read: app", "read:app ", 'read:"a.b"'])
+def test_a_misspelled_grant_is_not_taken_for_a_name(tenant: Tenant, grant: str) -> None:
+    refused(400, tenant, "POST", "credentials", json={"credential": "c", "role": "write", "grants": [grant]})
+    tenant.narrowed("read:app.sales, by region")
+
+
+def test_a_listing_by_grants_on_tables_shows_a_renamed_one_once(tenant: Tenant) -> None:
+    for name in ["b", "c", "hidden", "y"]:
+        tenant.call("POST", TABLES, json={"name": name, "schema": SCHEMA})
+    reader = tenant.narrowed(*(f"read:{NAMESPACE}.{name}" for name in "abcyz"))
+    first = reader.call("GET", TABLES, params={"pageSize": 1})
+    for names in [("b", "z"), ("y", "a"), ("hidden", "secret")]:
+        source, destination = ({"namespace": [NAMESPACE], "name": name} for name in names)
+        tenant.call("POST", "tables/rename", json={"source": source, "destination": destination})
+
+    rest = reader.call("GET", TABLES, params={"pageToken": first["next-page-token"]})
+
+    assert [each["name"] for each in first["identifiers"] + rest["identifiers"]] == ["b", "c", "y"]
+
+
+def test_and_is_in_the_order_of_any_other(tenant: Tenant) -> None:
+    names = ["\uff21", "\U0001f600"]
+    for name in names:
+        tenant.call("POST", TABLES, json={"name": name, "schema": SCHEMA})
+    reader = tenant.narrowed(*(f"read:{NAMESPACE}.{name}" for name in names))
+
+    for params in [{}, {"name-prefix": names[0]}, {"name-prefix": names[1]}]:
+        assert reader.call("GET", TABLES, params=params) == tenant.call("GET", TABLES, params=params)
 
 
 def test_a_grant_on_a_table_shows_no_properties_of_its_namespace(tenant: Tenant) -> None:

@@ -168,7 +168,7 @@ public final class Committer implements Commits {
     private TableCommand.Land stageBatches(
             TableId table, Commit withoutFiles, Iterable<List<FileEntry>> batches, long checkedAtIndex) {
         CommitPlan plan = new CommitPlan(withoutFiles);
-        StagedCommit stage = new StagedCommit(shards, table, random);
+        StagedCommit stage = new StagedCommit(shards, TableRef.byId(table), random);
         CommitParts parts = new CommitParts(CommitParts.CHANGES, stage::add);
         for (List<FileEntry> batch : batches) {
             List<FileChanges.Addition.Builder> files = plan.passThrough(batch);
@@ -188,7 +188,7 @@ public final class Committer implements Commits {
     private CompletableFuture<TableReply> land(TableRef table, Commit commit, Steps steps) {
         return withRechecks(steps, checkedAtIndex -> {
             CompletableFuture<TableCommand.Land> prepared =
-                    Steps.now(() -> prepare(table.id(), commit, checkedAtIndex, steps));
+                    Steps.now(() -> prepare(table, commit, checkedAtIndex, steps));
             return prepared.thenCompose(
                             land -> shards.submit(command(target(table)).setLand(land), steps))
                     .exceptionallyCompose(problem -> prepared.isCompletedExceptionally()
@@ -235,7 +235,8 @@ public final class Committer implements Commits {
 
     /** Only a repeated check may block the calling thread. */
     private CompletableFuture<TableCommand.Land> prepare(
-            TableId table, Commit commit, long checkedAtIndex, Steps steps) {
+            TableRef named, Commit commit, long checkedAtIndex, Steps steps) {
+        TableId table = named.id();
         boolean repeated = checkedAtIndex != 0;
         CommitPlan plan = new CommitPlan(repeated ? rechecks.checkRenderings(table, commit) : commit);
         Attachments attachments = new Attachments(commit, random);
@@ -281,11 +282,11 @@ public final class Committer implements Commits {
                             : steps.run(
                                     true,
                                     () -> stageAll(
-                                            table, land, othersCommit.getAsBoolean() ? plan.smallParts() : parts));
+                                            named, land, othersCommit.getAsBoolean() ? plan.smallParts() : parts));
                 });
     }
 
-    private TableCommand.Land stageAll(TableId table, TableCommand.Land.Builder land, List<FileChanges> parts) {
+    private TableCommand.Land stageAll(TableRef table, TableCommand.Land.Builder land, List<FileChanges> parts) {
         StagedCommit stage = new StagedCommit(shards, table, random);
         parts.subList(0, parts.size() - 1).forEach(stage::add);
         return stage.finish(land, parts.getLast());

@@ -72,7 +72,7 @@ final class Restore {
     /** Each works the difference out afresh: what happened since an earlier head may have been forgotten with it. */
     private CommitResult attempt(TableRef table, Pin pinned, Head now, List<RequestKey> keys) {
         RestoredFiles files = new RestoredFiles(tables, table.id(), pinned.getSnapshot(), now);
-        StagedCommit stage = new StagedCommit(shards, table.id(), random);
+        StagedCommit stage = new StagedCommit(shards, TableRef.byId(table.id()), random);
         CommitParts parts = new CommitParts(
                 othersCommit.getAsBoolean() ? files.smallPartChanges() : CommitParts.CHANGES, stage::add);
         boolean addsUp = files.addTo(parts);

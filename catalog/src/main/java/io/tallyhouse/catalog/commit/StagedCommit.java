@@ -8,17 +8,17 @@ import io.tallyhouse.catalog.table.proto.FileChanges;
 import io.tallyhouse.catalog.table.proto.TableCommand;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TableRef;
 import java.util.random.RandomGenerator;
 
 /** Sends the parts of one large commit to its shard, where they mean nothing until it lands. */
 final class StagedCommit {
     private final ShardClient shards;
-    private final TableId table;
+    private final TableRef table;
     private final long id;
     private int parts;
 
-    StagedCommit(ShardClient shards, TableId table, RandomGenerator random) {
+    StagedCommit(ShardClient shards, TableRef table, RandomGenerator random) {
         this.shards = shards;
         this.table = table;
         this.id = random.nextLong() | 1;

@@ -21,6 +21,7 @@ import io.tallyhouse.catalog.tenants.LimitRows;
 import io.tallyhouse.catalog.tenants.RegistryRows;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.access.NewTenants;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.StateMachine;
@@ -67,8 +68,10 @@ public final class HomeMachine implements StateMachine {
         try {
             return run(command, position, rows);
         } catch (RequestException refusal) {
-            // A deleted tenant or a revoked credential must gain no rows.
-            return refusal.failure() == Failure.FORBIDDEN || refusal.failure() == Failure.UNAUTHENTICATED
+            // A deleted tenant or a revoked credential must gain no rows, and a wait is no answer.
+            return NewTenants.isWait(refusal)
+                            || refusal.failure() == Failure.FORBIDDEN
+                            || refusal.failure() == Failure.UNAUTHENTICATED
                     ? refused(refusal)
                     : KeyRows.remember(command, refused(refusal), position, rows);
         }
@@ -78,7 +81,7 @@ public final class HomeMachine implements StateMachine {
         int tenant = command.getTenant();
         GrantedNames.check(command, rows);
         return switch (command.getActionCase()) {
-            case REGISTER -> KeyRows.remember(command, RegistryRows.register(command, rows), position, rows);
+            case REGISTER -> KeyRows.remember(command, RegistryRows.register(command, position, rows), position, rows);
             case REPLACE_SECRET ->
                 KeyRows.remember(command, RegistryRows.replaceSecret(command.getReplaceSecret(), rows), position, rows);
             case ACTIVATE -> RegistryRows.activate(command.getActivate(), rows);

@@ -2,17 +2,23 @@ package io.tallyhouse.catalog.home;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.tallyhouse.catalog.home.proto.Listing;
 import io.tallyhouse.catalog.names.Page;
 import io.tallyhouse.replication.IdFloor;
 import io.tallyhouse.replication.Rows;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Typed reads of a home shard's rows. */
 public final class HomeRows {
+    public static final Comparator<String> KEY_ORDER =
+            Comparator.comparing(name -> name.getBytes(UTF_8), Arrays::compareUnsigned);
+
     private HomeRows() {}
 
     public static <T> Optional<T> get(Rows rows, byte[] key, Parser<T> parser) {
@@ -26,6 +32,9 @@ public final class HomeRows {
      * @return whether more follow
      */
     public static boolean page(Rows rows, byte[] prefix, Listing listing, BiConsumer<String, byte[]> visitor) {
+        if (listing.getOnlyCount() > 0) {
+            return lookUp(rows, prefix, listing, visitor);
+        }
         byte[] from = HomeKeys.append(prefix, listing.getAfter() + '\0');
         try (Rows.Cursor cursor = rows.scan(from, HomeKeys.endOfNames(prefix))) {
             int limit = pageSize(listing);
@@ -36,6 +45,22 @@ public final class HomeRows {
             }
             return cursor.valid();
         }
+    }
+
+    /** Filtering a scan would cost more, and its pages would end at hidden names. */
+    private static boolean lookUp(Rows rows, byte[] prefix, Listing listing, BiConsumer<String, byte[]> visitor) {
+        int left = pageSize(listing);
+        for (String name :
+                ImmutableSortedSet.copyOf(KEY_ORDER, listing.getOnlyList()).tailSet(listing.getAfter(), false)) {
+            byte[] value = rows.get(HomeKeys.append(prefix, name));
+            if (value != null) {
+                if (left-- == 0) {
+                    return true;
+                }
+                visitor.accept(name, value);
+            }
+        }
+        return false;
     }
 
     public static int pageSize(Listing listing) {

@@ -226,8 +226,9 @@ public final class HomeNames implements Names {
     }
 
     @Override
-    public Page<String> list(TenantAccount tenant, Kind kind, List<String> namespace, String after, int limit) {
-        return new NameListing(settler).page(tenant, kind, namespace, after, limit);
+    public Page<String> list(
+            TenantAccount tenant, Kind kind, List<String> namespace, Set<String> only, String after, int limit) {
+        return new NameListing(settler).page(tenant, kind, namespace, only, after, limit);
     }
 
     private Step renaming(TableId table) {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Reads a namespace's tables or views, a page at a time. {@link RenameRows} makes the pages fit together. */
 record NameListing(Settler settler) {
@@ -24,11 +25,13 @@ record NameListing(Settler settler) {
 
     private static final int MAX_ATTEMPTS = 10;
 
-    Page<String> page(TenantAccount tenant, Kind kind, List<String> namespace, String after, int limit) {
+    Page<String> page(
+            TenantAccount tenant, Kind kind, List<String> namespace, Set<String> only, String after, int limit) {
         NameRules.checkNamespace(namespace);
         Listing.Builder listing = Listing.newBuilder()
                 .addAllNamespace(namespace)
                 .setViews(kind == Kind.VIEW)
+                .addAllOnly(only)
                 .setAfter(after)
                 .setLimit(limit);
         int parting = after.indexOf(AS_OF);

@@ -118,7 +118,9 @@ public interface Names {
     /**
      * A page of the names in a namespace. A table that is renamed between pages is in them once.
      *
+     * @param only unless it is empty, other names are left out
      * @param after a name to start above, or where the last page said to resume
      */
-    Page<String> list(TenantAccount tenant, Kind kind, List<String> namespace, String after, int limit);
+    Page<String> list(
+            TenantAccount tenant, Kind kind, List<String> namespace, Set<String> only, String after, int limit);
 }

@@ -62,12 +62,15 @@ public final class Namespaces {
     }
 
     /** The last levels of the namespaces directly inside {@code parent}, which is empty for the top. */
-    public Page<String> list(TenantAccount tenant, List<String> parent, String after, int limit) {
+    public Page<String> list(TenantAccount tenant, List<String> parent, Set<String> only, String after, int limit) {
         if (!parent.isEmpty()) {
             NameRules.checkNamespace(parent);
         }
-        Listing.Builder listing =
-                Listing.newBuilder().addAllNamespace(parent).setAfter(after).setLimit(limit);
+        Listing.Builder listing = Listing.newBuilder()
+                .addAllNamespace(parent)
+                .addAllOnly(only)
+                .setAfter(after)
+                .setLimit(limit);
         HomeReply listed = shards.query(tenant, HomeQuery.newBuilder().setNamespaces(listing));
         return HomeShards.page(listed.getNamesList(), listed);
     }

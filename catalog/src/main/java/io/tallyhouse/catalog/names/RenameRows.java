@@ -1,7 +1,5 @@
 package io.tallyhouse.catalog.names;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.home.ChoreRows;
@@ -20,8 +18,6 @@ import io.tallyhouse.replication.Rows;
 import io.tallyhouse.replication.WritableRows;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +31,6 @@ import java.util.TreeMap;
 public final class RenameRows {
     private static final long KEPT_MS = Duration.ofHours(1).toMillis();
     private static final int MOST_PER_LISTING = 10_000;
-    private static final Comparator<String> KEY_ORDER =
-            Comparator.comparing(name -> name.getBytes(UTF_8), Arrays::compareUnsigned);
 
     private RenameRows() {}
 
@@ -104,7 +98,7 @@ public final class RenameRows {
     /** A rename counts only once it is settled. */
     private static HomeReply.Builder withFormerNames(
             HomeReply present, Listing listing, Map<TableHandle, String> formerNames) {
-        NavigableMap<String, NameRow> page = new TreeMap<>(KEY_ORDER);
+        NavigableMap<String, NameRow> page = new TreeMap<>(HomeRows.KEY_ORDER);
         for (int i = 0; i < present.getNamesCount(); i++) {
             NameRow row = present.getNameRows(i);
             NameChange pending = row.getPending();
@@ -121,6 +115,9 @@ public final class RenameRows {
         }
         formerNames.forEach((table, name) ->
                 page.put(name, NameRow.newBuilder().setTable(table).build()));
+        if (listing.getOnlyCount() > 0) {
+            page.keySet().retainAll(listing.getOnlyList());
+        }
         page.headMap(listing.getAfter(), true).clear();
         HomeReply.Builder reply = HomeReply.newBuilder();
         if (present.getMore()) {

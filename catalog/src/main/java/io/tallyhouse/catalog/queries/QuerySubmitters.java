@@ -19,12 +19,14 @@ public final class QuerySubmitters {
                 .setRole(client.role().key())
                 .addAllGrants(client.grants().texts())
                 .setSecretSerial(client.secretSerial())
+                .setFirstSerial(client.firstSerial())
                 .build();
     }
 
-    /** A credential that is made again under its name, with other grants, is not the one that sent it. */
+    /** A credential that is made again under its name is another. Of those that earlier releases made, only the grants tell. */
     public static boolean sent(Submitter submitter, Query query) {
         return query.getSubmitter().getCredential().equals(submitter.getCredential())
+                && query.getSubmitter().getFirstSerial() == submitter.getFirstSerial()
                 && query.getSubmitter().getGrantsList().equals(submitter.getGrantsList());
     }
 
@@ -35,6 +37,7 @@ public final class QuerySubmitters {
                 submitter.getCredential(),
                 TenantRole.named(submitter.getRole()),
                 Grants.parse(submitter.getGrantsList()),
-                submitter.getSecretSerial());
+                submitter.getSecretSerial(),
+                submitter.getFirstSerial());
     }
 }

@@ -17,8 +17,10 @@ import java.util.regex.Pattern;
  * Whoever holds a secret of one of a tenant's credentials.
  *
  * @param secretSerial which secret; its end ends all that it allowed
+ * @param firstSerial of the credential's first secret, which tells it from a namesake; zero for one from 0.4.0 or earlier
  */
-public record Client(TenantAccount tenant, String credential, TenantRole role, Grants grants, long secretSerial) {
+public record Client(
+        TenantAccount tenant, String credential, TenantRole role, Grants grants, long secretSerial, long firstSerial) {
     /** The credential that a tenant starts with, and whose secret the operator can always set. */
     public static final String FIRST = "default";
 
@@ -44,7 +46,7 @@ public record Client(TenantAccount tenant, String credential, TenantRole role, G
     public Client on(TableName table) {
         return grants.allows(Privilege.WRITE, Grants.path(table))
                 ? this
-                : new Client(tenant, credential, TenantRole.READ, grants, secretSerial);
+                : new Client(tenant, credential, TenantRole.READ, grants, secretSerial, firstSerial);
     }
 
     public void require(TenantRole needed) {

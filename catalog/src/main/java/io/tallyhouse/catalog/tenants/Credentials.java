@@ -64,6 +64,7 @@ public final class Credentials {
             Function<byte[], String> secrets,
             Optional<RequestKey> key) {
         grants.requireWithin(role);
+        grants.requirePlainNames();
         CredentialChange.Builder change = named(name).setRole(role.key()).addAllGrants(grants.texts());
         return issue(
                 tenant,

@@ -1,6 +1,7 @@
 package io.tallyhouse.catalog.tenants;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.home.HomeKeys;
 import io.tallyhouse.catalog.home.HomeRows;
 import io.tallyhouse.catalog.home.proto.Account;
@@ -50,11 +51,14 @@ public final class KeyringRows {
     /** Gives the first credential this secret alone, and makes it anew if it was revoked. */
     static void resetFirst(HomeCommand command, ByteString sha256, LogPosition position, WritableRows rows) {
         Keyring.Builder keyring = current(command.getTenant(), position, rows);
-        find(keyring, Client.FIRST).ifPresent(keyring::removeCredentials);
-        keyring.addCredentials(CredentialRow.newBuilder()
+        CredentialRow.Builder made = newCredential(command, keyring, sha256, position)
                 .setName(Client.FIRST)
-                .setRole(TenantRole.ADMIN.key())
-                .setSecret(newSecret(command, keyring, sha256, position)));
+                .setRole(TenantRole.ADMIN.key());
+        find(keyring, Client.FIRST).ifPresent(index -> {
+            made.setFirstSerial(keyring.getCredentials(index).getFirstSerial());
+            keyring.removeCredentials(index);
+        });
+        keyring.addCredentials(made);
         save(command, keyring, AuditRows.admin("reset-credential", Client.FIRST), position, rows);
     }
 
@@ -67,11 +71,10 @@ public final class KeyringRows {
         if (keyring.getCredentialsCount() >= MAX_CREDENTIALS) {
             throw Failure.FORBIDDEN.because("a tenant has at most " + MAX_CREDENTIALS + " credentials");
         }
-        CredentialRow made = CredentialRow.newBuilder()
+        CredentialRow made = newCredential(command, keyring, change.getSecretSha256(), position)
                 .setName(change.getName())
                 .setRole(change.getRole())
                 .addAllGrants(change.getGrantsList())
-                .setSecret(newSecret(command, keyring, change.getSecretSha256(), position))
                 .build();
         String grants =
                 change.getGrantsList().stream().map(grant -> ", " + grant).collect(Collectors.joining());
@@ -198,6 +201,15 @@ public final class KeyringRows {
         }
         return keyring.setLastSerial(
                 Math.max(keyring.getLastSerial(), HomeRows.idFloor(rows).value()));
+    }
+
+    private static CredentialRow.Builder newCredential(
+            HomeCommand command, Keyring.Builder keyring, ByteString sha256, LogPosition position) {
+        SecretRow secret = newSecret(command, keyring, sha256, position);
+        // An earlier release's tokens, pins and queries have none, and must still match their credential.
+        return CredentialRow.newBuilder()
+                .setSecret(secret)
+                .setFirstSerial(command.getRules() < CommandRules.RELEASE_0_5 ? 0 : secret.getSerial());
     }
 
     /** Serials follow the clock and skip at random, so that a catalog restored from a backup does not issue one again. */

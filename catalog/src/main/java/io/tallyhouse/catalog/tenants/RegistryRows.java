@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.tenants;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.tallyhouse.catalog.CommandRules;
 import io.tallyhouse.catalog.home.ChoreRows;
 import io.tallyhouse.catalog.home.HomeKeys;
 import io.tallyhouse.catalog.home.HomeRows;
@@ -13,6 +14,7 @@ import io.tallyhouse.catalog.home.proto.Listing;
 import io.tallyhouse.catalog.home.proto.Registration;
 import io.tallyhouse.catalog.home.proto.Suspension;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.access.NewTenants;
 import io.tallyhouse.replication.IdFloor;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
@@ -31,6 +33,7 @@ public final class RegistryRows {
     private static final long MOST_SKIPPED = 10_000_000;
     private static final long LEAST_SKIPPED = 100_000;
     private static final long MOST_TENANTS_PER_SECOND = 100;
+    private static final long MOST_SECONDS_BEHIND = 1_000_000;
     private static final long FAR_AHEAD = 100_000_000;
     private static final long SKIPPED_WHEN_FAR_AHEAD = 1_000;
 
@@ -40,6 +43,8 @@ public final class RegistryRows {
     private static final byte[] UNSURE_AT = HomeKeys.append(HomeKeys.lastTenant(), "unsure");
 
     private static final byte[] UNPASSED = HomeKeys.append(HomeKeys.lastTenant(), "unpassed");
+
+    private static final byte[] PACED_TO = HomeKeys.append(HomeKeys.lastTenant(), "paced");
 
     private RegistryRows() {}
 
@@ -51,11 +56,26 @@ public final class RegistryRows {
         // one.
         long now = byClock(position.wallTimeMs());
         long then = byClock(position.wallTimeMs() - Math.max(0, gap.toSeconds() - countedSeconds) * 1000);
-        putId(FLOOR, Math.max(passedTenant(rows) + now - then, now) + count, rows);
+        // The group's time stands still while the clock is behind it, but the gap goes on.
+        long behind = gap.isNegative() ? Math.floorMod(gap.toSeconds(), MOST_SECONDS_BEHIND) : 0;
+        putId(FLOOR, Math.max(passedTenant(rows) + now - then, now) + count + behind, rows);
         putId(HomeKeys.lastTenant(), Math.max(lastTenant(rows), now) + count, rows);
         if (gap.isNegative() || gap.toSeconds() > countedSeconds) {
             rows.put(UNPASSED, new byte[] {1});
             rows.put(UNSURE_AT, Longs.toByteArray(position.logTimeMs()));
+            rows.put(PACED_TO, Longs.toByteArray(position.logTimeMs()));
+        }
+    }
+
+    /** If the same copy is brought back again, its skip is longer by one id a second, so no more may have been issued. */
+    private static void keepPace(LogPosition position, WritableRows rows) {
+        byte[] stored = rows.get(PACED_TO);
+        if (stored != null) {
+            long dueMs = Longs.fromByteArray(stored) + 1000;
+            if (dueMs > position.logTimeMs()) {
+                throw NewTenants.mustWait("a second each after such a copy has been brought back");
+            }
+            rows.put(PACED_TO, Longs.toByteArray(dueMs));
         }
     }
 
@@ -114,7 +134,7 @@ public final class RegistryRows {
     }
 
     /** Starts a tenant, or takes over from a create that was cut short or whose reply was lost. */
-    public static HomeReply register(HomeCommand command, WritableRows rows) {
+    public static HomeReply register(HomeCommand command, LogPosition position, WritableRows rows) {
         Registration wanted = command.getRegister();
         Optional<Registration> existing = get(wanted.getName(), rows);
         if (existing.isEmpty()) {
@@ -122,6 +142,9 @@ public final class RegistryRows {
             int last = isOfAnEarlierRelease ? lastTenant(rows) : passedTenant(rows);
             if (last == Integer.MAX_VALUE) {
                 throw Failure.FORBIDDEN.because("the cluster has used all tenant ids");
+            }
+            if (command.getRules() >= CommandRules.RELEASE_0_5) {
+                keepPace(position, rows);
             }
             int tenant = last + 1;
             putId(HomeKeys.lastTenant(), tenant, rows);

@@ -257,7 +257,8 @@ public final class Tenants {
                                 name,
                                 TenantRole.named(credential.getRole()),
                                 Grants.parse(credential.getGrantsList()),
-                                secret.getSerial())))
+                                secret.getSerial(),
+                                credential.getFirstSerial())))
                 .findFirst();
     }
 

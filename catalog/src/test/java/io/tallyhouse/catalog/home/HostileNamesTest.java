@@ -72,7 +72,7 @@ final class HostileNamesTest {
                 () -> namespaces.update(hostile, levels(), Map.of(text(), text()), Set.of(text()), key()),
                 () -> namespaces.drop(hostile, levels(), key()),
                 () -> namespaces.properties(hostile, levels()),
-                () -> namespaces.list(hostile, levels(), text(), limit()));
+                () -> namespaces.list(hostile, levels(), Set.of(), text(), limit()));
     }
 
     private List<Runnable> ofNames() {
@@ -91,7 +91,7 @@ final class HostileNamesTest {
                 () -> names.rename(hostile, kind(), name(), name(), key()),
                 () -> names.drop(hostile, kind(), name(), key()),
                 () -> names.find(hostile, kind(), name()),
-                () -> names.list(hostile, kind(), levels(), text(), limit()));
+                () -> names.list(hostile, kind(), levels(), Set.of(), text(), limit()));
     }
 
     private List<Runnable> ofTheAccount() {

@@ -13,6 +13,7 @@ import io.tallyhouse.catalog.names.Page;
 import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.model.TableId;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -82,7 +83,7 @@ final class InterruptedReviewTest {
     private void assertEveryTenantHas(String table) {
         assertThat(tenants)
                 .allSatisfy(tenant -> assertThat(cluster.names
-                                .list(tenant, Kind.TABLE, NAMESPACE, "", Page.MAX_ITEMS)
+                                .list(tenant, Kind.TABLE, NAMESPACE, Set.of(), "", Page.MAX_ITEMS)
                                 .items())
                         .contains(table));
     }

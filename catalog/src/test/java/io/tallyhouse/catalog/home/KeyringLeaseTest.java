@@ -195,6 +195,17 @@ class KeyringLeaseTest {
     }
 
     @Test
+    void tenSecondsAfterItsLastFailedReadANodeAsksBeforeItServesAPin() {
+        KeyringLease cutOff = restartInAnOutage();
+        cutOff.confirmForPin(OLD);
+
+        home = () -> keyring(NEW);
+        pass(10_000);
+
+        MemoryHome.assertFails(Failure.UNAUTHENTICATED, () -> cutOff.confirmForPin(OLD));
+    }
+
+    @Test
     void anOutageGivesNoPinBackToASecretThatThisNodeRevoked() {
         lease.confirm(OLD);
         home = () -> {

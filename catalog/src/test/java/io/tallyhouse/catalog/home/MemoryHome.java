@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -133,7 +134,7 @@ public final class MemoryHome {
     }
 
     List<String> list() {
-        return names.list(tenant, Names.Kind.TABLE, NAMESPACE, "", Page.MAX_ITEMS)
+        return names.list(tenant, Names.Kind.TABLE, NAMESPACE, Set.of(), "", Page.MAX_ITEMS)
                 .items();
     }
 

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -165,7 +166,7 @@ class NameListingTest {
     }
 
     private Page<String> page(String after, int size) {
-        return cluster.names.list(cluster.tenant, Kind.TABLE, NAMESPACE, after, size);
+        return cluster.names.list(cluster.tenant, Kind.TABLE, NAMESPACE, Set.of(), after, size);
     }
 
     private void rename(String from, String to) {

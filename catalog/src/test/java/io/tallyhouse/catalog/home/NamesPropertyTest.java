@@ -199,8 +199,10 @@ class NamesPropertyTest {
     }
 
     private void addNamespaces(List<String> parent, Set<List<String>> all) {
-        for (String level :
-                cluster.home.namespaces().list(cluster.tenant, parent, "", 10).items()) {
+        for (String level : cluster.home
+                .namespaces()
+                .list(cluster.tenant, parent, Set.of(), "", 10)
+                .items()) {
             List<String> child =
                     Stream.concat(parent.stream(), Stream.of(level)).toList();
             all.add(child);
@@ -215,7 +217,7 @@ class NamesPropertyTest {
                     .isEqualTo(Optional.ofNullable(model.holders().get(name)).filter(holder -> holder.kind() == kind));
             model.namespaces()
                     .forEach(namespace -> assertThat(cluster.names
-                                    .list(cluster.tenant, kind, namespace, "", 10)
+                                    .list(cluster.tenant, kind, namespace, Set.of(), "", 10)
                                     .items())
                             .isEqualTo(model.list(kind, namespace)));
         }

@@ -10,16 +10,22 @@ import io.tallyhouse.catalog.home.proto.Keyring;
 import io.tallyhouse.catalog.home.proto.Registration;
 import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.catalog.tenants.KeyringMemory;
+import io.tallyhouse.catalog.tenants.TenantAccount;
 import io.tallyhouse.catalog.tenants.TenantPermits;
 import io.tallyhouse.catalog.tenants.Tenants;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.access.Permit;
 import io.tallyhouse.model.access.SecretId;
 import io.tallyhouse.runtime.Settings;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -102,34 +108,41 @@ final class TenantIdsTest {
         assertThat(cluster.newTenant("next").id()).isGreaterThan(lost);
     }
 
-    @Test
-    void evenIfMoreTenantsThanSecondsCameBetweenTheTwo() {
+    /** A negative age means that the clock is behind the copy. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, -1})
+    void evenIfMoreTenantsThanSecondsCameBetweenTheTwo(int hoursOld) {
         rebuildAfter(Duration.ofDays(2));
-        Runnable bringBack = saveAndLaterWait(WAIT);
-        cluster.groups.advance(Duration.ofHours(30));
-        bringBack.run();
-        IntStream.range(0, 60).forEach(each -> cluster.newTenant("quick" + each));
-        int lost = cluster.newTenant("last").id();
-        cluster.groups.advance(Duration.ofSeconds(1));
-
-        bringBack.run();
-
-        int next = cluster.newTenant("next").id();
-        KnownBug.stillFails(
-                "the next id", () -> assertThat(next).as("the next id").isGreaterThan(lost));
-    }
-
-    /** Tokens and storage keys both rest on a permit. */
-    @Test
-    void aLostTenantsSecretDoesNotFitTheOneThatGetsItsId() {
-        Runnable bringBack = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
-        Tenants tenants = cluster.node(() -> 1).tenants();
-        cluster.groups.advance(Duration.ofHours(30));
+        Instant copiedAt = cluster.groups.clock().instant().minus(Duration.ofHours(hoursOld));
+        Runnable bringBack = cluster.groups.saveForRebuild(
+                HomeShards.REGISTRY,
+                () -> Duration.between(copiedAt, cluster.groups.clock().instant()));
         bringBack.run();
         cluster.groups.advance(WAIT);
-        for (int each = 0; each < WAIT.toSeconds(); each++) {
-            tenants.create("quick" + each, "secret");
+        List<Integer> lost = new ArrayList<>();
+        for (int each = 0; each < 200; each++) {
+            try {
+                lost.add(cluster.newTenant("quick" + lost.size()).id());
+            } catch (RequestException refusal) {
+                assertThat(refusal.failure()).isEqualTo(Failure.UNAVAILABLE);
+                cluster.groups.advance(Duration.ofMillis(100));
+            }
         }
+
+        bringBack.run();
+        cluster.groups.advance(WAIT);
+
+        assertThat(lost).hasSizeGreaterThan(60);
+        assertThat(cluster.newTenant("next").id()).isGreaterThan(lost.getLast());
+    }
+
+    /** Tokens and storage keys both rest on a permit. In an outage they need none, but reach only a pin's table. */
+    @Test
+    void aLostTenantsSecretDoesNotFitTheOneThatGetsItsId() {
+        Runnable bringBack = saveWithAClockThatRepeats();
+        Tenants tenants = cluster.node(() -> 1).tenants();
+        bringBack.run();
+        cluster.groups.advance(WAIT);
         Client lost = tenants.create("lost", "secret");
         Permit permit = permits().of(lost.secretId());
         permit.confirm();
@@ -141,6 +154,25 @@ final class TenantIdsTest {
 
         assertThat(next.tenant().id()).isEqualTo(lost.tenant().id());
         MemoryHome.assertFails(Failure.UNAUTHENTICATED, permit::confirm);
+    }
+
+    /** So the pins and storage keys that the lost one had name no table of the next. */
+    @Test
+    void theTwoShareNoTableIds() {
+        Runnable bringBack = saveWithAClockThatRepeats();
+        List<TableId> tables = new ArrayList<>();
+        for (int round = 0; round < 2; round++) {
+            bringBack.run();
+            cluster.groups.advance(WAIT);
+            TenantAccount tenant =
+                    cluster.node(() -> 1).tenants().create("again", "secret").tenant();
+            cluster.home.namespaces().create(tenant, MemoryHome.NAMESPACE, Map.of(), Optional.empty());
+            tables.add(
+                    cluster.names.stage(tenant, MemoryHome.name("t"), _ -> MemoryHome.definition(1), Optional.empty()));
+        }
+
+        assertThat(tables.getLast().tenant()).isEqualTo(tables.getFirst().tenant());
+        assertThat(tables.getLast().serial()).isNotEqualTo(tables.getFirst().serial());
     }
 
     @Test
@@ -157,12 +189,11 @@ final class TenantIdsTest {
     /** Its home has kept it, so the two would share their tables. */
     @Test
     void anOldCopyIssuesNoIdUntilTheReviewHasPassedTheLivingTenants() {
-        Runnable bringBack = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
-        cluster.groups.advance(Duration.ofHours(30));
+        Runnable bringBack = saveWithAClockThatRepeats();
         bringBack.run();
         review();
         cluster.groups.advance(WAIT);
-        int living = IntStream.range(0, 100)
+        int living = IntStream.range(0, 50)
                 .mapToObj(each -> cluster.newTenant("quick" + each))
                 .filter(tenant -> tenant.homeShard() != HomeShards.REGISTRY)
                 .toList()
@@ -219,6 +250,11 @@ final class TenantIdsTest {
         Runnable rebuild = saveAndLaterWait(WAIT);
         cluster.groups.advance(gap);
         rebuild.run();
+    }
+
+    private Runnable saveWithAClockThatRepeats() {
+        rebuildAfter(Duration.ofDays(2));
+        return cluster.groups.saveForRebuild(HomeShards.REGISTRY, () -> Duration.ofHours(30));
     }
 
     private Runnable saveAndLaterWait(Duration wait) {

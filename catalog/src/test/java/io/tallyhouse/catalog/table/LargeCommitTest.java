@@ -15,6 +15,8 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.catalog.TableName;
+import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.TableStatistics;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.Settings;
@@ -159,6 +161,25 @@ final class LargeCommitTest {
 
         assertThat(left).hasValue(0);
         assertThat(table.paths(1)).hasSize(count).doesNotHaveDuplicates();
+    }
+
+    /** Its sender's grants were checked against that name alone. */
+    @Test
+    void oneUnderANameThatTheTableLacksStagesNothing() {
+        EventsTable table = new EventsTable(Map.of());
+        List<FileEntry> files = IntStream.range(0, FILES)
+                .mapToObj(each -> table.data("f" + each))
+                .toList();
+        Commit commit =
+                Commit.newBuilder().addSnapshots(draft(Operation.APPEND, files)).build();
+        TableRef former = new TableRef(
+                table.id,
+                TableName.newBuilder().addNamespace("staging").setName("former").build());
+        var rows = table.memory.rowsOf(table.id);
+
+        assertRefused(Failure.NO_SUCH_TABLE, "", () -> table.catalog.commits().commit(former, commit));
+
+        assertThat(table.memory.rowsOf(table.id)).isEqualTo(rows);
     }
 
     private static Commits dyingAfter(int commands, EventsTable table) {

@@ -63,6 +63,7 @@ public final class Tokens {
                 .claim("role", client.role().key())
                 .claim("grants", client.grants().isNarrowed() ? client.grants().texts() : null)
                 .claim("serial", client.secretSerial())
+                .claim("first", client.firstSerial())
                 // A JWT counts whole seconds; rounding up keeps the lifetime that the reply promises.
                 .expirationTime(Date.from(clock.instant().plus(lifetime).plusSeconds(1)))
                 .build();
@@ -98,7 +99,8 @@ public final class Tokens {
                     claims.getStringClaim("credential"),
                     TenantRole.named(claims.getStringClaim("role")),
                     Grants.parse(Objects.requireNonNullElse(claims.getStringListClaim("grants"), List.of())),
-                    claims.getLongClaim("serial"));
+                    claims.getLongClaim("serial"),
+                    Objects.requireNonNullElse(claims.getLongClaim("first"), 0L));
             return new Verified(
                     new SignedIn(client, permits.of(client.secretId())),
                     claims.getExpirationTime().toInstant().toEpochMilli());

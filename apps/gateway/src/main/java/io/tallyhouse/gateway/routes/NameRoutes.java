@@ -43,7 +43,7 @@ public record NameRoutes(Names names, Paging paging) implements RouteSet {
                         request,
                         namespace,
                         Paging.scope(request, kind + "/" + request.path("namespace")),
-                        (after, limit) -> names.list(request.tenant(), kind, namespace, after, limit))
+                        (only, after, limit) -> names.list(request.tenant(), kind, namespace, only, after, limit))
                 .respond("identifiers", name -> Json.object().put("name", name).set("namespace", levels));
     }
 

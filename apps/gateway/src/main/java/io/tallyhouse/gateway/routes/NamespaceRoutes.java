@@ -41,7 +41,7 @@ public record NamespaceRoutes(Namespaces namespaces, Paging paging) implements R
                         request,
                         parent,
                         Paging.scope(request, "namespaces/" + joined),
-                        (after, limit) -> namespaces.list(request.tenant(), parent, after, limit))
+                        (only, after, limit) -> namespaces.list(request.tenant(), parent, only, after, limit))
                 .respond("namespaces", name -> ((ArrayNode) Json.tree(parent)).add(name));
     }
 

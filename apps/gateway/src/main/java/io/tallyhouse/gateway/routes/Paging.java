@@ -48,6 +48,11 @@ public final class Paging {
         }
     }
 
+    interface NameSource {
+        /** @param only unless it is empty, other names are left out */
+        Page<String> page(Set<String> only, String after, int limit);
+    }
+
     public Paging(ClusterSecret secret) {
         // With the version in the key, a token of another format fails its signature.
         signer = Hashing.hmacSha256(secret.keyFor("page tokens, format 1"));
@@ -106,28 +111,16 @@ public final class Paging {
     }
 
     /** Like {@link #byPrefix}, but keeps to what the request's grants show of the namespace. */
-    Reply<String> namesIn(
-            Request request, List<String> namespace, String scope, BiFunction<String, Integer, Page<String>> source) {
+    Reply<String> namesIn(Request request, List<String> namespace, String scope, NameSource source) {
         Grants grants = request.client().grants();
+        Set<String> only = grants.covers(namespace) ? Set.of() : grants.namedIn(namespace);
         return byPrefix(
                 request,
                 scope,
                 name -> name,
-                grants.covers(namespace)
-                        ? source
-                        : (after, limit) -> existing(grants.namedIn(namespace).tailSet(after, false), limit, source));
-    }
-
-    /** It looks each name up. Filtering the whole listing would cost more, and its tokens would hold hidden names. */
-    private static Page<String> existing(
-            Set<String> names, int limit, BiFunction<String, Integer, Page<String>> source) {
-        List<String> found = names.stream()
-                .filter(name -> source.apply(new NamePrefix(name).justBefore(), 1)
-                        .items()
-                        .contains(name))
-                .limit(limit)
-                .toList();
-        return new Page<>(found, found.size() < limit ? Optional.empty() : Optional.of(found.getLast()));
+                (after, limit) -> grants.shows(namespace)
+                        ? source.page(only, after, limit)
+                        : new Page<>(List.of(), Optional.empty()));
     }
 
     String token(String scope, byte[] position) {

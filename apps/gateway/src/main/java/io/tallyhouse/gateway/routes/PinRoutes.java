@@ -6,7 +6,6 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
-import com.google.common.hash.Hashing;
 import io.tallyhouse.admission.Limit;
 import io.tallyhouse.catalog.tenants.Client;
 import io.tallyhouse.data.columns.NameHistories;
@@ -118,19 +117,14 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
         return id;
     }
 
-    /** A credential that is made again under its name, with other grants, is another holder. */
+    /** A credential that is made again under its name is another holder, but one that is rotated is not. */
     private static String holder(Client client) {
-        return client.grants().isNarrowed()
-                ? client.credential() + "/"
-                        + Hashing.sha256()
-                                .hashUnencodedChars(
-                                        String.join("\n", client.grants().texts()))
-                : client.credential();
+        return client.credential() + "/" + client.firstSerial();
     }
 
     private void requireHolder(Client client, TableId table, Pin pin) {
-        if (pin.getHolder().equals(client.credential())) {
-            // The pin records no grants, so it says nothing of what this client may read.
+        if (client.firstSerial() == 0 && pin.getHolder().equals(client.credential())) {
+            // Both are from an earlier release, which recorded only the name.
             backend.authorize(client, Privilege.READ, table);
         } else if (!pin.getHolder().equals(holder(client))) {
             throw Failure.FORBIDDEN.because("this credential can use only its own pins");

@@ -7,8 +7,7 @@ import io.tallyhouse.model.catalog.TableName;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -26,6 +25,8 @@ public record Grants(List<Entry> entries) {
     private static final int MAX_BYTES = 2048;
 
     private static final Pattern FORM = Pattern.compile("(read|append|write):(\\P{Cc}+)");
+
+    private static final Pattern MISSPELLED = Pattern.compile("[,; ](read|append|write):|^[ \"]|[ \"]$");
 
     /** One grant, written as in {@code read:marts}. */
     public record Entry(Privilege privilege, List<String> path) {
@@ -61,6 +62,17 @@ public record Grants(List<Entry> entries) {
 
     public boolean isNarrowed() {
         return !entries.isEmpty();
+    }
+
+    /** Only for new grants, since stored ones must go on being read. */
+    public void requirePlainNames() {
+        for (Entry grant : entries) {
+            if (grant.path().stream().anyMatch(MISSPELLED.asPredicate())) {
+                throw Failure.INVALID.because(
+                        "give each grant by itself, with no quotes or spaces around its names, not '%s'"
+                                .formatted(grant));
+            }
+        }
     }
 
     public void requireWithin(TenantRole role) {
@@ -110,12 +122,12 @@ public record Grants(List<Entry> entries) {
     }
 
     /** The names in a namespace that have a grant, or lead to one. */
-    public NavigableSet<String> namedIn(List<String> namespace) {
+    public Set<String> namedIn(List<String> namespace) {
         return entries.stream()
                 .map(Entry::path)
                 .filter(path -> path.size() > namespace.size() && startsWith(path, namespace))
                 .map(path -> path.get(namespace.size()))
-                .collect(Collectors.toCollection(TreeSet::new));
+                .collect(Collectors.toSet());
     }
 
     private Stream<Entry> covering(List<String> path) {

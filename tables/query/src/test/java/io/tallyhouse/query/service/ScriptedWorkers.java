@@ -106,6 +106,7 @@ abstract class ScriptedWorkers {
                         Client.FIRST,
                         TenantRole.WRITE,
                         Grants.WHOLE_TENANT,
+                        1,
                         1)))
                 .setJob(Job.newBuilder().setSql(sql))
                 .setOnlyReads(queries.surelyOnlyReads(sql))

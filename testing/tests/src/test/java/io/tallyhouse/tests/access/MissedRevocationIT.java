@@ -12,6 +12,7 @@ import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
 import io.tallyhouse.model.access.TenantRole;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -33,6 +34,7 @@ class MissedRevocationIT {
         StorageKeys revoked = reader.table(table.name()).pin().storage().keys();
         StorageKeys valid = table.pin().storage().keys();
         String file = table.location().replaceFirst("s3://[^/]+", "") + "/data/none";
+        String token = reader.token();
         store.stop();
         tenant.access().revoke("reader");
         cluster.restartAndSettle();
@@ -42,5 +44,13 @@ class MissedRevocationIT {
         await().atMost(TestCluster.PATIENCE)
                 .until(() -> S3Call.send(store, revoked, "GET", file, "").status() == 503);
         assertThat(S3Call.send(store, valid, "GET", file, "").status()).isEqualTo(404);
+        assertThat(exchange(store, token)).isEqualTo(429);
+        assertThat(exchange(store, tenant.token())).isEqualTo(200);
+    }
+
+    private static int exchange(TestNode node, String token) {
+        String form = "grant_type=urn:ietf:params:oauth:grant-type:token-exchange&subject_token=" + token;
+        return Answer.to("POST", node.url().resolve("/v1/oauth/tokens"), Map.of(), form)
+                .status();
     }
 }

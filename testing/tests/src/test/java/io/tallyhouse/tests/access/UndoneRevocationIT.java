@@ -8,6 +8,7 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.tests.client.CommandRun;
 import java.util.List;
@@ -44,6 +45,25 @@ class UndoneRevocationIT {
         run("tenant resume " + owner.name());
         assertThat(cluster.client().tenant(owner).token()).isNotEmpty();
         assertThatThrownBy(() -> cluster.client().tenant(reader).token()).hasMessageNotContaining("suspended");
+    }
+
+    @Test
+    void norDoesACopyThatStartsAfterAReboot() throws Exception {
+        TestNode node = cluster.node("node1");
+        Tenant tenant = cluster.client().tenant(cluster.newTenant());
+        TenantCredentials reader = tenant.access().create("reader", TenantRole.READ);
+        node.stop();
+        node.saveDisk();
+        cluster.restartAndSettle();
+        tenant.access().revoke("reader");
+        node.powerOff();
+        node.rollBackDisk();
+
+        cluster.restartAndSettle();
+
+        KnownBug.stillFails(
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> cluster.client().tenant(reader).token()));
     }
 
     private List<String> run(String words) {
