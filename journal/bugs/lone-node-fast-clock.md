@@ -1,18 +1,28 @@
-# A fast clock puts a lone node's shards in the future (open)
+# A fast clock put a lone node's shards in the future
 
-Found by a review of the code (by a model), after an independent tester had shown [the same kind of fault](fast-clock-stopped-erasure.md) in the store.
+**Found by** a review of the code (by a model), after an independent tester had shown [the same kind of fault](fast-clock-stopped-erasure.md) in the store.
 
-A shard's wall time never goes back, and is checked against the other replicas' clocks. A cluster of one node has nothing to check against. If its clock is 30 days ahead for a moment, the shards stay there. By the code, every UUIDv7 key is then
-too old and gets 410, new snapshots carry that date, and a table's next sweep fences off all uploads, until the real time has caught up. We ran only the first step: the group's time stays ahead.
+**How it showed.** We ran a real node of 0.4.0 for half a minute with its clock 30 days ahead, and then with the right time. Events, commits, new namespaces and SQL then all got 410 for a fresh UUIDv7 key.
+A sweep in that time also fences off every upload until the real time has caught up.
 
-We worked through these fixes on paper, and built none.
+**Cause.** A shard's wall time never went back, and is checked only against the other replicas' clocks. A cluster of one node has nothing to check against.
+
+We rejected these fixes on paper.
 
 | option | why not |
 |---|---|
-| Bound the forward steps | A node that was simply off for a month looks the same. Its snapshots would then be dated weeks back, and time travel would answer wrongly after an ordinary restart. |
-| Let the time step back to undo its last jump | While it is ahead, expiry forgets keys because they would be refused as too old. After the step back a resend of one would land twice. Fences and snapshot times would stay ahead anyway. |
-| Take any key that is newer than all the table has seen | It is safe, but ends the promise that an old key gets 410, and leaves the fence. |
+| Bound the forward steps | A node that was simply off for a month looks the same. Its snapshots would then be dated weeks back. |
+| Just let the time step back | While it is ahead, keys are forgotten because they would be refused as too old. After the step back, a resend of one would land twice. |
+| Remember the newest forgotten key, and take any later one | A client on the same machine dates its keys by the same fast clock, so that record would be in the future too. |
+| Lower the fence | An upload's receipt could then name a file that the sweep has deleted. |
 
-A refusal is better than either wrong answer. A cure needs each table to remember the newest key that it has forgotten, and a way to lower a fence.
+**Fix.** A group of one follows a jump of over five minutes at once, but doubts it for three days of log time. If the clock goes back meanwhile, so does the group's time. Keys are forgotten, and fences raised, only by the *sure* time,
+which leaves out what is doubted and never goes back. So a forgotten key is refused for good, and no fence has to be lowered. A key from the fast clock is kept until the real time has passed its date.
 
-`LoneClockTest` shows it, and is expected to fail.
+**Cost.** A real outage looks the same. After one, a lone node keeps dated keys for longer by the outage's length, and sweeps orphans by a time that lags for three days, or for up to six after several outages.
+
+**What remains.** A clock that was fast when the shard was founded, or for over three days of running, is believed for good. Doubting a new shard's whole time would leave it no time to sweep by.
+A table that was written under the fast clock keeps that date for its later snapshots, since the search by time and Iceberg's library both need their dates to rise. Each has a test that is expected to fail.
+
+**Tests.** `LoneClockTest`, whose first case was the expected failure, and `CorrectedClockTest`, which also resends every key after each of 120 random steps of the clock.
+On the real node, the fresh keys and an upload now succeed, and resends from before and during the jump add no row.

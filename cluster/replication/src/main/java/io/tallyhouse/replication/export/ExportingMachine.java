@@ -171,6 +171,8 @@ public final class ExportingMachine implements StateMachine {
                 : new LogPosition(
                         own.index() + state.getIndexShift(),
                         own.logTimeMs() + state.getLogTimeShiftMs(),
-                        own.wallTimeMs());
+                        own.wallTimeMs(),
+                        own.sureWallMs(),
+                        own.peakWallMs());
     }
 }

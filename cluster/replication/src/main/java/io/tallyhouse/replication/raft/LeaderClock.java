@@ -2,6 +2,7 @@ package io.tallyhouse.replication.raft;
 
 import io.microraft.impl.state.RaftState;
 import io.tallyhouse.replication.LogPosition;
+import io.tallyhouse.replication.rows.GroupTimes;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Applied;
 import java.util.concurrent.TimeUnit;
@@ -33,9 +34,15 @@ final class LeaderClock {
             startLogTimeMs = applied.getLogTimeMs();
             startNanos = nowNanos;
         }
-        return new LogPosition(
-                applied.getIndex(),
+        Applied times = GroupTimes.advance(
+                applied,
                 startLogTimeMs + TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos),
-                Math.max(applied.getWallTimeMs(), context.wallClock().nowMs(state.remoteVotingMembers())));
+                context.wallClock().nowMs(state.remoteVotingMembers()),
+                isAlone());
+        return GroupTimes.position(applied.getIndex(), times);
+    }
+
+    boolean isAlone() {
+        return state.remoteVotingMembers().isEmpty();
     }
 }

@@ -126,7 +126,10 @@ final class Proposals {
             return;
         }
         List<RequestQueue.Request> requests = take(lacksRoom ? 0 : ENTRY_COMMANDS);
-        Batch.Builder batch = Batch.newBuilder().setLogTimeMs(now.logTimeMs()).setWallTimeMs(now.wallTimeMs());
+        Batch.Builder batch = Batch.newBuilder()
+                .setLogTimeMs(now.logTimeMs())
+                .setWallTimeMs(now.wallTimeMs())
+                .setAlone(clock.isAlone());
         if (afterBackup) {
             batch.setAfterBackup(true);
             termThatMovedIds = state.term();
