@@ -2,6 +2,7 @@ package io.tallyhouse.cli.admin;
 
 import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.ClusterConnection;
+import io.tallyhouse.client.ClusterStatus;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,8 +27,18 @@ public final class ShardsCommand extends ClientCommand {
     public Integer call() throws IOException, InterruptedException {
         connection.asAdmin(admin -> {
             admin.setShardCount(count);
-            waiting.until(admin, status -> status.shards().size() >= count);
+            waiting.untilDone(
+                    admin,
+                    status -> status.shards().size() >= count && (status.settled() || restsOnFewerNodes(status)));
         });
         return 0;
+    }
+
+    /** A cluster does not settle while a node is down, but its shards can have no more to wait for. */
+    private static boolean restsOnFewerNodes(ClusterStatus status) {
+        return status.nodes().stream().anyMatch(node -> node.takesWork() && !node.reachable())
+                && status.shards().stream()
+                        .allMatch(shard ->
+                                shard.leader() != null && shard.movingTo().isEmpty());
     }
 }

@@ -19,8 +19,12 @@ final class WaitOptions {
 
     /** @param shown whether the node that answered has heard of the change */
     void until(Admin admin, Predicate<ClusterStatus> shown) throws InterruptedException {
+        untilDone(admin, shown.and(ClusterStatus::settled));
+    }
+
+    void untilDone(Admin admin, Predicate<ClusterStatus> isDone) throws InterruptedException {
         if (wanted) {
-            until(() -> shown.and(ClusterStatus::settled).test(admin.cluster()));
+            until(() -> isDone.test(admin.cluster()));
         }
     }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.tests.client.CommandRun;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -20,7 +22,10 @@ class NewShardsIT {
                 .until(() ->
                         cluster.admin().cluster().node("node1").orElseThrow().silentSeconds() > 8);
 
-        cluster.admin().setShardCount(2);
+        assertThat(CompletableFuture.supplyAsync(() -> CommandRun.of("shards 2 --wait --dir", cluster.directory())
+                        .exitCode()))
+                .succeedsWithin(TestCluster.PATIENCE)
+                .isEqualTo(0);
         awaitSecondShardOn(2);
 
         cluster.node("node1").start();
