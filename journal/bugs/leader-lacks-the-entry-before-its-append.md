@@ -14,7 +14,7 @@ Nothing held the election itself to the floor.
 
 - No vote or pre-vote reaches MicroRaft while the replica's log is below its floor.
 - Each request has a ticket for its sender's life and its term, and a reply that repeats any other is dropped. So is one that confirms entries beyond the leader's log.
-- A sole voter leads with no election. A replica below its floor could become one by catching up on an old change of members, so it now goes back to recovery. This was found by reading, and has no test of its own.
+- A sole voter leads with no election. A replica below its floor could become one by catching up on an old change of members, so it now goes back to recovery. This was found by reading. `MembershipTest#aSoleVoterThatMayHaveForgottenEntriesDoesNotLeadAlone` starts a replica in that state, but no test leads a running one into it.
 
 **The other messages**, by reading:
 

@@ -3,17 +3,24 @@ package io.tallyhouse.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.replication.log.GroupLog;
+import io.tallyhouse.replication.log.SharedLog;
 import io.tallyhouse.replication.platform.Messages;
+import io.tallyhouse.replication.platform.SystemPlatform;
 import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Envelope;
+import io.tallyhouse.replication.wire.LogPoint;
 import io.tallyhouse.replication.wire.MemberChange;
+import io.tallyhouse.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +46,30 @@ class MembershipTest {
 
             load.verifyOn("a");
             assertThat(load.failures()).isZero();
+        }
+    }
+
+    @Test
+    void aSoleVoterThatMayHaveForgottenEntriesDoesNotLeadAlone() throws IOException {
+        try (ReplicaCluster cluster = new ReplicaCluster(directory, 1, Map.of(), "a");
+                SystemPlatform platform = new SystemPlatform(Settings.DEFAULTS, InstantSource.system())) {
+            cluster.awaitHealthy();
+            ReplicaNode a = cluster.node("a");
+            a.stop();
+            try (SharedLog log = SharedLog.open(
+                    a.directory.resolve("log"), Settings.DEFAULTS, platform, new SimpleMeterRegistry())) {
+                GroupLog own = log.group(ReplicaCluster.GROUP);
+                own.update(
+                        state -> state.setFloor(LogPoint.newBuilder().setTerm(9).setIndex(99)));
+                own.syncNow();
+            }
+
+            cluster.setMembers("a", "b");
+            cluster.start("a");
+
+            ReplicaCluster.eventually()
+                    .untilAsserted(() -> assertThat(a.replicas().stoppages()).hasSize(1));
+            assertThat(a.groups().ledHere()).isEmpty();
         }
     }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.replication.rows.Database;
@@ -154,6 +155,19 @@ class UpgradeTest {
         cluster.start("a");
 
         assertAllAgree();
+    }
+
+    @Test
+    void twoOfThreeVotersAreEnough() {
+        cluster.start("b", "c");
+        ReplicaNode b = cluster.node("b");
+
+        ReplicaCluster.eventually()
+                .until(() -> b.groups().leader(GROUP).isPresent()
+                        || !b.replicas().stoppages().isEmpty());
+
+        KnownBug.stillFails(
+                "MEMBERS_SILENT", () -> assertThat(b.replicas().stoppages()).isEmpty());
     }
 
     @Test
