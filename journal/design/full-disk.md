@@ -36,4 +36,4 @@ outages. That run still counted as failed, because the store logged its own fail
 ## What remains
 
 A disk that goes from over the reserve to nothing within 200 ms can fail a flush that RocksDB has begun. That replica
-then serves nothing until there is room; the others do. No test makes the real RocksDB fail in that way.
+then served nothing until there was room. It [now goes on serving](../bugs/sudden-full-disk-stops-reads.md).

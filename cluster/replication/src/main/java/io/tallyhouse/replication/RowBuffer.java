@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,7 @@ public final class RowBuffer implements WritableRows {
 
     private final Rows stored;
     private final long maxCachedBytes;
-    private final NavigableMap<byte[], RowValue> writes = new TreeMap<>(Arrays::compareUnsigned);
+    private final NavigableMap<byte[], RowValue> writes;
     private final LinkedHashMap<ByteBuffer, RowValue> cache = new LinkedHashMap<>(16, 0.75f, true);
     private final List<Undo> undoLog = new ArrayList<>();
     private int openAttempts;
@@ -42,7 +43,12 @@ public final class RowBuffer implements WritableRows {
 
     /** Nothing else may change {@code stored}, unless the cache has no room at all. */
     public RowBuffer(Rows stored, long maxCachedBytes) {
+        this(stored, maxCachedBytes, new TreeMap<>(Arrays::compareUnsigned));
+    }
+
+    private RowBuffer(Rows stored, long maxCachedBytes, NavigableMap<byte[], RowValue> writes) {
         this.stored = stored;
+        this.writes = writes;
         this.maxCachedBytes = maxCachedBytes;
     }
 
@@ -119,11 +125,29 @@ public final class RowBuffer implements WritableRows {
         return waitingBytes;
     }
 
-    /** Hands over the waiting writes in key order, with null for a delete. They must be stored before the next read. */
-    public void drainTo(BiConsumer<byte[], byte @Nullable []> target) {
+    /** Lays the writes that wait now over a view of the stored rows. Any number of threads may use the result. */
+    public UnaryOperator<Rows> overlay() {
+        if (writes.isEmpty()) {
+            return UnaryOperator.identity();
+        }
+        NavigableMap<byte[], RowValue> frozen = new TreeMap<>(writes);
+        return view -> new RowBuffer(view, 0, frozen);
+    }
+
+    /** In key order, with null for a delete. */
+    public void forEachWaiting(BiConsumer<byte[], byte @Nullable []> target) {
         writes.forEach((key, value) -> target.accept(key, value.encoded()));
+    }
+
+    /** They must be stored before the next read. */
+    public void dropWaiting() {
         writes.clear();
         waitingBytes = 0;
+    }
+
+    public void drainTo(BiConsumer<byte[], byte @Nullable []> target) {
+        forEachWaiting(target);
+        dropWaiting();
     }
 
     public void drainTo(WritableRows target) {

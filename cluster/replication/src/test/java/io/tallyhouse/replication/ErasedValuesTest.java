@@ -82,6 +82,17 @@ class ErasedValuesTest {
     }
 
     @Test
+    void aLogThatWasSetAsideAlsoGoesOnceEveryGroupHasLeftItsNode() throws IOException {
+        try (ReplicaCluster cluster = ReplicaCluster.ofThree(directory, QUICK)) {
+            cluster.node("c").replicas().retire(ReplicaCluster.GROUP);
+            Files.write(
+                    Files.createDirectory(directory.resolve("c/log.damaged")).resolve("file"), SECRET);
+
+            eventually().untilAsserted(() -> assertThat(filesWithSecret()).isEmpty());
+        }
+    }
+
+    @Test
     void aCopyThatFailedIsNotLeftOnTheDisk() throws IOException {
         try (ReplicaCluster cluster =
                 ReplicaCluster.ofThree(directory, Map.of("replication.copy-bytes-per-second", "1000000"))) {

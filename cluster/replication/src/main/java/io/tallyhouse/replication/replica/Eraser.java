@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,13 @@ import org.slf4j.LoggerFactory;
  * Takes deleted values out of the replicas' rows and of directories that were set aside, within the erasure time. It
  * works on one replica at a time. The shared log expires by itself.
  */
-record Eraser(Collection<Replica> replicas, Path logDirectory, Duration limit, DiskWatch disk, Platform platform) {
+record Eraser(
+        Collection<Replica> replicas,
+        BooleanSupplier isDrained,
+        Path logDirectory,
+        Duration limit,
+        DiskWatch disk,
+        Platform platform) {
     private static final Logger LOG = LoggerFactory.getLogger(Eraser.class);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(5);
 
@@ -68,7 +75,7 @@ record Eraser(Collection<Replica> replicas, Path logDirectory, Duration limit, D
             var _ = owners.stream()
                     .map(Eraser::isWhole)
                     .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
-                    .orElse(completedFuture(false))
+                    .orElseGet(() -> completedFuture(isDrained.getAsBoolean()))
                     .thenAcceptAsync(
                             whole -> {
                                 if (whole) {

@@ -103,8 +103,13 @@ public final class LocalReplicas implements AutoCloseable {
                 disks,
                 platform,
                 this::tellPeersOfFullDisk);
-        this.eraser =
-                new Eraser(replicas.values(), logDirectory(), settings.get(ErasureTime.LIMIT), diskWatch, platform);
+        this.eraser = new Eraser(
+                replicas.values(),
+                this::isDrained,
+                logDirectory(),
+                settings.get(ErasureTime.LIMIT),
+                diskWatch,
+                platform);
     }
 
     public void start() {
@@ -230,6 +235,21 @@ public final class LocalReplicas implements AutoCloseable {
                         }));
     }
 
+    /** A node that has yet to read its map has no replicas either. */
+    private boolean isDrained() {
+        synchronized (this) {
+            if (retirements.isEmpty()) {
+                return false;
+            }
+        }
+        try {
+            return Disk.list(directory.resolve("groups")).isEmpty();
+        } catch (IOException problem) {
+            LOG.debug("Could not list the groups' directories", problem);
+            return false;
+        }
+    }
+
     public List<Stoppage> stoppages() {
         return new TreeMap<>(replicas)
                 .values().stream()
@@ -322,13 +342,13 @@ public final class LocalReplicas implements AutoCloseable {
         platform.loop(Groups.ROOT).schedule(() -> platform.disk().execute(this::tidy), TIDY_PERIOD);
     }
 
-    /** Rows whose flush fails take no more entries, and so serve no more reads. On a full disk none is tried. */
+    /** Rows that fail a flush here are reopened, which needs room. So on a full disk none is tried. */
     private void tidy() {
         boolean hasRoom = !disks.ownIsFull();
         try {
             databases.tidy();
             for (Map.Entry<Integer, Replica> hosted : replicas.entrySet()) {
-                hosted.getValue().tidy(hasRoom && log.awaitsFlush(hosted.getKey()));
+                hosted.getValue().tidy(hasRoom, log.awaitsFlush(hosted.getKey()));
             }
             if (hasRoom) {
                 log.tidy();

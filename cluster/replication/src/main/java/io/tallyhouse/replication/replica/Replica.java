@@ -209,10 +209,10 @@ public final class Replica {
     }
 
     /** Waits for the disk. */
-    public void tidy(boolean flush) throws IOException {
+    public void tidy(boolean hasRoom, boolean flush) throws IOException {
         copySource.endIdleLoans();
         withRows(rows -> {
-            if (flush) {
+            if (hasRoom && (flush || rows.hasUnwritten())) {
                 rows.flush(context.log()::flushedThrough);
             }
             rowBytes = rows.sizeBytes();

@@ -17,6 +17,11 @@ public interface Database {
     /** Stores all the writes so far, and one reserved row, atomically. */
     void store(byte[] reservedKey, byte[] value);
 
+    /** Whether a full disk has left stored writes on the heap. Such rows serve, but fail every flush until reopened. */
+    default boolean hasUnwritten() {
+        return false;
+    }
+
     byte @Nullable [] stored(byte[] key);
 
     RowSnapshot snapshot(Runnable onClose);

@@ -35,6 +35,9 @@ final class RocksDatabase implements Database {
     private static final long CACHED_BYTES =
             Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 256);
 
+    /** Far more than a group takes in before it knows that its disks are full. */
+    static final long MOST_UNWRITTEN_BYTES = 2 * CACHED_BYTES;
+
     private final RocksFamilies families;
     private final RocksDB database;
     private final ReadOptions readOptions;
@@ -48,6 +51,9 @@ final class RocksDatabase implements Database {
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)
             .setExclusiveManualCompaction(false)
             .setCanceled(false);
+
+    /** Once a flush has found the disk full, RocksDB only serves reads. All later writes stay in {@link #rows}. */
+    private volatile @Nullable RocksDBException lackOfRoom;
 
     private boolean closed;
 
@@ -71,14 +77,39 @@ final class RocksDatabase implements Database {
 
     @Override
     public void store(byte[] reservedKey, byte[] value) {
+        if (lackOfRoom == null) {
+            write(reservedKey, value);
+        }
+        if (rows.waitingBytes() > MOST_UNWRITTEN_BYTES) {
+            requireAllWritten();
+        }
+    }
+
+    private void write(byte[] reservedKey, byte[] value) {
         try {
-            rows.drainTo(this::addToBatch);
+            rows.forEachWaiting(this::addToBatch);
             addToBatch(reservedKey, value);
             writer.write(database, batch);
+            rows.dropWaiting();
         } catch (RocksDBException problem) {
-            throw RocksErrors.unchecked(problem);
+            if (!RocksErrors.isLackOfRoom(problem)) {
+                throw RocksErrors.unchecked(problem);
+            }
+            lackOfRoom = problem;
         } finally {
             batch.clear();
+        }
+    }
+
+    @Override
+    public boolean hasUnwritten() {
+        return lackOfRoom != null;
+    }
+
+    private void requireAllWritten() {
+        RocksDBException problem = lackOfRoom;
+        if (problem != null) {
+            throw RocksErrors.unchecked(problem);
         }
     }
 
@@ -93,7 +124,7 @@ final class RocksDatabase implements Database {
 
     @Override
     public RowSnapshot snapshot(Runnable onClose) {
-        return new RocksSnapshot(families, onClose);
+        return new RocksSnapshot(families, rows.overlay(), onClose);
     }
 
     @Override
@@ -108,6 +139,7 @@ final class RocksDatabase implements Database {
 
     @Override
     public void flush() {
+        requireAllWritten();
         try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
             database.flush(options, families.both());
         } catch (RocksDBException problem) {
@@ -118,6 +150,7 @@ final class RocksDatabase implements Database {
     /** It runs at the {@link CompactionPace}, beside the usual compactions. */
     @Override
     public void purge() {
+        requireAllWritten();
         try {
             for (ColumnFamilyHandle family : families.both()) {
                 database.compactRange(family, null, null, purging);
@@ -139,6 +172,7 @@ final class RocksDatabase implements Database {
 
     @Override
     public void checkpoint(Path directory) {
+        requireAllWritten();
         try (Checkpoint checkpoint = Checkpoint.create(database)) {
             checkpoint.createCheckpoint(directory.toString());
         } catch (RocksDBException problem) {

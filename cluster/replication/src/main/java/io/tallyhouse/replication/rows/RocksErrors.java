@@ -10,6 +10,14 @@ import org.rocksdb.Status;
 final class RocksErrors {
     private RocksErrors() {}
 
+    /** A stall that such an error has made endless has only its text. */
+    static boolean isLackOfRoom(RocksDBException problem) {
+        Status status = problem.getStatus();
+        return status != null
+                && (status.getSubCode() == Status.SubCode.NoSpace
+                        || String.valueOf(status.getState()).contains("No space left"));
+    }
+
     static RuntimeException unchecked(RocksDBException problem) {
         Status status = problem.getStatus();
         // The Java binding has no code for a missing file.

@@ -3,6 +3,7 @@ package io.tallyhouse.replication.rows;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.replication.Rows;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.Snapshot;
 
@@ -11,19 +12,21 @@ final class RocksSnapshot implements RowSnapshot {
     private final RocksFamilies families;
     private final Snapshot snapshot;
     private final ReadOptions options;
+    private final UnaryOperator<Rows> unwritten;
     private final Runnable onClose;
 
-    RocksSnapshot(RocksFamilies families, Runnable onClose) {
+    RocksSnapshot(RocksFamilies families, UnaryOperator<Rows> unwritten, Runnable onClose) {
         this.families = families;
         this.snapshot = families.database().getSnapshot();
         this.options = new ReadOptions().setSnapshot(snapshot);
+        this.unwritten = unwritten;
         this.onClose = onClose;
     }
 
     @Override
     public ByteString read(Function<Rows, ByteString> query) {
         RocksView view = new RocksView(families, options);
-        return view.run(() -> query.apply(view));
+        return view.run(() -> query.apply(unwritten.apply(view)));
     }
 
     @Override

@@ -199,6 +199,11 @@ public final class RowStore {
         }
     }
 
+    /** See {@link Database#hasUnwritten}. */
+    public boolean hasUnwritten() {
+        return database.hasUnwritten();
+    }
+
     /** Waits until the rows are on disk, then reports an index that they have reached. */
     public void flush(LongConsumer flushedThrough) {
         use();

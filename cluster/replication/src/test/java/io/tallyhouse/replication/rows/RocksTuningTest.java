@@ -137,12 +137,13 @@ class RocksTuningTest {
         int compactors = threads.getBackgroundThreads(Priority.LOW);
         threads.setBackgroundThreads(0, Priority.HIGH).setBackgroundThreads(0, Priority.LOW);
         try {
-            writing = CompletableFuture.runAsync(() -> IntStream.range(0, 20).forEach(_ -> write(128 << 10)));
+            writing = CompletableFuture.runAsync(() -> {
+                IntStream.range(0, 20).forEach(_ -> write(128 << 10));
+                database.flush();
+            });
             await().atMost(PATIENCE)
                     .until(() -> Files.readString(directory.resolve("LOG")).contains("Stopping writes"));
-            for (int number = 0; number < 100; number++) {
-                Files.createSymbolicLink(directory.resolve("%06d.sst".formatted(number)), Path.of("/dev/full"));
-            }
+            fill(directory);
         } finally {
             threads.setBackgroundThreads(flushers, Priority.HIGH).setBackgroundThreads(compactors, Priority.LOW);
         }
@@ -152,6 +153,34 @@ class RocksTuningTest {
                 .withThrowableThat()
                 .havingRootCause()
                 .withMessageContaining("No space");
+    }
+
+    @Test
+    void rowsWhoseFlushFoundNoRoomGoOnServingAndClaimNothingForTheDisk(@TempDir Path copy) throws IOException {
+        flushWith(rows -> List.of(0x7001, 0x7002).forEach(key -> rows.put(key(key), key(key))));
+        store(rows -> rows.put(key(0x7003), key(0x7003)));
+        fill(directory);
+        assertThatThrownBy(database::flush).rootCause().hasMessageContaining("No space");
+
+        store(rows -> rows.delete(key(0x7001)));
+        store(rows -> rows.put(key(0xFE04), key(0xFE04)));
+        try (RowSnapshot earlier = database.snapshot(() -> {})) {
+            store(rows -> rows.delete(key(0x7003)));
+            try (RowSnapshot later = database.snapshot(() -> {})) {
+                assertThat(earlier.read(RocksTuningTest::lastValues)).isEqualTo(ByteString.fromHex("70027003FE04"));
+                assertThat(later.read(RocksTuningTest::lastValues))
+                        .isEqualTo(ByteString.fromHex("7002FE04"))
+                        .isEqualTo(database.run(RocksTuningTest::lastValues));
+            }
+        }
+
+        for (Runnable needsTheDisk : List.<Runnable>of(
+                database::flush,
+                database::purge,
+                () -> database.checkpoint(copy.resolve("rows")),
+                () -> write(RocksDatabase.MOST_UNWRITTEN_BYTES + (1 << 20)))) {
+            assertThatThrownBy(needsTheDisk::run).rootCause().hasMessageContaining("No space");
+        }
     }
 
     @ParameterizedTest
@@ -229,12 +258,36 @@ class RocksTuningTest {
         return new byte[] {(byte) (twoBytes >> 8), (byte) twoBytes};
     }
 
-    private void flushWith(Consumer<WritableRows> change) {
+    private static void fill(Path directory) throws IOException {
+        for (int number = 0; number < 100; number++) {
+            Path file = directory.resolve("%06d.sst".formatted(number));
+            if (!Files.exists(file)) {
+                Files.createSymbolicLink(file, Path.of("/dev/full"));
+            }
+        }
+    }
+
+    /** Those after all of {@link #write}'s keys. */
+    private static ByteString lastValues(Rows rows) {
+        ByteString values = ByteString.EMPTY;
+        for (Rows.Cursor cursor = rows.scan(key(0x7000), key(0xFF00)); cursor.valid(); cursor.next()) {
+            if (cursor.key().length == 2) {
+                values = values.concat(ByteString.copyFrom(rows.get(cursor.key())));
+            }
+        }
+        return values;
+    }
+
+    private void store(Consumer<WritableRows> change) {
         database.run(rows -> {
             change.accept(rows);
             return ByteString.EMPTY;
         });
         write(20 * VALUE_BYTES);
+    }
+
+    private void flushWith(Consumer<WritableRows> change) {
+        store(change);
         database.flush();
     }
 
