@@ -21,4 +21,9 @@ and the writer went on 2.0 seconds later. That was one run, and the old code was
 **A second fix.** The lease doubled after every lost attempt, though only a late renewal calls for that. It now doubles only once a renewal has ended after the lease before it may have lapsed.
 `BusyRestoreTest#soDoTheyIfItDiesInALaterAttempt` was expected to fail, and passes. `#aLeaseGrowsOnceARenewalHasComeTooLate` guards against starvation.
 
-**Still open,** by reading. `ALTER COLUMN ... TYPE VARCHAR` takes its whole pause with a pin, and has no way to renew one.
+**A third fix.** `ALTER COLUMN ... TYPE VARCHAR` took its whole pause with a pin, and a restore's lease still grew while its shard answered slowly. The node that takes a pin now renews its pause in the same short leases.
+Renewals no longer wait for each other's answers, so slow answers leave no gap, and the lease never grows.
+
+The price is that a node which stalls for over a second loses its attempt each time. A restore that loses all of them gets 503, and can be sent again. To bound what a tenant adds to the logs, a node renews 32 of its pins' pauses at once, and takes further ones whole.
+
+`MainPathIT#aPinsPauseOfWritersLastsWhileItsNodeLivesAndNoLonger` kills a real node after the request that SQL sends. `BusyRestoreTest#aSlowAnswerNeitherHoldsUpTheNextRenewalNorLengthensALease` replaces the test of the growing lease. Both failed before.

@@ -27,6 +27,7 @@ import io.tallyhouse.gateway.routes.NamespaceRoutes;
 import io.tallyhouse.gateway.routes.OauthRoutes;
 import io.tallyhouse.gateway.routes.Paging;
 import io.tallyhouse.gateway.routes.PinListRoutes;
+import io.tallyhouse.gateway.routes.PinPauses;
 import io.tallyhouse.gateway.routes.PinRoutes;
 import io.tallyhouse.gateway.routes.TableRoutes;
 import io.tallyhouse.gateway.routes.TagRoutes;
@@ -85,7 +86,7 @@ public final class Gateway implements AutoCloseable {
                 new TableRoutes(backend, node),
                 new HistoryRoutes(backend, paging, files),
                 new CredentialRoutes(backend),
-                new PinRoutes(backend, files, settings.get(TableSettings.PIN_MAX)),
+                new PinRoutes(backend, files, settings.get(TableSettings.PIN_MAX), new PinPauses()),
                 new PinListRoutes(backend, paging),
                 new TagRoutes(backend),
                 new NameRoutes(backend.home().names(), paging),

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.catalog.ShardSection;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
@@ -130,21 +129,29 @@ class BusyRestoreTest {
     }
 
     @Test
-    void aLeaseGrowsOnceARenewalHasComeTooLate() throws InterruptedException {
+    void aSlowAnswerNeitherHoldsUpTheNextRenewalNorLengthensALease() throws InterruptedException {
         List<Duration> leases = new CopyOnWriteArrayList<>();
+        CompletableFuture<Void> answering = new CompletableFuture<>();
         try (WriterPause pause = new WriterPause(duration -> {
             leases.add(duration);
-            if (leases.size() == 2) {
-                Uninterruptibles.sleepUninterruptibly(duration);
+            if (Thread.currentThread().isVirtual()) {
+                answering.join();
             }
             return pauseWriters(duration);
         })) {
-            beginPausedAttempt(pause);
-            await().until(() -> leases.size() > 1);
+            try {
+                pause.beforeAttempt();
+                pause.beforeAttempt();
+                Thread.sleep(3_000);
+                pause.beforeAttempt();
+                await().until(() -> leases.size() > 5);
+            } finally {
+                answering.complete(null);
+            }
             pause.beforeAttempt();
-
-            assertThat(leases.getLast()).isEqualTo(leases.getFirst().multipliedBy(2));
         }
+
+        assertThat(leases).allMatch(lease -> lease.toMillis() < 2_000).endsWith(Duration.ZERO);
     }
 
     @Test

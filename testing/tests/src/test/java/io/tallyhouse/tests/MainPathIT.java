@@ -1,7 +1,9 @@
 package io.tallyhouse.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Streams;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;
@@ -10,6 +12,7 @@ import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.RawHttp;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -49,6 +52,41 @@ class MainPathIT {
                 .isEqualTo(LongStream.range(0, 50_000).boxed().toList());
         assertThat(read.append(Clicks.rows(50_000))).isEqualTo(6);
         assertThat(Clicks.readIds(read)).hasSize(50_001);
+    }
+
+    @Test
+    void aPinsPauseOfWritersLastsWhileItsNodeLivesAndNoLonger() throws Exception {
+        TenantCredentials tenant = cluster.newTenant();
+        Table created = Clicks.create(cluster.client().tenant(tenant), "events");
+        TestNode leader = cluster.leaderOf(created);
+        TestNode pausing = cluster.otherThan(leader).getFirst();
+        Table written = cluster.signIn(tenant, leader).table(created.name());
+        written.append(Clicks.rows(1));
+
+        // A node that is starved for a second lets its pause lapse.
+        await().atMost(TestCluster.PATIENCE).untilAsserted(() -> {
+            Stopwatch held = Stopwatch.createStarted();
+            pauseWriters(tenant, pausing, created, 3_500);
+            written.append(Clicks.rows(2));
+            assertThat(held.elapsed()).isGreaterThan(Duration.ofMillis(3_400));
+        });
+
+        Stopwatch paused = Stopwatch.createStarted();
+        pauseWriters(tenant, pausing, created, 30_000);
+        pausing.kill();
+        written.append(Clicks.rows(3));
+        assertThat(paused.elapsed()).isLessThan(Duration.ofSeconds(20));
+    }
+
+    /** As SQL does, when it turns a column into text. */
+    private void pauseWriters(TenantCredentials credentials, TestNode node, Table table, int ms) throws Exception {
+        var tenant = cluster.signIn(credentials, node);
+        var reply = RawHttp.send(
+                "POST",
+                node.url().resolve(tenant.route(table.name()).to("pins").toString()),
+                tenant.token(),
+                "{\"reserve\": true, \"pause-writers-ms\": %d}".formatted(ms));
+        assertThat(reply.body()).contains("pin-id");
     }
 
     @Test

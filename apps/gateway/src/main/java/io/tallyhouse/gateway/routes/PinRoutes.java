@@ -39,7 +39,8 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.types.Type;
 
 /** A tenant's pins. */
-public record PinRoutes(Backend backend, FilePageJson files, Duration longestLife) implements RouteSet {
+public record PinRoutes(Backend backend, FilePageJson files, Duration longestLife, PinPauses pauses)
+        implements RouteSet {
     /** A lease runs on log time, which a failover can stretch, and a read may start just before it ends. */
     private static final Duration CREDENTIAL_MARGIN = Duration.ofMinutes(10);
 
@@ -82,7 +83,9 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
                             backend.admission().allowed(request.tenant().id(), Limit.PINS_PER_SHARD));
             Pin pin = SnapshotChoice.following(
                     () -> choice.resolve(backend.catalog().tables(), table),
-                    snapshotId -> reserve ? own.reserve(table, lease, pause) : own.pin(table, snapshotId, lease));
+                    snapshotId -> reserve
+                            ? pauses.reserve(own, backend.catalog().commits(), table, lease, pause)
+                            : own.pin(table, snapshotId, lease));
             return described(request, table.id(), pin, withLayout);
         });
     }

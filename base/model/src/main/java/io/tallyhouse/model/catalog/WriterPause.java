@@ -7,6 +7,8 @@ import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /**
@@ -17,13 +19,12 @@ public final class WriterPause implements AutoCloseable {
     public static final Duration LONGEST = Duration.ofSeconds(30);
 
     private static final int ATTEMPTS_BEFORE_PAUSING = 2;
-    private static final Duration FIRST_LEASE = Duration.ofMillis(1_500);
+    private static final Duration LEASE = Duration.ofMillis(1_500);
     private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(400);
 
     private final Function<Duration, Head> pauseWriters;
     private final Stopwatch lastAttempt = Stopwatch.createUnstarted();
     private int attempts;
-    private volatile Duration nextLease = FIRST_LEASE;
     private Runnable stopRenewing = () -> {};
 
     /** @param pauseWriters as {@link Commits#pauseWriters} */
@@ -40,51 +41,57 @@ public final class WriterPause implements AutoCloseable {
         if (++attempts <= ATTEMPTS_BEFORE_PAUSING) {
             return Optional.empty();
         }
-        Duration lease = Comparators.min(pause, nextLease);
-        Stopwatch sinceAsked = Stopwatch.createStarted();
-        Head head = pauseWriters.apply(lease);
-        startRenewing(lease, pause.minus(lease), sinceAsked);
-        return Optional.of(head);
+        stopRenewing = renew(pauseWriters, pause, () -> {});
+        return Optional.of(pauseWriters.apply(lease(pause)));
     }
 
     @Override
     public void close() {
         stopRenewing.run();
         if (attempts > ATTEMPTS_BEFORE_PAUSING) {
-            tryToPause(Duration.ZERO);
+            tryToPause(pauseWriters, Duration.ZERO);
         }
     }
 
-    private void startRenewing(Duration lease, Duration period, Stopwatch sinceAsked) {
-        Stopwatch renewing = Stopwatch.createStarted();
+    /** As much of a pause as to ask for at once. */
+    public static Duration lease(Duration pause) {
+        return Comparators.min(pause, LEASE);
+    }
+
+    /**
+     * Keeps up a pause whose first lease the caller takes. No renewal waits for the answer to another, so a slow shard
+     * needs no longer lease.
+     *
+     * @return stops it, and waits for the renewals that are under way, since none may follow the pause's end
+     */
+    public static Runnable renew(Function<Duration, Head> pauseWriters, Duration pause, Runnable whenOver) {
+        Stopwatch paused = Stopwatch.createStarted();
         CountDownLatch stopped = new CountDownLatch(1);
         Thread renewer = Thread.startVirtualThread(() -> {
-            Stopwatch sinceLast = sinceAsked;
-            while (renewing.elapsed().compareTo(period) < 0
-                    && !Uninterruptibles.awaitUninterruptibly(stopped, RENEWAL_INTERVAL)) {
-                Stopwatch sinceThis = Stopwatch.createStarted();
-                boolean renewed = tryToPause(lease);
-                // Only a lease that may have lapsed is too short. That must not starve the change.
-                if (sinceLast.elapsed().compareTo(lease) >= 0) {
-                    nextLease = Comparators.min(LONGEST, lease.multipliedBy(2));
+            try (ExecutorService renewals = Executors.newVirtualThreadPerTaskExecutor()) {
+                Duration left = pause;
+                while (left.compareTo(LEASE) > 0 && !Uninterruptibles.awaitUninterruptibly(stopped, RENEWAL_INTERVAL)) {
+                    left = pause.minus(paused.elapsed());
+                    Duration lease = lease(left);
+                    if (lease.toMillis() > 0) {
+                        renewals.execute(() -> tryToPause(pauseWriters, lease));
+                    }
                 }
-                sinceLast = renewed ? sinceThis : sinceLast;
+            } finally {
+                whenOver.run();
             }
         });
-        stopRenewing = () -> {
+        return () -> {
             stopped.countDown();
-            // A renewal that is under way must not follow the pause's end.
             Uninterruptibles.joinUninterruptibly(renewer);
         };
     }
 
-    private boolean tryToPause(Duration duration) {
+    private static void tryToPause(Function<Duration, Head> pauseWriters, Duration duration) {
         try {
             Head _ = pauseWriters.apply(duration);
-            return true;
         } catch (RequestException _) {
             // A pause may lapse, and ends by itself. This must not hide the commit's outcome.
-            return false;
         }
     }
 }
