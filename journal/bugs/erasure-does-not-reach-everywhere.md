@@ -29,6 +29,6 @@ promise of erasure names the exception. No code of ours could cure all of these 
 **The second writer was built in the end.** `OwnSchemaCopy` runs in a reader's process, and copies a Parquet file's stored values under its own schema and notes. Erasure uses it for each file that an ordinary merge has rejected,
 which by reading covers nanoseconds, INT96, unsigned integers, unknown columns, nulls in required columns and long rows. The entry gets no statistics, since the old bounds may quote a deleted value, so filters no longer skip that file. The copy was not timed.
 `RowDeletesTest#aDeletedRowLeavesAFileThatCannotBeCopiedExactly` now passes. `ForeignFilesTest#erasesADeletedRowByACopyInTheFilesOwnSchema` has DuckDB compare five such files with their copies, none of them with INT96.
-Avro and ORC would need readers for their delete files too, and we did not try them: `RowDeletesTest#soDoesOneInAnotherFormat` is expected to fail.
+Avro and ORC would need readers for their delete files too, and [came later](avro-and-orc-rows-never-erased.md).
 
 An independent tester (a model) found that the catalog refused such a copy if it had no field ids and one of its names had since been reused. That check now spares compaction's files: `ForeignFilesTest#alsoIfItHasNoFieldIdsAndOneOfItsNamesHasBeenReused`.

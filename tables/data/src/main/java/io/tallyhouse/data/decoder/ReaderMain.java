@@ -9,6 +9,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.decoder.proto.Cue;
 import io.tallyhouse.data.decoder.proto.ReadRequest;
+import io.tallyhouse.data.decoder.proto.ReadRequest.Reading;
+import io.tallyhouse.data.deletes.RowSource;
+import io.tallyhouse.data.formats.AvroOrOrcFile;
 import io.tallyhouse.data.parquet.HeapBytes;
 import io.tallyhouse.data.parquet.ParquetFile;
 import io.tallyhouse.data.parquet.RowReader;
@@ -23,12 +26,17 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.function.IntPredicate;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StructLike;
 import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /** Reads the files that its parent names, and sends it their rows or why it cannot. It ends when its parent does. */
 public final class ReaderMain {
+    private interface Copying {
+        void without(IntPredicate isLeftOut, OutputStream out) throws IOException;
+    }
+
     /** Fits in a pipe, so the next rows are decoded while the parent writes these. */
     private static final int BATCH_BYTES = 48 << 10;
 
@@ -72,26 +80,39 @@ public final class ReaderMain {
         RangedInputStream content = new RangedInputStream(
                 entry.getPath(), entry.getSizeBytes(), (offset, length) -> fetch(stored.getHead(), offset, length));
         Cue.Builder last = Cue.newBuilder().setProblem("");
-        try (ParquetFile file = reader.open(entry, layout.spec(entry.getSpecId()), content)) {
-            long rows = file.rowCount();
-            checkArgument(rows == entry.getRecordCount(), "it has %s rows, not %s", rows, entry.getRecordCount());
-            switch (request.getReading()) {
-                case EQUALITY_COLUMNS -> last.setColumnsJson(SchemaParser.toJson(file.keyColumns()));
-                case SOME_COLUMNS -> file.forEachRow(SchemaParser.fromJson(request.getColumnsJson()), this::add);
-                case COPY ->
-                    file.copyWithout(
-                            new ImmutableRoaringBitmap(request.getLeftOut().asReadOnlyByteBuffer())::contains,
-                            new CopiedBytes());
-                default -> {
-                    file.requireExactCopy(layout.definition().getLastColumnId());
-                    file.forEachRow(layout.schema(), this::add);
+        try {
+            if (entry.getFormat().isEmpty() || request.getReading() == Reading.WHOLE_ROWS) {
+                try (ParquetFile file = reader.open(entry, layout.spec(entry.getSpecId()), content)) {
+                    long rows = file.rowCount();
+                    checkArgument(
+                            rows == entry.getRecordCount(), "it has %s rows, not %s", rows, entry.getRecordCount());
+                    if (request.getReading() == Reading.WHOLE_ROWS) {
+                        file.requireExactCopy(layout.definition().getLastColumnId());
+                    }
+                    read(request, layout, file, file::copyWithout, last);
                 }
+            } else {
+                AvroOrOrcFile file = new AvroOrOrcFile(layout, entry, content);
+                read(request, layout, file, file::copyWithout, last);
             }
             return last.setRows(takeBatch());
         } catch (IOException | RuntimeException | LinkageError | StackOverflowError problem) {
             // The errors come of a codec that is not installed, and of endless nesting.
             var _ = takeBatch();
             return last.setProblem(Ascii.truncate(problem.toString(), MAX_PROBLEM_CHARACTERS, "..."));
+        }
+    }
+
+    private void read(ReadRequest request, TableLayout layout, RowSource file, Copying copying, Cue.Builder last)
+            throws IOException {
+        switch (request.getReading()) {
+            case EQUALITY_COLUMNS -> last.setColumnsJson(SchemaParser.toJson(file.keyColumns()));
+            case SOME_COLUMNS -> file.forEachRow(SchemaParser.fromJson(request.getColumnsJson()), this::add);
+            case COPY ->
+                copying.without(
+                        new ImmutableRoaringBitmap(request.getLeftOut().asReadOnlyByteBuffer())::contains,
+                        new CopiedBytes());
+            default -> file.forEachRow(layout.schema(), this::add);
         }
     }
 

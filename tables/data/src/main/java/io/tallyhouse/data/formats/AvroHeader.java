@@ -59,6 +59,10 @@ public final class AvroHeader {
         } catch (EOFException _) {
             json = schemaJson(file.read(0, (int) Math.min(StoredTypes.MAX_SCHEMA_BYTES, size)));
         }
+        return types(json);
+    }
+
+    static StoredTypes types(String json) {
         Schema schema = parse(json, StoredTypes.MAX_DEPTH, StoredTypes.MAX_TYPES);
         return new StoredTypes(
                 AvroSchemaUtil.convert(schema).asStructType(),

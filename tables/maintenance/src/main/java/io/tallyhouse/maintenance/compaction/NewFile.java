@@ -16,6 +16,7 @@ import io.tallyhouse.model.store.TableFileIO;
 import java.util.List;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.PartitionSpec;
@@ -37,7 +38,7 @@ final class NewFile {
 
         this.job = job;
         this.partition = partition;
-        this.file = newObject(job);
+        this.file = newObject(job, FileFormat.PARQUET);
         this.writer = new RowWriter(file, schema, statistics, expectedRows);
     }
 
@@ -76,12 +77,13 @@ final class NewFile {
 
     /** A copy in the input's own schema. It has no statistics, since the input's may quote a deleted value. */
     static FileEntry copyWithout(Job job, RowFile input, RoaringBitmap positions, long rowsKept) {
-        StoreOutputFile file = newObject(job);
+        StoreOutputFile file = newObject(job, FileEntries.format(input.entry()));
         input.copyWithout(positions, file);
         String path = TablePaths.pathOfKey(file.object().key());
         job.wrote(path, file.object());
         return FileEntry.newBuilder()
                 .setPath(path)
+                .setFormat(input.entry().getFormat())
                 .setSpecId(input.entry().getSpecId())
                 .setPartition(input.entry().getPartition())
                 .setRecordCount(rowsKept)
@@ -90,12 +92,13 @@ final class NewFile {
                 .build();
     }
 
-    private static StoreOutputFile newObject(Job job) {
+    private static StoreOutputFile newObject(Job job, FileFormat format) {
         job.beginWriting();
         return new TableFileIO(job.context().store(), job.table())
                 .newOutputFile(TablePaths.uri(
                         job.table(),
-                        TablePaths.COMPACTED + job.context().uuids().get() + ".parquet"));
+                        format.addExtension(
+                                TablePaths.COMPACTED + job.context().uuids().get())));
     }
 
     void add(StructLike row) {

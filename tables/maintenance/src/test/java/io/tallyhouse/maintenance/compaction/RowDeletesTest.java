@@ -11,12 +11,10 @@ import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.TestWorker;
 import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.runtime.Settings;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,9 +22,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.avro.Avro;
-import org.apache.iceberg.data.avro.DataWriter;
-import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -251,25 +246,6 @@ class RowDeletesTest {
 
         assertThat(table.ids()).as("rows that readers see").isEmpty();
         assertThat(table.livePaths()).isEmpty();
-    }
-
-    @Test
-    void soDoesOneInAnotherFormat() throws IOException {
-        InMemoryOutputFile avro = new InMemoryOutputFile();
-        try (var rows =
-                Avro.write(avro).schema(ID).createWriterFunc(DataWriter::create).build()) {
-            rows.add(StockTable.record(ID.asStruct(), 7L));
-        }
-        table.append(table.writer.bytes(avro.toByteArray(), 1).toBuilder()
-                .setFormat("AVRO")
-                .build());
-        table.deleteIds(7);
-        maintainForDays(12);
-
-        assertThat(worker.counted("compaction.unerasable.files")).isPositive();
-        KnownBug.stillFails(
-                "files still stored",
-                () -> assertThat(table.livePaths()).as("files still stored").isEmpty());
     }
 
     @Test

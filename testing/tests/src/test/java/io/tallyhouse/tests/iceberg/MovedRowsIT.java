@@ -1,6 +1,7 @@
 package io.tallyhouse.tests.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -9,6 +10,7 @@ import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -139,15 +141,7 @@ class MovedRowsIT {
         sql.run("INSERT INTO t VALUES (30, 'a fresh one'), (31, 'a')");
         sql.run("UPDATE t SET name = name || '!' WHERE id IN (31, 50)");
         if (hasMoveExpired) {
-            table.refresh();
-            table.updateProperties()
-                    .set("history.expire.max-snapshots-to-keep", "1")
-                    .commit();
-            sql.run("INSERT INTO t VALUES (2, 'b')");
-            await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> {
-                table.refresh();
-                assertThat(table.snapshots()).hasSize(1);
-            });
+            expireHistory();
         }
 
         assertThatThrownBy(() -> delete(30, 50)).hasMessageContaining("may have moved");
@@ -156,20 +150,68 @@ class MovedRowsIT {
     }
 
     @Test
+    void oneOfTwoRowsWithAKeyIsNotMissedOnceItsMoveHasExpired() {
+        sql.run("INSERT INTO t VALUES (30, 'a stayer')");
+        insertAndMove("(30, 'a')");
+        expireHistory();
+
+        KnownBug.stillFails(
+                "to raise a throwable",
+                () -> assertThatThrownBy(() -> delete(30)).hasMessageContaining("may have moved"));
+    }
+
+    @Test
     void afterARestoreAJobMayDropOnlyDanglingPositions() throws IOException {
-        table.updateSpec().removeField("name_trunc").commit();
-        sql.run("INSERT INTO t VALUES (1, 'a'), (2, 'a'), (3, 'a')");
-        var ours = CLUSTER.client().tenant(credentials).table(StockClient.name("t"));
-        String data = ours.files().dataFiles().getFirst().location();
+        String data = unpartitionedFile();
         DeleteFile old = positions(2, data, data + ".gone");
-        table.newRowDelta().addDeletes(old).commit();
-        ours.restore(0);
-        ours.restore(2);
-        table.refresh();
+        commitAndRestore(old);
 
         RewriteFiles losing = table.newRewrite().deleteFile(old).addFile(positions(1, data, data + ".gone"), 4);
         assertThatThrownBy(losing::commit).hasMessageContaining("drops deletes");
         table.newRewrite().deleteFile(old).addFile(positions(2, data), 4).commit();
+    }
+
+    @Test
+    void alsoIfThereAreTensOfMillions() throws IOException {
+        unpartitionedFile();
+        DeleteFile old = positions(25_000_001, "a", "b");
+        commitAndRestore(old);
+        RewriteFiles tidying = table.newRewrite().deleteFile(old);
+
+        KnownBug.stillFails(
+                "drops deletes", () -> assertThatCode(tidying::commit).doesNotThrowAnyException());
+    }
+
+    private void expireHistory() {
+        table.refresh();
+        table.updateProperties()
+                .set("history.expire.max-snapshots-to-keep", "1")
+                .commit();
+        sql.run("INSERT INTO t VALUES (2, 'b')");
+        await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> {
+            table.refresh();
+            assertThat(table.snapshots()).hasSize(1);
+        });
+    }
+
+    private String unpartitionedFile() {
+        table.updateSpec().removeField("name_trunc").commit();
+        sql.run("INSERT INTO t VALUES (1, 'a'), (2, 'a'), (3, 'a')");
+        return CLUSTER.client()
+                .tenant(credentials)
+                .table(StockClient.name("t"))
+                .files()
+                .dataFiles()
+                .getFirst()
+                .location();
+    }
+
+    private void commitAndRestore(DeleteFile deletes) {
+        var ours = CLUSTER.client().tenant(credentials).table(StockClient.name("t"));
+        table.newRowDelta().addDeletes(deletes).commit();
+        ours.restore(0);
+        ours.restore(2);
+        table.refresh();
     }
 
     /** Deletes the first rows of each file. Its entry does not say which files it covers. */
