@@ -7,7 +7,7 @@
 **Cause.** Each cast got its scale and its guard from the calls around it, so two equal casts were respelled differently. The syntax tree cannot tell a double from a decimal, nor see a product through a view.
 
 **Fix.** Every cast becomes the same macro call. The value decides whether it may be rounded: a computed double may, and anything exact fails instead.
-All casts of a statement share one scale. `NumericScale` tries 18, 13, nine and six in DuckDB's own plan, and takes the first that leaves every product room.
+All casts of a statement share one scale. `NumericScale` tries 18, 13, nine and six in DuckDB's own plan, and takes the first that leaves every product room. [A later fix](bare-numeric-refused-what-was-to-be-rounded.md) dropped the 13.
 
 **What we rejected.** Keeping each value's own scale looks right, but DuckDB rounds where two wide decimals meet: `coalesce(NULL::DECIMAL(38, 0), 0.5)` is 1.
 No fixed scale has both the 14 decimals of `ln(10)` and room for three factors. Leaving doubles as they are makes sums inexact.

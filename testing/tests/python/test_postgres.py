@@ -375,7 +375,7 @@ def test_an_expression_keeps_its_digits_as_a_numeric(url: str) -> None:
             "round((f / 7e9)::numeric * 100, 10)": "0.0000000176",
             "(0.1::float8 + 0.2)::numeric": "0.3",
             "n::numeric + f::numeric": "10000000000000001.2349",
-            "(n // 100000)::numeric * f::numeric": "123490000000",
+            "n::numeric * f::numeric": "12349000000000000",
             "ln (10)::numeric": "2.30258509299405",
             "(SELECT a * a * a FROM (SELECT (d * 100)::numeric AS a))": "1883195.344549",
             "round((f / 7)::numeric, 2) * d::numeric": "0.222282",
@@ -405,6 +405,14 @@ def test_a_bare_numeric_works_wherever_it_stands(url: str) -> None:
             "SELECT a * a * a FROM v": "5823256.373271",
             "SELECT round(a * a * b, 2) FROM u": "13486.50",
             "SELECT sum(a) FROM (SELECT count(*)::numeric AS a FROM t UNION ALL SELECT x::numeric FROM t)": "2.25",
+            "SELECT coalesce(p, ceil(x::numeric)) FROM t": "179.91",
+            "SELECT least(x::numeric, round(p::numeric)) * p::numeric FROM t": "224.8875",
+            "SELECT count(*) FROM t WHERE p IN (SELECT round(p::numeric) FROM t)": "0",
+            "SELECT count(*) FROM t JOIN u ON (x / 3)::numeric = b": "1",
+            "SELECT round((avg(x / 7)::numeric * 1.0825)::numeric, 2) FROM t": "0.19",
+            "SELECT round(('0.00499999999999999999999' || g)::numeric, 2) FROM t": "0",
+            "SELECT ceil(('1.00000000000000000000000' || g)::numeric) FROM t": "2",
+            "SELECT sum(n::numeric * n::numeric) FROM range(20000) r(n)": "2666466670000",
         }.items():
             assert db.execute(query.encode()).fetchall() == [(Decimal(right),)], query
 
@@ -430,6 +438,8 @@ def test_a_later_cast_leaves_a_parameters_text_as_it_was_sent(url: str) -> None:
         db.execute("UPDATE t SET code = $1, n = $1::numeric WHERE n = 1", ["02.5"])
         assert db.execute("FROM t ORDER BY n").fetchall() == [("7", 0), ("1.50", 1.5), ("02.5", 2.5), ("007", 7)]
         assert db.execute("SELECT n FROM t WHERE code = $1 OR n > $1::numeric", ["007"]).fetchall() == [(7,)]
+        query = "SELECT id = v, id >= v, id IN (SELECT $1) FROM range(2, 3) r(id), (SELECT $1 v) WHERE $1::numeric > 0"
+        assert db.execute(query, ["2.4"]).fetchall() == [(False, False, False)]
 
 
 def test_a_long_numeric_can_be_compared_with_a_large_number(url: str) -> None:

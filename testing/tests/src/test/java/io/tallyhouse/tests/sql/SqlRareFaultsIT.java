@@ -86,6 +86,32 @@ class SqlRareFaultsIT extends SqlTest {
         assertRows("SELECT sum(quantity * '0.1') FROM w HAVING sum(quantity * '0.1') > 0", "2.5");
     }
 
+    @Test
+    void aDecimalOf38DigitsRoundsNoNeighbour() {
+        run("CREATE TABLE w AS SELECT 19.99::DECIMAL(12, 2) AS p, 20::DECIMAL(38, 0) AS n");
+        run("CREATE VIEW v AS SELECT coalesce(p, n) AS a, p::DECIMAL(38, 1) AS b FROM w");
+        run("UPDATE w SET p = CASE WHEN p < 0 THEN n ELSE p END, n = 20.4");
+        run("DELETE FROM w WHERE p IN (SELECT n FROM w)");
+        forEachLine("""
+                19.99|19.99 @ SELECT least(p, n), [p, n][1] FROM w
+                20.99|19.99 @ SELECT ifnull(p + 1, n), lag(n, 1, p) OVER () FROM w
+                false|false @ SELECT p BETWEEN n AND 99, n IN (20.4, 1.5) FROM w
+                false|false @ SELECT n IN (SELECT p FROM w), p >= ANY (SELECT n FROM w) FROM w
+                19.99|20.0  @ FROM v
+                19.99       @ SELECT least(a, b) FROM v
+                17.991      @ SELECT CASE WHEN count(*) > 1 THEN sum(p) ELSE sum(p) * 0.9 END FROM w
+                19.99       @ SELECT coalesce(p, n) FROM w GROUP BY COALESCE(p,n)
+                19.99       @ SELECT "COALESCE(p, n)" FROM (SELECT coalesce(p, n) FROM w)
+                1|39.99     @ SELECT min(k), sum(n) FROM (SELECT 1 AS k, w.n FROM w UNION SELECT DISTINCT 2, p FROM w)
+                false|false @ SELECT n = ANY ([20.4]), n IN [20.4] FROM w
+                39.99       @ WITH a AS (SELECT sum(n) AS s FROM w) SELECT sum(s) FROM (FROM a UNION ALL SELECT p FROM w)
+                1.5         @ SELECT sum(a) FROM (VALUES (0.5), (1::DECIMAL(38, 0))) r(a)
+                20.0|20     @ SELECT p::DECIMAL(38, 1) AS a, cast_to_type(p, n) FROM w WHERE a > 0 GROUP BY ALL
+                """, (right, sql) -> assertRows(sql, right));
+        assertThatThrownBy(() -> run("SELECT list_append([n], p) FROM w"))
+                .hasMessageContaining("cast both to one type");
+    }
+
     private static void forEachLine(String cases, BiConsumer<String, String> check) {
         assertAll(
                 cases.lines().map(line -> line.split(" +@ ", 2)).map(parts -> () -> check.accept(parts[0], parts[1])));

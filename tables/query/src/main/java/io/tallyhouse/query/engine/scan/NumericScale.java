@@ -7,14 +7,16 @@ import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.syntax.Numerics;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.iceberg.types.Types;
 
 /**
  * Gives a statement's bare numerics the most decimals that leave room for its products, which have those of all their factors.
- * They share one scale, since DuckDB rounds to the smaller one wherever two decimals of 38 digits meet, as in a UNION.
+ * They share one scale, so that equal casts stay equal.
  */
 final class NumericScale {
-    private static final List<Integer> SCALES = List.of(Numerics.MOST_DECIMALS, 13, Numerics.COLUMN_DECIMALS, 6);
+    private static final List<Integer> SCALES = List.of(Numerics.MOST_DECIMALS, Numerics.COLUMN_DECIMALS, 6);
 
     private final Sandbox sandbox;
     private boolean hasCasts;
@@ -31,9 +33,13 @@ final class NumericScale {
     }
 
     /** @param plan the statement's, with the present scale; empty if it has none */
-    void settle(int most, Supplier<Optional<JsonNode>> plan) {
+    void settle(int most, Predicate<Predicate<Types.DecimalType>> reads, Supplier<Optional<JsonNode>> plan) {
         if (hasCasts) {
             sandbox.post(Numerics.scale(multiplies ? roomiest(most, plan) : most));
+            if (reads.test(type -> type.precision() == Numerics.DIGITS && type.scale() >= Numerics.COLUMN_DECIMALS)
+                    && !reads.test(type -> type.scale() >= Numerics.MOST_DECIMALS)) {
+                sandbox.post(Numerics.asStored(true));
+            }
         }
     }
 
@@ -51,9 +57,9 @@ final class NumericScale {
                 .orElse(Numerics.LEAST_DECIMALS);
     }
 
-    /** A product keeps twelve digits before its point, or eight if decimals are scarce. One with no bare factor does not count. */
+    /** A product keeps sixteen digits before its point, or eight if decimals are scarce. One with no bare factor does not count. */
     private static boolean haveRoom(List<Integer> products, List<Integer> least, int scale) {
-        int limit = scale > Numerics.COLUMN_DECIMALS ? 26 : 30;
+        int limit = scale > Numerics.COLUMN_DECIMALS ? 22 : 30;
         return Streams.zip(products.stream(), least.stream(), (now, before) -> now <= Math.max(limit, before))
                 .allMatch(fits -> fits);
     }

@@ -5,6 +5,7 @@ import io.tallyhouse.query.engine.child.ScanFunction;
 import io.tallyhouse.query.engine.child.Stream;
 import io.tallyhouse.query.engine.sandbox.Audience;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.syntax.RefusedForms;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,9 +16,12 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
@@ -93,14 +97,28 @@ public final class Scans implements AutoCloseable {
         fractions.notice(tree);
     }
 
-    /** Settles how many decimals a bare numeric has, and returns the query in a form that rounds none of its strings. */
-    public String withFittedNumbers(String query, int mostDecimals) {
+    /**
+     * Settles how many decimals a bare numeric has, and returns the query in a form that rounds none of its numbers unasked.
+     *
+     * @param exact mends a query's decimals, as they are with the present scale
+     */
+    public String withFittedNumbers(String query, int mostDecimals, Function<String, Optional<String>> exact) {
         String mended = fractions.mended(query, this::planAsBound);
-        numerics.settle(mostDecimals, () -> planAsBound(mended));
-        return mended;
+        numerics.settle(
+                mostDecimals, this::readsDecimals, () -> exact.apply(mended).flatMap(this::planAsBound));
+        Optional<String> fitted = exact.apply(mended);
+        RefusedForms.refuseIf(
+                fitted.isEmpty(),
+                "a decimal beside one of 38 digits that has fewer decimals; cast both to one type, such as DECIMAL(38, 9)");
+        return fitted.orElseThrow();
     }
 
-    private Optional<JsonNode> planAsBound(String query) {
+    public boolean readsDecimals(Predicate<Types.DecimalType> test) {
+        return readsType(type -> type instanceof Types.DecimalType decimal && test.test(decimal));
+    }
+
+    /** The plan before it is optimized. Empty if the query has a mistake, or its plan has no form in JSON. */
+    public Optional<JsonNode> planAsBound(String query) {
         scans.forEach(scan -> define(scan, StandIn.query(scan)));
         Optional<JsonNode> asBound = plan(query, false);
         scans.forEach(this::defineAsStream);
@@ -180,7 +198,8 @@ public final class Scans implements AutoCloseable {
         Optional<JsonNode> asBound = forms.needsPlan() ? plan(query, false) : Optional.empty();
         Optional<JsonNode> tree = plan(query, true);
         scans.forEach(this::defineAsStream);
-        asBound.ifPresentOrElse(forms::avoid, () -> forms.avoidWithNoPlan(this::readsFloats));
+        asBound.ifPresentOrElse(
+                forms::avoid, () -> forms.avoidWithNoPlan(() -> readsType(Types.FloatType.get()::equals)));
         if (tree.isPresent()) {
             faults.avoid(tree.get());
             return Demands.of(tree.get(), id -> scans.get(id).table().schema(), sandbox.isInUtc());
@@ -190,9 +209,8 @@ public final class Scans implements AutoCloseable {
         return scans.stream().collect(Collectors.toMap(Scan::id, _ -> Demands.Demand.EVERYTHING));
     }
 
-    private boolean readsFloats() {
-        return scans.stream()
-                .anyMatch(scan -> TypeUtil.find(scan.table().schema(), Types.FloatType.get()::equals) != null);
+    private boolean readsType(Predicate<Type> test) {
+        return scans.stream().anyMatch(scan -> TypeUtil.find(scan.table().schema(), test) != null);
     }
 
     private Optional<JsonNode> plan(String query, boolean isOptimized) {

@@ -56,6 +56,7 @@ final class Binder {
     private final NamespaceResolver names;
     private final SystemCatalog system;
     private final FaultyPlans plans;
+    private final WideDecimals decimals;
     private final Map<Found, String> views = new HashMap<>();
     private final Set<String> takenInLowerCase = new HashSet<>();
     private final Set<String> namespaces = new HashSet<>();
@@ -66,13 +67,17 @@ final class Binder {
         this.names = names;
         this.sandbox = sandbox;
         this.plans = new FaultyPlans(sandbox);
+        this.decimals = new WideDecimals(sandbox, scans);
         this.scans = scans;
         this.sources = sources;
     }
 
-    /** @param home where a name with no namespace is looked for */
-    String bind(String query, Namespace home) {
-        return bind(query, home, names);
+    /**
+     * @param home where a name with no namespace is looked for
+     * @param mostDecimals of a bare numeric
+     */
+    String bind(String query, Namespace home, int mostDecimals) {
+        return scans.withFittedNumbers(bind(query, home, names), mostDecimals, decimals::mended);
     }
 
     private String bind(String query, Namespace home, NamespaceResolver resolver) {
@@ -86,6 +91,7 @@ final class Binder {
             tree = tree(tokens);
         }
         scans.notice(tree);
+        decimals.notice(tree);
         List<Reference> references = References.in(tokens, tree).stream()
                 .filter(reference -> !Sql.isHidden(reference.name().last()))
                 .toList();
@@ -236,6 +242,6 @@ final class Binder {
                 Namespace.of(text.getNamespaceList().toArray(String[]::new)),
                 names.whenCalled(text.getTenant()));
         viewsBeingRead.pop();
-        sandbox.post("CREATE VIEW %s AS FROM (%s)".formatted(view, query));
+        decimals.declareView(view, query);
     }
 }

@@ -117,7 +117,7 @@ public final class StatementContext {
 
     /** @param mostDecimals of a bare numeric */
     String bind(String query, int mostDecimals) {
-        return scans.withFittedNumbers(binder.bind(query, home()), mostDecimals);
+        return binder.bind(query, home(), mostDecimals);
     }
 
     /** Settles the statement's snapshots, and readies their files for this bound query. */

@@ -2,7 +2,6 @@ package io.tallyhouse.query.engine.statement;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.query.engine.syntax.ArrowForms;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.SettingChange;
 import io.tallyhouse.query.engine.syntax.Sql;

@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine.syntax;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class FaultyForms {
     private FaultyForms(SqlTokens query, JsonNode tree, UnaryOperator<String> duckDb) {
         this.text = new Respelling(query);
         this.rows = new RowComparisons(text);
-        this.numerics = new Numerics(text);
+        this.numerics = new Numerics(text, tree);
         this.calls = new FaultyCalls(text, tree);
         this.aliases =
                 tree.findValuesAsText("alias").stream().map(Ascii::toLowerCase).collect(Collectors.toSet());
@@ -70,12 +71,13 @@ public final class FaultyForms {
         calls.addPartsInOrder(node);
         if (node.has("select_list")) {
             Stream.of("where_clause", "having", "qualify").map(node::path).forEach(this::hideTestsOfDraws);
-            node.path("select_list").forEach(item -> formerName(item).ifPresent(name -> text.alias(item, name)));
+            node.path("select_list")
+                    .forEach(item -> formerName(item, text, duckDb).ifPresent(name -> text.alias(item, name)));
         }
         if (node.path("aggregates").size() > 1) {
             node.path("aggregates")
-                    .forEach(each ->
-                            formerName(each).ifPresent(name -> text.replace(each, text.operand(each) + " AS " + name)));
+                    .forEach(each -> formerName(each, text, duckDb)
+                            .ifPresent(name -> text.replace(each, text.operand(each) + " AS " + name)));
         }
         if (text.isAsWritten(node)) {
             rows.respell(node);
@@ -122,12 +124,16 @@ public final class FaultyForms {
     }
 
     /** A column with no alias is named after its expression, and a view or a program may read it by that name. */
-    private Optional<String> formerName(JsonNode item) {
+    static Optional<String> formerName(JsonNode item, Respelling text, UnaryOperator<String> duckDb) {
         if (item.has("alias")
                 || !(text.hasChanged(item)
                         || item.findValuesAsText("function_name").contains(ListTests.ELEMENTS))
                 || SyntaxTree.parts(item).anyMatch(part -> SyntaxTree.type(part).equals("STAR"))) {
             return Optional.empty();
+        }
+        if (item.has("column_names")) {
+            return Optional.of(
+                    Sql.name(Iterables.getLast(item.path("column_names")).asText()));
         }
         JsonNode written = item.deepCopy();
         for (JsonNode part : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPostOrder(written)) {

@@ -1,8 +1,12 @@
 package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import io.tallyhouse.model.Failure;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Fits PostgreSQL's {@code numeric}, which has any number of digits, into DuckDB's decimals, which have 38. */
 public final class Numerics {
@@ -46,46 +50,66 @@ public final class Numerics {
             CREATE MACRO tallyhouse_decimals(digits) AS length(rtrim(regexp_extract(digits, '[.]([0-9]*)', 1), '0'))
                 - coalesce(TRY_CAST(regexp_extract(digits, '[eE]([+-]?[0-9]+)', 1) AS INTEGER), 0)""";
 
+    /** Drops decimals so that no later rounding can tell: none is rounded up, and the last one is never zero. */
+    private static final String CUT = """
+            CREATE MACRO tallyhouse_cut(digits) AS regexp_replace(regexp_extract(
+                CASE WHEN digits ILIKE '%e%' THEN tallyhouse_plain(digits)::DECIMAL(38, 24)::VARCHAR ELSE digits END,
+                '^[^.]*[.].{' || tallyhouse_scale() || '}'), '0$', '1')""";
+
     private static final String FITTING = """
-            CREATE MACRO tallyhouse_fitting(digits, kind) AS CASE
+            CREATE MACRO tallyhouse_fitting(digits, kind, kept) AS CASE
+                WHEN tallyhouse_as_stored() AND kind IN ('FLOAT', 'DOUBLE') AND kept NOT BETWEEN %1$d AND tallyhouse_scale()
+                    AND %2$s THEN digits::DECIMAL(38, %1$d)::VARCHAR
                 WHEN tallyhouse_decimals(digits) <= tallyhouse_scale() THEN tallyhouse_plain(digits)
                 WHEN TRY_CAST(digits AS DOUBLE) IS NULL THEN digits
-                WHEN tallyhouse_may_round(kind, length(trim(regexp_replace(digits, '[eE].*|[^0-9]', '', 'g'), '0')),
-                    tallyhouse_decimals(digits)) THEN tallyhouse_plain(digits)
+                WHEN %2$s THEN tallyhouse_plain(digits)
+                WHEN kept < tallyhouse_scale() THEN tallyhouse_cut(digits)
                 ELSE tallyhouse_fail(digits, 'as a numeric, ' || left(digits, 50) || ' would keep only ' || tallyhouse_scale()
-                    || ' decimals; give the cast a precision and scale, as in NUMERIC(38, 20)') END""";
+                    || ' decimals; give the cast a precision and scale, as in NUMERIC(38, 20)') END""".formatted(COLUMN_DECIMALS, """
+            tallyhouse_may_round(kind, length(trim(regexp_replace(digits, '[eE].*|[^0-9]', '', 'g'), '0')), tallyhouse_decimals(digits))""");
 
     /** A macro repeats its arguments, and a lambda computes its own once. */
     private static final String CONVERSION =
             """
-            CREATE MACRO tallyhouse_decimal(value, kind, is_try) AS list_transform(
-                list_transform([tallyhouse_digits(value, kind)], lambda tallyhouse_text: tallyhouse_fitting(tallyhouse_text, kind)),
+            CREATE MACRO tallyhouse_decimal(value, kind, is_try, kept) AS list_transform(
+                list_transform([tallyhouse_digits(value, kind)], lambda tallyhouse_text: tallyhouse_fitting(tallyhouse_text, kind, kept)),
                 lambda tallyhouse_text: CASE WHEN is_try THEN try(%1$s) ELSE %1$s END)[1]""".formatted("cast_to_type(tallyhouse_text, round(0::DECIMAL(38, 37), tallyhouse_scale()))");
 
     public static final List<String> MACROS = List.of(
             scale(LEAST_DECIMALS),
+            asStored(false),
             DIGITS_OF,
             MAY_ROUND,
             DECIMALS,
+            CUT,
             FITTING,
             CONVERSION,
             """
-            CREATE MACRO %s(value, is_try) AS list_transform([value], lambda tallyhouse_each:
-                tallyhouse_decimal(tallyhouse_each, typeof(tallyhouse_each), is_try))[1]""".formatted(CAST),
+            CREATE MACRO %s(value, is_try, kept) AS list_transform([value], lambda tallyhouse_each:
+                tallyhouse_decimal(tallyhouse_each, typeof(tallyhouse_each), is_try, kept))[1]""".formatted(CAST),
             """
-            CREATE MACRO %ss(value, is_try) AS list_transform([value], lambda tallyhouse_all:
+            CREATE MACRO %ss(value, is_try, kept) AS list_transform([value], lambda tallyhouse_all:
                 list_transform(tallyhouse_all::VARCHAR[], lambda tallyhouse_each:
-                    tallyhouse_decimal(tallyhouse_each, split_part(typeof(tallyhouse_all), '[', 1), is_try)))[1]""".formatted(CAST));
+                    tallyhouse_decimal(tallyhouse_each, split_part(typeof(tallyhouse_all), '[', 1), is_try, kept)))[1]""".formatted(CAST));
 
-    private static final int DIGITS = 38;
+    public static final int DIGITS = 38;
 
     /** A constant with more decimals leaves less room than DuckDB's own numeric has. */
     private static final int LONG_SCALE = 23;
 
     private final Respelling text;
 
-    Numerics(Respelling text) {
+    /** For each value, the most decimals that the query keeps of any cast of it. A cast must stay equal to its copy in GROUP BY. */
+    private final Map<String, Integer> kept = new HashMap<>();
+
+    Numerics(Respelling text, JsonNode tree) {
         this.text = text;
+        findKept(tree, DIGITS);
+    }
+
+    /** Sets whether a computed double is rounded as for a new table's column, so that it equals what such a cast has stored. */
+    public static String asStored(boolean isSo) {
+        return "CREATE OR REPLACE MACRO tallyhouse_as_stored() AS " + isSo;
     }
 
     /** Sets the decimals of every such cast. It is undone with the statement's transaction. */
@@ -98,7 +122,24 @@ public final class Numerics {
             keepDigits(node);
         } else if (RowComparisons.OPERATORS.containsKey(SyntaxTree.type(node))) {
             compareWithLongFraction(node);
+        } else if (isRounding(node) && isCast(node.at("/arguments/0/expression"))) {
+            dropUnusedDigits(node);
         }
+    }
+
+    /** With 38 digits, the result would leave no room for a neighbour's decimals, even as a column of a new table. */
+    private void dropUnusedDigits(JsonNode rounding) {
+        int decimals = Math.max(0, keptBy(rounding));
+        if (decimals < COLUMN_DECIMALS) {
+            text.replace(
+                    rounding,
+                    "CAST(%s AS DECIMAL(%d, %d))"
+                            .formatted(text.operand(rounding), DIGITS - COLUMN_DECIMALS + decimals, decimals));
+        }
+    }
+
+    private static boolean isRounding(JsonNode call) {
+        return SyntaxTree.function(call).matches("round|trunc|floor|ceil(ing)?");
     }
 
     private void keepDigits(JsonNode cast) {
@@ -108,11 +149,40 @@ public final class Numerics {
         }
         text.replace(
                 cast,
-                "%s(%s, %b)"
+                "%s(%s, %b, %d)"
                         .formatted(
                                 isList ? CAST + "s" : CAST,
                                 text.operand(cast.path("child")),
-                                cast.path("try_cast").asBoolean()));
+                                cast.path("try_cast").asBoolean(),
+                                kept.getOrDefault(outline(cast), DIGITS)));
+    }
+
+    /** @param decimals how many the expression around it keeps */
+    private void findKept(JsonNode node, int decimals) {
+        if (isCast(node)) {
+            kept.merge(outline(node), decimals, Math::max);
+        }
+        int inner = node.has("class") ? keptBy(node) : decimals;
+        node.forEach(part -> findKept(part, inner));
+    }
+
+    private static int keptBy(JsonNode expression) {
+        String type = expression.at("/type_expr/type_name").asText();
+        if (type.equalsIgnoreCase("DECIMAL")) {
+            return expression.at("/type_expr/children/1/literal/text").asInt(DIGITS);
+        }
+        if (type.matches("(?i)(big|small)?int(eger|\\d)?") || isRounding(expression)) {
+            JsonNode decimals = SyntaxTree.withoutCasts(expression.at("/arguments/1/expression"));
+            return decimals.isMissingNode() ? 0 : decimals.at("/literal/text").asInt(DIGITS);
+        }
+        return DIGITS;
+    }
+
+    /** The same for all spellings of one value. */
+    private static String outline(JsonNode cast) {
+        return Ascii.toLowerCase(
+                cast.findValues("column_names").stream().map(Iterables::getLast).toList() + " "
+                        + cast.findValuesAsText("function_name"));
     }
 
     /** DuckDB would give the other side as many decimals. A number that is too large for that is compared as a double. */

@@ -56,9 +56,9 @@ public final class Placeholders {
         for (int at = 0; at < tokens.size(); at++) {
             Token token = tokens.get(at);
             if (token.nesting() > 0) {
-                listsValues.push(isAny(tokens, at - 1, "VALUES")
-                        || isAny(tokens, at + 1, "SELECT", "VALUES")
-                        || (isAny(tokens, at - 1, ",") && listsValues.element()));
+                listsValues.push(listsValues.element()
+                        && isAny(tokens, at - 1, "VALUES", ",")
+                        && !isAny(tokens, at + 1, "SELECT", "VALUES", "WITH", "FROM"));
             } else if (token.nesting() < 0 && listsValues.size() > 1) {
                 listsValues.pop();
             }
@@ -141,7 +141,7 @@ public final class Placeholders {
         return operands;
     }
 
-    /** @param isListed whether it is outside any call, IN list or other part of an expression */
+    /** @param isListed whether it is outside any subquery, call, IN list or other part of an expression */
     private static boolean isKept(List<Token> tokens, int first, int after, boolean isListed) {
         boolean begins = isAny(tokens, first - 1, "(", ",", "SELECT")
                 || (isAny(tokens, first - 1, "=")

@@ -28,7 +28,7 @@ public enum TextCasts {
     /** For a value with no text, DuckDB folds each to the value itself. */
     public static final List<String> MACROS =
             List.of(PLAIN, ZONE.macro(""), EXPONENT.macro("""
-            WHEN typeof(value) = 'VARCHAR' THEN cast_to_type(
+            WHEN typeof(value) = 'VARCHAR' AND value::VARCHAR ILIKE '%.0%e%' THEN cast_to_type(
                 list_transform([value::VARCHAR], lambda tallyhouse_each: tallyhouse_plain(tallyhouse_each))[1], coalesce(value, ''))"""), ZONE.once(), EXPONENT.once());
 
     private final Pattern pattern;

@@ -1,5 +1,7 @@
-package io.tallyhouse.query.engine.syntax;
+package io.tallyhouse.query.engine.statement;
 
+import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTokens;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

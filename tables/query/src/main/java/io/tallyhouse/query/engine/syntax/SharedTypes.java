@@ -1,0 +1,163 @@
+package io.tallyhouse.query.engine.syntax;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A query's groups of values that DuckDB casts to one type, such as the results of a CASE or a column of a UNION. */
+public final class SharedTypes {
+    private final SqlTokens query;
+    private final UnaryOperator<String> duckDb;
+
+    /** Inner ones come first. */
+    private final List<JsonNode> nodes;
+
+    private final List<List<JsonNode>> groups = new ArrayList<>();
+    private final Set<List<JsonNode>> columns = Sets.newIdentityHashSet();
+
+    /** After so many groups, each item of a select list is one by itself, since a star may carry it into another. */
+    private final int shared;
+
+    /** @param duckDb gives the value of a query */
+    public SharedTypes(String query, UnaryOperator<String> duckDb) {
+        this.query = SqlTokens.of(query);
+        this.duckDb = duckDb;
+        this.nodes = ImmutableList.copyOf(Traverser.<JsonNode>forTree(parent -> parent)
+                .depthFirstPostOrder(References.parseTree(query, duckDb.apply(References.treeOf(query)))));
+        for (JsonNode node : nodes) {
+            add(operands(node).stream());
+            List<List<JsonNode>> rows = rows(node);
+            IntStream.range(0, rows.stream().mapToInt(List::size).max().orElse(0))
+                    .forEach(at -> columns.add(
+                            add(rows.stream().filter(row -> at < row.size()).map(row -> row.get(at)))));
+        }
+        this.shared = groups.size();
+        nodes.forEach(node -> node.path("select_list").forEach(item -> columns.add(add(Stream.of(item)))));
+    }
+
+    public int count() {
+        return groups.size();
+    }
+
+    /** The groups that have a value in the place of this expression of the query's plan. */
+    public IntStream groupsAt(JsonNode planned) {
+        return IntStream.range(0, shared)
+                .filter(group -> groups.get(group).stream()
+                        .anyMatch(value -> value.path(Respelling.START).equals(planned.path(Respelling.START))
+                                && value.path(Respelling.LENGTH).asInt()
+                                        == planned.path(Respelling.LENGTH).asInt()));
+    }
+
+    /** A query with the same groups and types, whose own casts to 38 digits take text. In its plan, they round nothing. */
+    public String withoutOwnRounding() {
+        Map<JsonNode, String> forms = new IdentityHashMap<>();
+        nodes.stream()
+                .filter(cast -> cast.path("type_expr").findValuesAsText("text").contains("38"))
+                .forEach(cast -> forms.put(cast.path("child"), "(%s::VARCHAR)"));
+        forms.keySet().removeIf(value -> value.at("/literal/kind").asText().equals("STRING"));
+        return respelled(forms);
+    }
+
+    /** Gives each of these groups at least so many decimals. Unlike a cast, adding a zero can change no value. */
+    public String withDecimals(Map<Integer, Integer> scales) {
+        Respelling text = new Respelling(query);
+        Map<JsonNode, String> forms = new IdentityHashMap<>();
+        scales.forEach((index, scale) -> groups.stream()
+                .filter(group -> areAlike(group, groups.get(index), text))
+                .flatMap(List::stream)
+                .forEach(value -> forms.put(value, "(%s + 0::DECIMAL(38, " + scale + "))")));
+        return respelled(forms);
+    }
+
+    /** An expression must stay equal to its copy in GROUP BY. */
+    private boolean areAlike(List<JsonNode> one, List<JsonNode> other, Respelling text) {
+        return columns.contains(one) || columns.contains(other)
+                ? one.equals(other)
+                : spelling(one, text).equals(spelling(other, text));
+    }
+
+    private static String spelling(List<JsonNode> group, Respelling text) {
+        return Ascii.toLowerCase(Sql.list(group, text::operand)).replaceAll("\\s", "");
+    }
+
+    private String respelled(Map<JsonNode, String> forms) {
+        Respelling text = new Respelling(query);
+        // The tree repeats parts such as the operand of a CASE.
+        Set<Respelling.Span> done = new HashSet<>();
+        Set<JsonNode> items = Sets.newIdentityHashSet();
+        nodes.forEach(node -> node.path("select_list").forEach(items::add));
+        for (JsonNode node : nodes) {
+            String form = forms.get(node);
+            if (form != null && done.add(text.span(node))) {
+                text.replace(node, form.formatted(text.operand(node)));
+            }
+            if (items.contains(node)) {
+                FaultyForms.formerName(node, text, duckDb).ifPresent(name -> text.alias(node, name));
+            }
+        }
+        return text.text();
+    }
+
+    private List<JsonNode> add(Stream<JsonNode> values) {
+        List<JsonNode> group = values.filter(value -> value.findValue(Respelling.LENGTH) != null
+                        && !SyntaxTree.type(value).equals("STAR")
+                        && !SyntaxTree.function(value).equals("unnest")
+                        && !value.at("/literal/kind").asText().equals("NULL_LITERAL"))
+                .toList();
+        if (!group.isEmpty()) {
+            groups.add(group);
+        }
+        return group;
+    }
+
+    private static List<JsonNode> operands(JsonNode node) {
+        List<JsonNode> arguments = SyntaxTree.arguments(node);
+        return switch (arguments.isEmpty() ? SyntaxTree.type(node) : SyntaxTree.function(node)) {
+            case "CASE_EXPR" ->
+                Stream.concat(
+                                node.path("case_checks").valueStream().map(check -> check.path("then_expr")),
+                                Stream.of(node.path("else_expr")))
+                        .toList();
+            case "COMPARE_BETWEEN" -> List.of(node.path("input"), node.path("lower"), node.path("upper"));
+            case "OPERATOR_COALESCE", "COMPARE_IN", "COMPARE_NOT_IN", "ARRAY_CONSTRUCTOR" ->
+                ImmutableList.copyOf(node.path("children"));
+            case "least", "greatest", "ifnull", "list_value", "array_value" -> arguments;
+            case "if", "contains", "list_contains" -> arguments.subList(1, arguments.size());
+            case "lag", "lead" -> arguments.subList(0, 1);
+            default -> List.of();
+        };
+    }
+
+    private static List<List<JsonNode>> rows(JsonNode node) {
+        if (node.has("setop_type")) {
+            return selectLists(node).toList();
+        }
+        if (node.path("subquery_type").asText().equals("ANY")) {
+            JsonNode left = node.path("child");
+            List<JsonNode> row = SyntaxTree.function(left).equals("row") ? SyntaxTree.arguments(left) : List.of(left);
+            return Stream.concat(Stream.of(row), selectLists(node.at("/subquery/node")))
+                    .toList();
+        }
+        return node.path("values")
+                .valueStream()
+                .map(row -> row.valueStream().toList())
+                .toList();
+    }
+
+    private static Stream<List<JsonNode>> selectLists(JsonNode query) {
+        return query.has("setop_type")
+                ? query.path("children").valueStream().flatMap(SharedTypes::selectLists)
+                : Stream.of(ImmutableList.copyOf(query.path("select_list")));
+    }
+}
