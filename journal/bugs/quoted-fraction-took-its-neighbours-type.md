@@ -8,6 +8,6 @@
 
 **Fix.** If a statement has a quoted fraction with no cast, `QuotedFractions` looks in its plan for implicit casts that would round one, and takes the quotes off just those. The text alone cannot tell, since `code = '0.250'` must stay a string.
 
-**Cost.** Such a statement is planned at least once more. It fails if the string that would be rounded stands in a view, or in an expression that `GROUP BY` repeats.
+**Cost.** Such a statement is planned at least once more. It also [broke some forms](mends-of-rare-forms-broke-common-ones.md) at first.
 
 **Test.** `SqlRareFaultsIT#aQuotedFractionIsRoundedOnlyByACastOrAColumn`.

@@ -467,6 +467,25 @@ def test_a_long_insert_lands_whole_or_not_at_all(url: str) -> None:
         assert db.execute("SELECT sum(n), sum(length(s)) FROM t").fetchall() == [(6, 150_000)]
 
 
+def test_a_long_insert_is_one_statement_or_is_refused(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("CREATE TABLE t (s text, seen timestamptz)")
+        timed = "INSERT INTO t VALUES (%s, now()), (%s, now())"
+        db.execute(timed, ["x" * 100_000] * 2)
+        for insert in (timed, "INSERT INTO t (s) (VALUES ('a')) UNION ALL VALUES (%s), (%s)"):
+            with pytest.raises(psycopg.Error, match="256 KiB"):
+                db.execute(insert, ["x" * 150_000] * 2)
+        assert db.execute("SELECT count(*), count(DISTINCT seen) FROM t").fetchall() == [(2, 1)]
+        db.execute("CREATE TABLE b (seen timestamptz, b bytea)")
+        assert db.execute(b"INSERT INTO b VALUES " + b",".join([b"(now(), 'hi'::bytea)"] * 5000)).rowcount == 5000
+
+
+def test_a_parameter_keeps_its_text(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        found = db.execute("SELECT %s::text, %s::text[]", [Decimal("0.01"), "{\x01a\x02}"]).fetchall()
+        assert found == [("0.01", ["\x01a\x02"])]
+
+
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.ProgramLimitExceeded, reason="a message has at most 2 MiB")
 def test_an_insert_can_take_over_two_mebibytes(url: str) -> None:
     with psycopg.connect(url, autocommit=True) as db:

@@ -135,6 +135,8 @@ public final class Queries {
     private static Object decimal(BigDecimal number) {
         int scale = Math.max(number.scale(), 0);
         int digits = Math.max(number.precision() - number.scale(), 0) + scale;
-        return Map.of("type", "DECIMAL(%d,%d)".formatted(digits, scale), "value", number.toPlainString());
+        // With no digit before its point, DuckDB would print 0.5 as .5.
+        int precision = digits == scale && digits < 38 ? digits + 1 : digits;
+        return Map.of("type", "DECIMAL(%d,%d)".formatted(precision, scale), "value", number.toPlainString());
     }
 }

@@ -9,6 +9,7 @@ import io.tallyhouse.query.engine.syntax.SystemNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Cuts an INSERT of many rows, such as pandas sends, into statements that are short enough for a worker. */
@@ -22,23 +23,30 @@ final class InsertParts {
     private static final int BYTES_PER_VALUE = 8;
 
     private static final int MAX_PARTS = 100;
-    private static final Set<String> READING = Set.of("select", "from", "table", "pivot", "unpivot");
+
+    /** A subquery could see the earlier parts' rows, and each part would read another time from the clock. */
+    private static final Pattern READING = Pattern.compile("select|from|table|(un)?pivot|union|except|intersect"
+            + "|(get_)?current_(date|(local)?time(stamp)?)|localtime(stamp)?|transaction_timestamp");
+
+    /** These read the clock too, but can be the names of columns. */
+    private static final Set<String> CLOCKS = Set.of("now", "today", "age");
+
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private InsertParts() {}
 
-    /** Any other statement is its own only part. So is one with a subquery, which could see the earlier parts' rows. */
+    /** Any other statement is its own only part. */
     static List<Part> of(String sql, List<?> parameters) {
         List<Part> whole = List.of(new Part(sql, parameters));
         Placeholders places = Placeholders.in(sql);
         SqlTokens tokens = SqlTokens.of(places.unnumbered());
         if (!tokens.peek("INSERT")
                 || places.count() != parameters.size()
-                || SystemNames.words(tokens).anyMatch(READING::contains)) {
+                || SystemNames.words(tokens).anyMatch(READING.asMatchPredicate())) {
             return whole;
         }
         String head = tokens.until("VALUES").text() + " VALUES ";
-        if (!tokens.accept("VALUES")) {
+        if (!tokens.accept("VALUES") || SystemNames.words(tokens).anyMatch(CLOCKS::contains)) {
             return whole;
         }
         List<?> values = places.inOrder(parameters);

@@ -68,12 +68,19 @@ record WorkerStatements(
             // It changes no answer, and pandas sends one unasked, after it has dropped the table's former rows.
             return 0;
         }
-        if (statement.verb().equals("INSERT")) {
-            List<InsertParts.Part> parts = InsertParts.of(statement.sql(), parameters);
-            if (parts.size() > 1) {
-                return transaction.atomically(() -> insert(parts), this::commit);
+        try {
+            return writeWhole(statement, parameters);
+        } catch (RequestException refused) {
+            List<InsertParts.Part> parts =
+                    refused.failure() == Failure.TOO_LARGE ? InsertParts.of(statement.sql(), parameters) : List.of();
+            if (parts.size() < 2) {
+                throw refused;
             }
+            return transaction.atomically(() -> insert(parts), this::commit);
         }
+    }
+
+    private long writeWhole(PgStatement statement, List<?> parameters) {
         if (transaction.isOpen() && (statement.changesRows() || statement.verb().equals("TRUNCATE"))) {
             return rowsChanged(submit(transaction.token(), statement.sql(), parameters));
         }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.postgres.wire.FrontendParser;
 import io.tallyhouse.postgres.wire.SqlState;
 import io.tallyhouse.query.engine.syntax.PostgresConstants;
@@ -20,6 +21,7 @@ import java.util.function.Function;
 /** Turns a client's parameters into those of the HTTP route. */
 public final class ParameterValues {
     private static final int MAX_DECIMAL_DIGITS = 38;
+    private static final int MAX_SQL_CHARS = 256 << 10;
 
     private ParameterValues() {}
 
@@ -56,6 +58,10 @@ public final class ParameterValues {
 
     /** The statement, with casts that keep these values and its own constants whole. */
     public static String fitted(String sql, List<?> values) {
+        // No worker would take it, and it would take seconds to respell.
+        if (sql.length() > MAX_SQL_CHARS) {
+            throw Failure.TOO_LARGE.because("a statement has at most %d KiB".formatted(MAX_SQL_CHARS >> 10));
+        }
         return PostgresConstants.respelled(
                 PostgresTypeNames.respelled(sql), Lists.transform(values, ParameterValues::texts));
     }

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.tallyhouse.cli.local.ClusterFile;
 import io.tallyhouse.client.QueryStatus;
 import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -86,6 +87,21 @@ class PostgresPortIT {
                     assertThat(row.getString(values.size() + 2)).isEqualTo("{\"a\":[1]}");
                 }
             }
+        }
+    }
+
+    @Test
+    void aPreparedStatementTakesWholeNumbersAndFractionsAsStrings() throws Exception {
+        try (Connection connection = connect();
+                PreparedStatement query =
+                        connection.prepareStatement("SELECT greatest(n, ?) AS v FROM range(1) r(n)")) {
+            connection.setAutoCommit(false);
+            query.setString(1, "0.5");
+            for (int run = 0; run < 7; run++) {
+                query.executeQuery().close();
+            }
+            query.setString(1, "2");
+            KnownBug.stillFails("cached plan", () -> query.executeQuery().close());
         }
     }
 

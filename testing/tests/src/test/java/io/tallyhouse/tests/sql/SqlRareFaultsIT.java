@@ -36,6 +36,9 @@ class SqlRareFaultsIT extends SqlTest {
                 10|4      @ SELECT uuid_extract_version('00000000-0000-a000-8000-000000000000'), uuid_extract_version(uuidv4())
                 30|0      @ SELECT day(first({i: INTERVAL 30 DAY}).i), day(first({i: INTERVAL 1 MONTH}).i) FROM t
                 true      @ SELECT {a: 2, b: 1} > ANY (SELECT {a: id, b: 9} FROM t)
+                1         @ SELECT count(*) FROM t WHERE to_json(seen)::TIMESTAMPTZ = seen
+                1         @ SELECT len(list_transform([1], v -> '<a href="/x">'))
+                2         @ SELECT ({b: id, a: 2}::STRUCT(a INT, b INT)).a FROM t WHERE id >= ALL (SELECT id FROM t)
                 4|1       @ SELECT ('[4]'::JSON)[0]::INTEGER, (MAP {'0': 1})['0']
                 0         @ WITH u AS (FROM t a ASOF JOIN t b ON a.id >= b.id) SELECT (SELECT count(*) FROM t b WHERE b.id < t.id) FROM t
                 """, (right, sql) -> assertRows(sql, right));
@@ -84,6 +87,12 @@ class SqlRareFaultsIT extends SqlTest {
                 "SELECT quantity * '2.5e-1', price, '1.5'::INTEGER, price BETWEEN '9.991' AND 10 FROM w",
                 "6.25|9.99|2|false");
         assertRows("SELECT sum(quantity * '0.1') FROM w HAVING sum(quantity * '0.1') > 0", "2.5");
+        run("CREATE VIEW v AS FROM w WHERE price < '9.994'");
+        assertRows("SELECT price < '9.991', count(*) FROM v GROUP BY price < '9.991'", "true|1");
+        assertRows("SELECT 1000000::BIGINT * quantity > '0.%s' FROM w".formatted("3".repeat(34)), "true");
+        assertRows(
+                "SELECT column_name, column_type FROM (DESCRIBE SELECT quantity * '0.25' FROM w)",
+                "(quantity * '0.25')|DECIMAL(13,2)");
     }
 
     @Test
@@ -108,7 +117,7 @@ class SqlRareFaultsIT extends SqlTest {
                 1.5         @ SELECT sum(a) FROM (VALUES (0.5), (1::DECIMAL(38, 0))) r(a)
                 20.0|20     @ SELECT p::DECIMAL(38, 1) AS a, cast_to_type(p, n) FROM w WHERE a > 0 GROUP BY ALL
                 """, (right, sql) -> assertRows(sql, right));
-        assertThatThrownBy(() -> run("SELECT list_append([n], p) FROM w"))
+        assertThatThrownBy(() -> run("SELECT coalesce({a: p}, {a: n}) FROM w"))
                 .hasMessageContaining("cast both to one type");
     }
 

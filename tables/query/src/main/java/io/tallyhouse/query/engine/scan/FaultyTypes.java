@@ -36,6 +36,7 @@ final class FaultyTypes {
                 operand.path("type").asText().equals("OPERATOR_CAST")
                         && typeOf(operand).equals(INSTANT)
                         && typeOf(value).equals("VARCHAR")
+                        && !value.path("return_type").findValuesAsText("alias").contains("JSON")
                         && value.findValues("qname").stream()
                                 .noneMatch(name -> name.at("/path/2").asText().equals("regexp_replace")),
                 "some texts that are compared with a TIMESTAMPTZ; cast the text to TIMESTAMPTZ");

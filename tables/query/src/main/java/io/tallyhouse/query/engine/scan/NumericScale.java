@@ -32,12 +32,24 @@ final class NumericScale {
         multiplies |= functions.contains("*") || functions.contains("multiply");
     }
 
+    /** Runs steps that plan the statement only for its types. */
+    <T> T whileTyping(Supplier<T> steps) {
+        if (!hasCasts) {
+            return steps.get();
+        }
+        sandbox.post(Numerics.STAND_IN);
+        T result = steps.get();
+        sandbox.post(Numerics.CONVERSION);
+        return result;
+    }
+
     /** @param plan the statement's, with the present scale; empty if it has none */
     void settle(int most, Predicate<Predicate<Types.DecimalType>> reads, Supplier<Optional<JsonNode>> plan) {
         if (hasCasts) {
             sandbox.post(Numerics.scale(multiplies ? roomiest(most, plan) : most));
-            if (reads.test(type -> type.precision() == Numerics.DIGITS && type.scale() >= Numerics.COLUMN_DECIMALS)
-                    && !reads.test(type -> type.scale() >= Numerics.MOST_DECIMALS)) {
+            if (reads.test(type -> type.precision() == Numerics.DIGITS
+                    && type.scale() >= Numerics.COLUMN_DECIMALS
+                    && type.scale() < Numerics.MOST_DECIMALS)) {
                 sandbox.post(Numerics.asStored(true));
             }
         }

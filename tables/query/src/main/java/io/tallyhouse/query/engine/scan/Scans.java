@@ -59,7 +59,7 @@ public final class Scans implements AutoCloseable {
     private final FaultyTypes faults;
     private final TypedForms forms;
     private final NumericScale numerics;
-    private final QuotedFractions fractions = new QuotedFractions();
+    private final QuotedFractions fractions;
     private final ListedFiles listedFiles = new ListedFiles();
     private final boolean prunes;
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
@@ -72,6 +72,7 @@ public final class Scans implements AutoCloseable {
         this.faults = new FaultyTypes(sandbox);
         this.forms = new TypedForms(sandbox);
         this.numerics = new NumericScale(sandbox);
+        this.fractions = new QuotedFractions(sandbox::run, this::planAsBound);
         this.prunes = prunes;
         this.ranges = new MissingRanges(sandbox, inputs);
     }
@@ -103,14 +104,21 @@ public final class Scans implements AutoCloseable {
      * @param exact mends a query's decimals, as they are with the present scale
      */
     public String withFittedNumbers(String query, int mostDecimals, Function<String, Optional<String>> exact) {
-        String mended = fractions.mended(query, this::planAsBound);
-        numerics.settle(
-                mostDecimals, this::readsDecimals, () -> exact.apply(mended).flatMap(this::planAsBound));
-        Optional<String> fitted = exact.apply(mended);
+        Optional<String> fitted = numerics.whileTyping(() -> {
+            String mended = withWholeFractions(query);
+            numerics.settle(
+                    mostDecimals, this::readsDecimals, () -> exact.apply(mended).flatMap(this::planAsBound));
+            return exact.apply(mended);
+        });
         RefusedForms.refuseIf(
                 fitted.isEmpty(),
                 "a decimal beside one of 38 digits that has fewer decimals; cast both to one type, such as DECIMAL(38, 9)");
         return fitted.orElseThrow();
+    }
+
+    /** The query in a form that rounds none of its strings. */
+    public String withWholeFractions(String query) {
+        return fractions.mended(query);
     }
 
     public boolean readsDecimals(Predicate<Types.DecimalType> test) {

@@ -3,6 +3,7 @@ package io.tallyhouse.query.engine.scan;
 import static io.tallyhouse.query.engine.syntax.RefusedForms.refuseIf;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.syntax.SyntaxTree;
@@ -12,8 +13,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Mends or refuses the forms that DuckDB answers wrongly only for some types or scopes. A syntax tree can only raise the
@@ -25,6 +28,9 @@ final class TypedForms {
     private static final String DATE_PARTS =
             "(iso)?year|quarter|month(name)?|week(day|ofyear)?|yearweek|day(name|of.*)?|isodow"
                     + "|last_day|decade|century|millennium|hour|minute";
+
+    /** DuckDB makes a JSON pointer of a key that has a quote, and does not escape it. */
+    private static final Pattern UNESCAPED_KEY = Pattern.compile("(?s)(?![$/])(?=.*\").*[/~].*");
 
     private final Sandbox sandbox;
 
@@ -92,6 +98,10 @@ final class TypedForms {
     }
 
     void avoid(JsonNode plan) {
+        quantifiesAnOrder = quantifiesAnOrder
+                && Iterables.any(
+                        Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(plan),
+                        TypedForms::ordersStructs);
         List<String> kinds = plan.findValuesAsText("type");
         // Such a join becomes a plain one, over a WITH query of its left side.
         refuseIf(
@@ -110,6 +120,11 @@ final class TypedForms {
                             && below.at("/1/type").asText().equals("LOGICAL_AGGREGATE_AND_GROUP_BY"),
                     "an unnest beside an aggregate in a correlated subquery; unnest outside the subquery");
         }
+    }
+
+    private static boolean ordersStructs(JsonNode test) {
+        return test.path("type").asText(test.path("comparison").asText()).contains("THAN")
+                && test.findValuesAsText("id").contains("STRUCT");
     }
 
     /** A WITH query that nothing reads is not in the plan. */
@@ -134,6 +149,10 @@ final class TypedForms {
                 || (function.matches(EXTREMES) && node.path("arguments").size() > (function.matches("min|max") ? 1 : 2))
                 || (node.path("try_cast").asBoolean()
                         && node.at("/type_expr/type_name").asText().equalsIgnoreCase("timestamp_s"))
+                || Stream.of("/expr", "/arguments/1/expression")
+                        .anyMatch(key -> UNESCAPED_KEY
+                                .matcher(node.at(key + "/literal/text").asText())
+                                .matches())
                 || isRunning(node)
                 || (node.has("literal")
                         && TextCasts.mayBeMisread(node.at("/literal/text").asText()));
@@ -157,6 +176,12 @@ final class TypedForms {
                 name.equals("json_extract")
                         && wrongPaths.contains(operands.at("/1/value/value").asText()),
                 "a subscript of JSON whose key is a number or has a quote; write json -> 'key', or json[0] for an array");
+        refuseIf(
+                name.matches("->>|json_extract(_string)?")
+                        && UNESCAPED_KEY
+                                .matcher(operands.at("/1/value/value").asText())
+                                .matches(),
+                "a JSON key that has a quote and also / or ~; write a pointer, which begins with / and has ~1 for / and ~0 for ~");
         refuseIf(
                 isRunning(call)
                         && operands.valueStream()

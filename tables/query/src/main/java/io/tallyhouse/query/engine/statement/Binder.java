@@ -242,6 +242,6 @@ final class Binder {
                 Namespace.of(text.getNamespaceList().toArray(String[]::new)),
                 names.whenCalled(text.getTenant()));
         viewsBeingRead.pop();
-        decimals.declareView(view, query);
+        decimals.declareView(view, scans.withWholeFractions(query));
     }
 }

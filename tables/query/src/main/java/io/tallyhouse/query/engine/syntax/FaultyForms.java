@@ -3,7 +3,6 @@ package io.tallyhouse.query.engine.syntax;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.List;
@@ -132,8 +131,8 @@ public final class FaultyForms {
             return Optional.empty();
         }
         if (item.has("column_names")) {
-            return Optional.of(
-                    Sql.name(Iterables.getLast(item.path("column_names")).asText()));
+            return Optional.of(Sql.name(
+                    item.path("column_names").valueStream().toList().getLast().asText()));
         }
         JsonNode written = item.deepCopy();
         for (JsonNode part : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPostOrder(written)) {

@@ -2,7 +2,6 @@ package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
-import com.google.common.collect.Iterables;
 import io.tallyhouse.model.Failure;
 import java.util.HashMap;
 import java.util.List;
@@ -68,12 +67,17 @@ public final class Numerics {
                     || ' decimals; give the cast a precision and scale, as in NUMERIC(38, 20)') END""".formatted(COLUMN_DECIMALS, """
             tallyhouse_may_round(kind, length(trim(regexp_replace(digits, '[eE].*|[^0-9]', '', 'g'), '0')), tallyhouse_decimals(digits))""");
 
+    private static final String SCALED = "cast_to_type(%s, round(0::DECIMAL(38, 37), tallyhouse_scale()))";
+
     /** A macro repeats its arguments, and a lambda computes its own once. */
-    private static final String CONVERSION =
-            """
-            CREATE MACRO tallyhouse_decimal(value, kind, is_try, kept) AS list_transform(
+    public static final String CONVERSION = """
+            CREATE OR REPLACE MACRO tallyhouse_decimal(value, kind, is_try, kept) AS list_transform(
                 list_transform([tallyhouse_digits(value, kind)], lambda tallyhouse_text: tallyhouse_fitting(tallyhouse_text, kind, kept)),
-                lambda tallyhouse_text: CASE WHEN is_try THEN try(%1$s) ELSE %1$s END)[1]""".formatted("cast_to_type(tallyhouse_text, round(0::DECIMAL(38, 37), tallyhouse_scale()))");
+                lambda tallyhouse_text: CASE WHEN is_try THEN try(%1$s) ELSE %1$s END)[1]""".formatted(SCALED.formatted("tallyhouse_text"));
+
+    /** It has the type of {@link #CONVERSION}, and is planned far sooner. */
+    public static final String STAND_IN = "CREATE OR REPLACE MACRO tallyhouse_decimal(value, kind, is_try, kept) AS "
+            + SCALED.formatted("value::VARCHAR");
 
     public static final List<String> MACROS = List.of(
             scale(LEAST_DECIMALS),
@@ -181,8 +185,9 @@ public final class Numerics {
     /** The same for all spellings of one value. */
     private static String outline(JsonNode cast) {
         return Ascii.toLowerCase(
-                cast.findValues("column_names").stream().map(Iterables::getLast).toList() + " "
-                        + cast.findValuesAsText("function_name"));
+                cast.findValues("column_names").stream()
+                                .map(names -> names.path(names.size() - 1))
+                                .toList() + " " + cast.findValuesAsText("function_name"));
     }
 
     /** DuckDB would give the other side as many decimals. A number that is too large for that is compared as a double. */

@@ -237,7 +237,8 @@ public final class Placeholders {
     /** The IN of {@code position(a IN b)} takes a text. */
     private static boolean isInPosition(List<Token> tokens, int in) {
         int at = in;
-        for (int depth = 0; depth < 1 && at > 0 && (depth < 0 || !isAny(tokens, at - 1, "IN")); ) {
+        for (int depth = 0;
+                depth < 1 && at > 0 && (depth < 0 || !(isAny(tokens, at - 1, "IN") && isAny(tokens, at, "?", "$"))); ) {
             depth += tokens.get(--at).nesting();
         }
         return tokens.get(at).is("(") && isAny(tokens, at - 1, "POSITION");

@@ -85,6 +85,17 @@ public final class PostgresConstants {
 
     /** Such text is other bytes in each dialect, so it is stored only with a cast that says which is meant. */
     static String refusingHexText(String value, String otherwise) {
+        // The guard repeats its value, which thousands of rows have no room for.
+        List<Token> words = SqlTokens.of(value).rest().stream()
+                .filter(token -> !token.is("(") && !token.is(")"))
+                .toList()
+                .reversed();
+        boolean isCast = words.size() > 2
+                && (words.getFirst().is("BYTEA") || words.getFirst().is("BLOB"))
+                && (words.get(1).is(":") || words.get(1).is("AS"));
+        if (isCast || (words.size() == 1 && words.getFirst().kind() == Token.Kind.STRING && !value.contains("\\x"))) {
+            return otherwise;
+        }
         return """
         CASE WHEN typeof((%1$s)) = 'VARCHAR' AND regexp_full_match(CAST((%1$s) AS VARCHAR), '%2$s')
         THEN error('this text could be bytes in the hex format; cast it to bytea if so, or else to BLOB')

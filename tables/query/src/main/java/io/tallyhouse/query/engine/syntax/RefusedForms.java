@@ -12,10 +12,6 @@ public final class RefusedForms {
 
     static void check(JsonNode node, Respelling text) {
         checkCall(node);
-        if (SyntaxTree.type(node).equals("LAMBDA")
-                && !node.path("syntax_type").asText().equals("LAMBDA_KEYWORD")) {
-            checkKey(node.path("expr"));
-        }
         if (SyntaxTree.type(node.path("from_table")).equals("JOIN")) {
             // Its WITH queries, which are in a map, have their own FROM clauses.
             node.valueStream()
@@ -67,7 +63,6 @@ public final class RefusedForms {
                                         .findValuesAsText("kind")
                                         .contains("STRING"),
                         "regexp_extract with both names and the option k; extract each group by its number");
-            case "->>", "json_extract", "json_extract_string" -> checkKey(call.at("/arguments/1/expression"));
             case "arg_min_nulls_last", "arg_max_nulls_last" ->
                 refuseIf(true, SyntaxTree.function(call) + "; use first(value ORDER BY key NULLS LAST)");
             case "quantile", "quantile_cont", "quantile_disc" -> {
@@ -96,13 +91,6 @@ public final class RefusedForms {
             }
             default -> {}
         }
-    }
-
-    /** DuckDB makes a JSON pointer of a key that has a quote, and does not escape it. */
-    private static void checkKey(JsonNode key) {
-        refuseIf(
-                key.at("/literal/text").asText().matches("(?s)(?![$/])(?=.*\").*[/~].*"),
-                "a JSON key that has a quote and also / or ~; write a pointer, which begins with / and has ~1 for / and ~0 for ~");
     }
 
     private static void checkStar(JsonNode part, JsonNode from) {

@@ -5,12 +5,17 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +51,26 @@ public final class SharedTypes {
         nodes.forEach(node -> node.path("select_list").forEach(item -> columns.add(add(Stream.of(item)))));
     }
 
+    /** A plan does not have the queries that are only described. */
+    public static String withDescribedMended(String query, UnaryOperator<String> mend) {
+        List<Token> tokens = SqlTokens.of(query).rest();
+        StringBuilder text = new StringBuilder();
+        int copied = 0;
+        for (int at = 0; at + 1 < tokens.size(); at++) {
+            if (tokens.get(at).is("DESCRIBE") && (at == 0 || tokens.get(at - 1).is("("))) {
+                int start = tokens.get(at).end();
+                for (int depth = 0;
+                        at + 1 < tokens.size() && depth + tokens.get(at + 1).nesting() >= 0; ) {
+                    depth += tokens.get(++at).nesting();
+                }
+                text.append(query, copied, start).append(' ');
+                copied = tokens.get(at).end();
+                text.append(mend.apply(query.substring(start, copied)));
+            }
+        }
+        return text.append(query, copied, query.length()).toString();
+    }
+
     public int count() {
         return groups.size();
     }
@@ -61,7 +86,7 @@ public final class SharedTypes {
 
     /** A query with the same groups and types, whose own casts to 38 digits take text. In its plan, they round nothing. */
     public String withoutOwnRounding() {
-        Map<JsonNode, String> forms = new IdentityHashMap<>();
+        IdentityHashMap<JsonNode, String> forms = new IdentityHashMap<>();
         nodes.stream()
                 .filter(cast -> cast.path("type_expr").findValuesAsText("text").contains("38"))
                 .forEach(cast -> forms.put(cast.path("child"), "(%s::VARCHAR)"));
@@ -72,7 +97,7 @@ public final class SharedTypes {
     /** Gives each of these groups at least so many decimals. Unlike a cast, adding a zero can change no value. */
     public String withDecimals(Map<Integer, Integer> scales) {
         Respelling text = new Respelling(query);
-        Map<JsonNode, String> forms = new IdentityHashMap<>();
+        IdentityHashMap<JsonNode, String> forms = new IdentityHashMap<>();
         scales.forEach((index, scale) -> groups.stream()
                 .filter(group -> areAlike(group, groups.get(index), text))
                 .flatMap(List::stream)
@@ -80,9 +105,55 @@ public final class SharedTypes {
         return respelled(forms);
     }
 
+    /**
+     * Makes numbers of the strings in these places.
+     *
+     * @param scales of each one's neighbour
+     * @param withCopies whether equal expressions are changed too, as GROUP BY needs
+     */
+    public String unquoted(Map<Integer, Integer> scales, boolean withCopies) {
+        Respelling text = new Respelling(query);
+        IdentityHashMap<JsonNode, JsonNode> parents = new IdentityHashMap<>();
+        findQuotedNumbers(nodes.getLast(), nodes.getLast(), parents);
+        IdentityHashMap<JsonNode, String> spellings = new IdentityHashMap<>();
+        Function<JsonNode, Object> key = string -> withCopies
+                ? List.of(
+                        string.path("literal"),
+                        spellings.computeIfAbsent(parents.get(string), parent -> spelling(List.of(parent), text)))
+                : string.path(Respelling.START);
+        Map<Object, String> numbers = new HashMap<>();
+        parents.forEach((string, parent) -> Optional.ofNullable(
+                        scales.get(string.path(Respelling.START).asInt()))
+                .ifPresent(scale -> numbers.put(key.apply(string), number(string, parent, scale))));
+        IdentityHashMap<JsonNode, String> forms = new IdentityHashMap<>();
+        parents.keySet()
+                .forEach(string -> Optional.ofNullable(numbers.get(key.apply(string)))
+                        .ifPresent(number -> forms.put(string, number)));
+        return respelled(forms);
+    }
+
+    private static void findQuotedNumbers(JsonNode node, JsonNode parent, IdentityHashMap<JsonNode, JsonNode> parents) {
+        if (node.at("/literal/kind").asText().equals("STRING")
+                && PostgresConstants.NUMBER
+                        .matcher(node.at("/literal/text").asText().strip())
+                        .matches()) {
+            parents.put(node, parent);
+        }
+        node.forEach(part -> findQuotedNumbers(part, node.has("class") ? node : parent, parents));
+    }
+
+    /** A long fraction would leave its neighbour no room. In a comparison, one more decimal than that has means the same. */
+    private static String number(JsonNode string, JsonNode parent, int scale) {
+        BigDecimal number = new BigDecimal(string.at("/literal/text").asText().strip());
+        if (number.scale() > Numerics.MOST_DECIMALS && SyntaxTree.type(parent).startsWith("COMPARE_")) {
+            number = number.setScale(scale, RoundingMode.FLOOR).add(BigDecimal.valueOf(5, scale + 1));
+        }
+        return "(" + number.toPlainString() + ")";
+    }
+
     /** An expression must stay equal to its copy in GROUP BY. */
     private boolean areAlike(List<JsonNode> one, List<JsonNode> other, Respelling text) {
-        return columns.contains(one) || columns.contains(other)
+        return (columns.contains(one) || columns.contains(other))
                 ? one.equals(other)
                 : spelling(one, text).equals(spelling(other, text));
     }
@@ -91,7 +162,7 @@ public final class SharedTypes {
         return Ascii.toLowerCase(Sql.list(group, text::operand)).replaceAll("\\s", "");
     }
 
-    private String respelled(Map<JsonNode, String> forms) {
+    private String respelled(IdentityHashMap<JsonNode, String> forms) {
         Respelling text = new Respelling(query);
         // The tree repeats parts such as the operand of a CASE.
         Set<Respelling.Span> done = new HashSet<>();
