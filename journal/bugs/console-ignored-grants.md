@@ -10,4 +10,4 @@
 
 **Cost.** Another credential that signs in after an expired session starts on the first page, so one existing test now opens SQL again.
 
-**Test.** The last four tests of `test_console.py` failed before the fix. The label has no test.
+**Test.** Four tests of `test_console.py`, from `#test_back_shows_nothing_of_the_same_tenants_last_credential` on, failed before the fix. `#test_usage_counts_open_queries_and_says_which_refusals_it_counts` checks the label.

@@ -12,3 +12,4 @@ columns.
 **Cost.** A savepoint can be refused for lack of memory.
 
 **Test.** `test_postgres.py#test_savepoints_count_against_their_tenants_memory`.
+`SmallHeapIT#preparedStatementsDoNotKeepTheirColumns` counts the columns in a node's heap. It came after the fix, and failed when statements were made to keep them again.

@@ -809,3 +809,63 @@ def test_the_operators_list_of_queries_says_how_old_it_is(browser: Browser, clus
     as_operator(browser, cluster)
     browser.press("Queries")
     browser.sees("As of ", "main")
+
+
+def test_and_follows_each_query_to_its_end(browser: Browser, tenant: Tenant) -> None:
+    query = tenant.call("POST", "queries", json={"sql": ENDLESS})["query-id"]
+    as_operator(browser, tenant.cluster)
+    browser.press("Queries")
+    assert "Stop" in browser.sees_row(tenant.name)
+
+    tenant.call("DELETE", f"queries/{query}")
+
+    browser.until(lambda: "cancelled" in browser.sees_row(tenant.name))
+    assert "Stop" not in browser.sees_row(tenant.name)
+
+
+def test_usage_counts_open_queries_and_says_which_refusals_it_counts(console: Browser, tenant: Tenant) -> None:
+    query = tenant.call("POST", "queries", json={"sql": ENDLESS})["query-id"]
+    console.press("Usage")
+    row = console.sees_row("open-queries")
+    tenant.call("DELETE", f"queries/{query}")
+
+    assert row[2] == "1"
+    console.sees("Refused by limits")
+
+
+@pytest.mark.parametrize(
+    ("sql", "reason"),
+    [("BEGIN", "commits by itself"), ("SELECT 'éééééé'\nWHERE 2 3\nLIMIT 1", "in the line: WHERE 2 3")],
+)
+def test_a_refused_statement_says_why_and_where(console: Browser, sql: str, reason: str) -> None:
+    console.press("SQL")
+    run(console, sql)
+    console.sees(reason, ".outcome [role=alert]")
+
+
+def test_only_an_admin_is_offered_credentials_and_an_ended_sign_in_says_so(browser: Browser, tenant: Tenant) -> None:
+    reader = tenant.through(tenant.call("POST", "credentials", json={"credential": "reader", "role": "read"}))
+    browser.sign_in(tenant.url, "Tenant", client_id=reader.client_id, client_secret=reader.client_secret)
+    browser.press("Credentials")
+    browser.sees("needs the role admin")
+    assert "New credential" not in browser.texts("button")
+
+    tenant.call("DELETE", "credentials/reader")
+    browser.press("Tables")
+
+    browser.sees("Your sign-in has ended")
+
+
+def test_a_limit_that_is_too_large_is_refused_with_its_maximum(browser: Browser, tenant: Tenant) -> None:
+    as_operator(browser, tenant.cluster)
+    browser.sees("Operator", ".who")
+    browser.driver.get(f"{tenant.url}/#tenants?tenant={tenant.name}")
+    browser.press("Edit limits")
+    browser.type("[name=reads]", str(2**63))
+    browser.press("Save")
+    browser.sees(f"at most {2**63 - 1}", "dialog [role=alert]")
+
+    browser.type("[name=reads]", "0")
+    browser.press("Save")
+
+    browser.until(lambda: not browser.texts("dialog[open]"))

@@ -160,6 +160,28 @@ def test_and_is_in_the_order_of_any_other(tenant: Tenant) -> None:
         assert reader.call("GET", TABLES, params=params) == tenant.call("GET", TABLES, params=params)
 
 
+@pytest.mark.parametrize(
+    ("sql", "name"),
+    [
+        ("INSERT INTO {} VALUES (1, 'odd')", "seen"),
+        ("UPDATE {} SET id = 2", "seen"),
+        ("DELETE FROM {}", "seen"),
+        ("DROP TABLE IF EXISTS {}", "hidden"),
+        ("DROP TABLE IF EXISTS {}", "absent"),
+    ],
+)
+def test_a_refused_statement_names_the_grant_that_it_needs(tenant: Tenant, sql: str, name: str) -> None:
+    for each in ["seen", "hidden"]:
+        tenant.call("POST", TABLES, json={"name": each, "schema": SCHEMA})
+    reader = tenant.narrowed(f"read:{NAMESPACE}.seen", "write:other")
+
+    query = reader.call("POST", "queries", json={"sql": sql.format(f"{NAMESPACE}.{name}")})
+    while query["state"] in ("queued", "running"):
+        query = reader.call("GET", f"queries/{query['query-id']}", params={"wait-ms": 5000})
+
+    assert f"needs the grant write:{NAMESPACE}.{name}" in str(query)
+
+
 def test_a_grant_on_a_table_shows_no_properties_of_its_namespace(tenant: Tenant) -> None:
     tenant.call("POST", "namespaces", json={"namespace": ["hr"], "properties": {"comment": "layoffs"}})
 

@@ -8,6 +8,7 @@ import { badge, button, card, code, column, field, grid, heading, numeric, probl
 
 export function credentialsPage() {
   const list = slot();
+  const offer = h("div");
   let shown = [];
   const all = async () => (await get(tenantPath("/credentials"))).credentials;
   const change = async (method, route, body) => {
@@ -55,15 +56,15 @@ export function credentialsPage() {
   const refresh = () =>
     list.load(async () => {
       shown = await all();
+      // Only a credential that may list them may make one.
+      if (!offer.hasChildNodes()) {
+        show(offer, button("New credential", create, "primary"));
+      }
       return grid(columns, shown);
     });
   refresh();
   return [
-    heading(
-      "Credentials",
-      "One that is made here has no grants to narrow it.",
-      button("New credential", create, "primary"),
-    ),
+    heading("Credentials", "One that is made here has no grants to narrow it.", offer),
     card("All credentials", list),
   ];
 }

@@ -21,7 +21,13 @@ export const queryColumns = [
 ];
 
 /** A grid whose open queries are followed to their end. Only their cells are redrawn, so no press of a button is lost. */
-export function followedQueries(queries, routeOf, actionColumn) {
+export function followedQueries(
+  queries,
+  latestOf,
+  actionColumn,
+  whenEmpty = "No queries yet.",
+  columns = queryColumns,
+) {
   const redraws = [];
   const followed = (plain) => ({
     ...plain,
@@ -33,8 +39,12 @@ export function followedQueries(queries, routeOf, actionColumn) {
       return cell;
     },
   });
-  const element = grid([...queryColumns.map(followed), actionColumn], queries, "No queries yet.");
-  const update = async (query) => Object.assign(query, await get(routeOf(query["query-id"])));
+  const element = grid(
+    [...columns.map((each) => (queryColumns.includes(each) ? followed(each) : each)), actionColumn],
+    queries,
+    whenEmpty,
+  );
+  const update = async (query) => Object.assign(query, await latestOf(query));
   (async () => {
     await pause(FOLLOW_MS);
     while (element.isConnected && queries.some(isOpen)) {
@@ -64,13 +74,33 @@ export function openQueriesPage() {
     column("Tenant", ({ tenant }) => link(tenant, "tenants", { tenant })),
     ...queryColumns,
     column("Worker", (query) => query.worker),
-    numeric("", (query) => button("Stop", () => cancel(query))),
   ];
+  const stops = new WeakMap();
+  const stop = numeric("", (query) => {
+    const made = button("Stop", () => cancel(query));
+    stops.set(query, made);
+    return made;
+  });
+  const latestOf = async (query) => {
+    const latest = await asListedNow(query);
+    if (!isOpen(latest)) {
+      stops.get(query).remove();
+    }
+    return latest;
+  };
   const render = (reply) => [
-    grid(columns, reply.queries, "Nothing is queued or running."),
+    followedQueries(reply.queries, latestOf, stop, "Nothing is queued or running.", columns),
     h("footer", `As of ${time(Date.now())}`),
   ];
   const refresh = () => list.load(async () => listing((page) => get("/admin/v1/queries", page), render));
   refresh();
   return [heading("Queries", "Every tenant's SQL.", button("Refresh", refresh)), card("Queued and running", list)];
+}
+
+/** The operator has no route to one query, and a busy tenant's may have left the page of its newest. */
+async function asListedNow(query) {
+  const route = path`/admin/v1/tenants/${query.tenant}/queries`;
+  const among = ({ queries }) => queries.find((each) => each["query-id"] === query["query-id"]);
+  const open = await get(route, { open: true });
+  return among(open) ?? among(await get(route)) ?? (open["next-page-token"] ? query : { state: "ended" });
 }

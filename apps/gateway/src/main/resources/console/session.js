@@ -26,6 +26,8 @@ export function expireSession() {
   location.reload();
 }
 
+export const hasExpired = () => sessionStorage.getItem(EXPIRED_CLIENT) !== null;
+
 export function signOut() {
   sessionStorage.clear();
   location.reload();

@@ -1,7 +1,7 @@
 import { call, grantFor } from "./api.js";
 import { form } from "./dialogs.js";
 import { h, show } from "./dom.js";
-import { beginSession } from "./session.js";
+import { beginSession, hasExpired } from "./session.js";
 import { button, field } from "./widgets.js";
 
 export function signInPage(onSignedIn) {
@@ -32,6 +32,7 @@ export function signInPage(onSignedIn) {
   return h(
     "main.sign-in",
     h("h1.brand", h("img", { src: "/console/icon.svg", alt: "" }), "Tallyhouse"),
+    hasExpired() && h("p", "Your sign-in has ended: it expired, or its secret was revoked or replaced."),
     h("div.card", body),
   );
 }

@@ -8,6 +8,7 @@ import { queryView } from "./query.js";
 import { button, card, column, empty, heading, problem } from "./widgets.js";
 
 const DOUBLE_PRESS_MS = 500;
+const BEGINS = /^(\s|--.*\n)*(BEGIN|START\s+TRANSACTION)\b/i;
 
 const routeOf = (id) => tenantPath(path`/queries/${id}`);
 /** Where the tab keeps the id of a statement until it has seen it end. */
@@ -69,10 +70,15 @@ export function sqlPage({ namespace, table, query }, signal) {
   };
   const listRecent = () => {
     const open = column("", (each) => button("Open", () => outcome.load(() => reopen(each["query-id"]))));
-    const render = (reply) => followedQueries(reply.queries, routeOf, open);
+    const render = (reply) => followedQueries(reply.queries, (each) => get(routeOf(each["query-id"])), open);
     recent.load(async () => listing((page) => get(tenantPath("/queries"), { ...page, pageSize: 10 }), render));
   };
   const submit = async (sql) => {
+    if (BEGINS.test(sql)) {
+      const message =
+        "There are no transactions here: each statement commits by itself. Use the PostgreSQL port for one.";
+      return h("div.failed", problem({ message }));
+    }
     const onScreen = editor.text();
     const request = ["POST", tenantPath("/queries"), { body: { sql } }];
     try {

@@ -72,7 +72,7 @@ export function tenantPage({ tenant }, signal) {
   const route = path`/admin/v1/tenants/${tenant}`;
   const failure = slot();
   const edit = button("Edit limits", () => failure.load(() => editLimits(tenant, `${route}/limits`)), "primary");
-  return [heading(tenant, link("All tenants", "tenants"), edit), failure, usageView(`${route}/usage`, signal)];
+  return [heading(tenant, link("All tenants", "tenants"), edit), failure, usageView(route, signal)];
 }
 
 async function editLimits(tenant, route) {
@@ -82,14 +82,14 @@ async function editLimits(tenant, route) {
     h("input", {
       name,
       inputmode: "numeric",
-      pattern: "[1-9][0-9]*",
+      pattern: "0|[1-9][0-9]*",
       value: before(name),
       placeholder: name in set ? "default" : literal(limits[name]),
     });
   const fields = Object.keys(limits).map((name) => field(name + unitOf(name), input(name)));
   ask(
     `Limits of ${tenant}`,
-    [h("p", "An empty field follows the default."), h("div.halves", fields)],
+    [h("p", "A field that is empty or 0 follows the default."), h("div.halves", fields)],
     "Save",
     (values) => {
       // Only what was edited is sent, so another operator's change to the rest stays.

@@ -36,15 +36,22 @@ export class Readings {
 export function usagePage(_, signal) {
   return [
     heading("Usage", "Over the whole cluster. Only the operator can change a limit."),
-    usageView(tenantPath("/usage"), signal),
+    usageView(tenantPath(""), signal),
   ];
 }
 
-export function usageView(route, signal) {
+async function openQueries(tenantRoute, pageToken) {
+  const page = await get(`${tenantRoute}/queries`, { open: true, pageToken });
+  const next = page["next-page-token"];
+  return page.queries.length + (next ? await openQueries(tenantRoute, next) : 0);
+}
+
+export function usageView(tenantRoute, signal) {
   const readings = new Readings();
   return live(2000, signal, async () => {
-    const usage = await get(route);
+    const usage = await get(`${tenantRoute}/usage`);
     const perSecond = readings.add(usage);
+    usage.used["open-queries"] = await openQueries(tenantRoute).catch(() => undefined);
     const now = (name) => (LEVELS.has(name) ? usage.used[name] : perSecond(({ used }) => used[name]));
     const rows = Object.entries(usage.limits).map(([name, limit]) => ({ name, limit, now: now(name) }));
     const meter = ({ name, limit, now }) => {

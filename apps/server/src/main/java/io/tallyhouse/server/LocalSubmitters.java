@@ -14,7 +14,11 @@ import io.tallyhouse.query.service.Submitters;
 
 /** Lets a worker call its own node's routes with tokens for the credential that submitted a query. */
 final class LocalSubmitters implements Submitters {
-    private static final int MAX_CLIENTS = 10_000;
+    private static final int CACHE_BYTES = 32 << 20;
+    private static final int CLIENT_BYTES = 3 << 10;
+
+    /** Each short name in a grant is a string of its own. */
+    private static final int BYTES_PER_GRANT_CHAR = 32;
 
     private final Gateway.Security security;
     private final LoadingCache<Client, Tenant> handles;
@@ -23,7 +27,10 @@ final class LocalSubmitters implements Submitters {
         Tokens tokens = security.guard().tokens();
         this.security = security;
         this.handles = Caffeine.newBuilder()
-                .maximumSize(MAX_CLIENTS)
+                .maximumWeight(CACHE_BYTES)
+                .weigher((Client client, Tenant _) -> CLIENT_BYTES
+                        + BYTES_PER_GRANT_CHAR
+                                * String.join("", client.grants().texts()).length())
                 .build(client -> house.tenant(
                         client.tenant().name(), () -> new Rest.Token(tokens.issue(client), tokens.lifetime())));
     }

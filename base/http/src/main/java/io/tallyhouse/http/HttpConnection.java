@@ -56,7 +56,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.limits = limits;
         this.open = open;
         this.session = session;
-        this.inbound = new Inbound(channel.config());
+        this.inbound = new Inbound(channel.config(), open.unreadBytes());
     }
 
     @Override
@@ -74,6 +74,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         inputChanged();
+        if (inbound.isOverBudget()) {
+            var _ = close();
+        }
     }
 
     @Override

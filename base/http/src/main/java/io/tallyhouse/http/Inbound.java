@@ -8,6 +8,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Holds what a socket has sent until it is wanted, and stops reading while too much waits. Thread-safe. */
@@ -20,15 +21,24 @@ final class Inbound {
     /** However small a piece is, it keeps the buffer that it was read into. */
     private static final int LEAST_PIECE_BYTES = 4 << 10;
 
+    /** A connection that holds no more of bodies than this is never closed for them, and touches no shared count. */
+    private static final int FREE_BYTES = 16 << 10;
+
+    /** Direct memory is as large as the heap, two ports share it, and a piece can keep a buffer of twice its size. */
+    private static final long PORT_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    private final AtomicLong heldByPort;
     private final ChannelConfig socket;
     private final Queue<HttpObject> waiting = new ArrayDeque<>(2);
     private int waitingBytes;
+    private int bodyBytes;
     private int waitingEnds;
     private boolean paused;
     private boolean awaited;
     private boolean closed;
 
-    Inbound(ChannelConfig socket) {
+    Inbound(ChannelConfig socket, AtomicLong heldByPort) {
+        this.heldByPort = heldByPort;
         this.socket = socket;
     }
 
@@ -40,6 +50,11 @@ final class Inbound {
         waiting.add(part);
         count(part, 1);
         wakeReader();
+    }
+
+    /** Whether all the port's connections hold too much, and this is one of those that do. */
+    synchronized boolean isOverBudget() {
+        return bodyBytes > FREE_BYTES && heldByPort.get() > PORT_BYTES;
     }
 
     /** Whether the first request that waits here can be read to its end without blocking. */
@@ -93,10 +108,17 @@ final class Inbound {
 
     private void count(HttpObject part, int sign) {
         waitingEnds += part instanceof LastHttpContent ? sign : 0;
-        waitingBytes += sign
-                * (part instanceof HttpContent piece
-                        ? Math.max(piece.content().readableBytes(), LEAST_PIECE_BYTES)
-                        : HEAD_BYTES);
+        if (part instanceof HttpContent piece) {
+            int bytes = sign * Math.max(piece.content().readableBytes(), LEAST_PIECE_BYTES);
+            int charge = Math.max(bodyBytes + bytes, FREE_BYTES) - Math.max(bodyBytes, FREE_BYTES);
+            if (charge != 0) {
+                heldByPort.addAndGet(charge);
+            }
+            bodyBytes += bytes;
+            waitingBytes += bytes;
+        } else {
+            waitingBytes += sign * HEAD_BYTES;
+        }
         if (paused ? waitingBytes < MAX_WAITING_BYTES / 2 : waitingBytes > MAX_WAITING_BYTES) {
             paused = !paused;
             socket.setAutoRead(!paused);

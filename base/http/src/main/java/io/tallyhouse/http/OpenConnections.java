@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -18,6 +19,7 @@ final class OpenConnections {
     private final BooleanSupplier unwell;
     private final SequencedSet<HttpConnection> strangers = new LinkedHashSet<>();
     private final SequencedSet<HttpConnection> known = new LinkedHashSet<>();
+    private final AtomicLong unreadBytes = new AtomicLong();
     private volatile boolean stopping;
     private volatile long lastCallNanos;
 
@@ -44,6 +46,11 @@ final class OpenConnections {
     synchronized void closed(HttpConnection connection) {
         strangers.remove(connection);
         known.remove(connection);
+    }
+
+    /** What their {@link Inbound}s hold. */
+    AtomicLong unreadBytes() {
+        return unreadBytes;
     }
 
     synchronized int count() {

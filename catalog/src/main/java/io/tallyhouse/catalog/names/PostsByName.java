@@ -26,13 +26,15 @@ import java.util.function.Predicate;
  * name can pass on, as it keeps the 404 of a post that found no table before one can take the name. So a node need ask only once for each table that inherits no refusals.
  */
 final class PostsByName {
-    private static final int MAX_REMEMBERED_TABLES = 100_000;
+    private static final int REMEMBERED_BYTES = 32 << 20;
 
     private final Settler settler;
 
     /** The name version under which each table inherits none. The table's shard checks it on every call. */
-    private final Cache<TableRef, Long> clean =
-            Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_TABLES).build();
+    private final Cache<TableRef, Long> clean = Caffeine.newBuilder()
+            .maximumWeight(REMEMBERED_BYTES)
+            .weigher((TableRef table, Long _) -> table.estimatedBytes())
+            .build();
 
     PostsByName(Settler settler) {
         this.settler = settler;

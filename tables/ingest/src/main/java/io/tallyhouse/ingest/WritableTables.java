@@ -14,7 +14,7 @@ import java.util.Optional;
  * of its shard. That version may be old, so a commit must name it, and a refusal must be checked against the present one.
  */
 final class WritableTables {
-    private static final int MAX_REMEMBERED = 100_000;
+    private static final int REMEMBERED_BYTES = 32 << 20;
 
     private final Catalog catalog;
     private final Duration writingTime;
@@ -31,7 +31,8 @@ final class WritableTables {
         this.contents = contents;
         this.versions = Caffeine.newBuilder()
                 .executor(Runnable::run)
-                .maximumSize(MAX_REMEMBERED)
+                .maximumWeight(REMEMBERED_BYTES)
+                .weigher((TableRef table, Long _) -> table.estimatedBytes())
                 .expireAfterWrite(writingTime.dividedBy(2))
                 .build();
     }

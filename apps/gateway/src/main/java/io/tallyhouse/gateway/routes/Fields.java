@@ -55,7 +55,8 @@ public record Fields(JsonNode object) {
 
     /** A whole number, zero or above. */
     public long count(String name) {
-        return require(name, Fields::isCount, "a whole number, zero or above").longValue();
+        return require(name, Fields::isCount, "a whole number, zero or above, and at most " + Long.MAX_VALUE)
+                .longValue();
     }
 
     public OptionalLong optionalCount(String name) {

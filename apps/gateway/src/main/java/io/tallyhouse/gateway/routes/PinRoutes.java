@@ -18,6 +18,7 @@ import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.NameHistory;
@@ -67,6 +68,7 @@ public record PinRoutes(Backend backend, FilePageJson files, Duration longestLif
         boolean reserve = body.flag(RESERVE);
         boolean withLayout = body.flag(WITH_LAYOUT);
         if (reserve) {
+            request.client().grants().require(Privilege.WRITE, Grants.path(request.tableName()));
             request.client().require(TenantRole.WRITE);
         }
         if (reserve && !choice.isHead()) {

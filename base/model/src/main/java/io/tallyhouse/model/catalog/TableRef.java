@@ -31,6 +31,11 @@ public record TableRef(TableId id, @Nullable TableName name, boolean byName, lon
                 .orElse(this);
     }
 
+    /** As the key of a cache's entry. A name can take 4 KiB. */
+    public int estimatedBytes() {
+        return 256 + (name == null ? 0 : 2 * name.getSerializedSize());
+    }
+
     public TableRef atNameVersion(long version) {
         return new TableRef(id, name, byName, version);
     }

@@ -18,6 +18,7 @@ final class Insert {
 
     static StatementPlan plan(StatementContext session, String with, SqlTokens tokens) {
         PinnedTable table = session.target(tokens.name(), false);
+        session.statement().audience().requireWrite(table.name());
         boolean byName = tokens.accept("BY NAME");
         tokens.accept("BY POSITION");
         List<String> columns = NewRow.columnNames(table, tokens);

@@ -40,7 +40,8 @@ public final class Statements {
             return StatementPlan.NOTHING;
         }
         if (tokens.peek(ROW_CHANGES)) {
-            References.checkSyntax(Sql.json(session.sandbox().run(References.treeOf(tokens.source()))));
+            References.checkSyntax(
+                    References.parseTree(tokens.source(), session.sandbox().run(References.treeOf(tokens.source()))));
             return changeRows(session, with, tokens);
         }
         return write(session, tokens);

@@ -1,5 +1,7 @@
 package io.tallyhouse.query.engine.syntax;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -57,7 +59,19 @@ public final class References {
                 placed.put("query_location", node.path("query_location").asInt() - shield);
             }
         }
+        int errorAt = tree.path("position").asInt(-1) - shield;
+        if (errorAt >= 0 && sql.contains("\n") && tree instanceof ObjectNode error) {
+            error.put("error_message", tree.path("error_message").asText() + ", in the line: " + lineAt(sql, errorAt));
+        }
         return tree;
+    }
+
+    /** Not its number, since this text may be only a part of the user's. */
+    private static String lineAt(String sql, int byteOffset) {
+        byte[] bytes = sql.getBytes(UTF_8);
+        int at = new String(bytes, 0, Math.min(byteOffset, bytes.length), UTF_8).length();
+        String rest = sql.substring(sql.lastIndexOf('\n', at - 1) + 1);
+        return Ascii.truncate(rest.lines().findFirst().orElse("").strip(), 200, "...");
     }
 
     public static void checkSyntax(JsonNode tree) {
