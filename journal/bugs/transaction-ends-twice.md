@@ -13,3 +13,5 @@ the query ledger takes only the first. The record with the table stays, for two 
 **Cost.** A `COMMIT` that has failed or been cancelled cannot be tried again. The key lasts only as long as the query's result, a day by default.
 
 **Test.** `QueriesIT#norCanALaterTokenOfItsTransaction` and `#aSecondCommitGetsTheAnswerOfTheFirst`.
+
+**A repair.** The second ending was refused with the status 410, where 0.4.0 gave a query that failed with that code. An independent load that was written for 0.4.0 took this for a broken promise in every run, and we long called that its own mistake. The latecomer is a failed query again; `#aTokenThatWasRolledBackCannotBeCommitted` now demands that.

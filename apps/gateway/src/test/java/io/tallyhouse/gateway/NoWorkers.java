@@ -26,6 +26,11 @@ record NoWorkers(QueryLedgers ledgers) implements QueryService {
     }
 
     @Override
+    public String endedTransaction() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Optional<RequestKey> endingKey(Job job, String credential) {
         return Optional.empty();
     }

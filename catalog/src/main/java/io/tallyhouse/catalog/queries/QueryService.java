@@ -38,6 +38,9 @@ public interface QueryService {
     /** If the job is a COMMIT or a ROLLBACK, the key that all this sender's attempts to end its transaction share. */
     Optional<RequestKey> endingKey(Job job, String credential);
 
+    /** A token with which a COMMIT or a ROLLBACK fails as too late. */
+    String endedTransaction();
+
     /** As {@link QueryLedger#submit}, and finds the query a worker. */
     QueryRecord submit(QueryCommand.Submit.Builder submit);
 

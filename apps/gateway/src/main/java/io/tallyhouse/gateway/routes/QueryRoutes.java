@@ -88,16 +88,17 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         TenantAccount tenant = request.tenant();
         String uuid = newId().toString();
         Optional<RequestKey> ending = queries.endingKey(job, request.client().credential());
+        RequestKey ownKey = request.requestKey()
+                .orElseGet(() -> RequestKey.newBuilder().setKey(uuid).build());
         QueryCommand.Submit.Builder submit = QueryCommand.Submit.newBuilder()
                 .setId(QueryId.newBuilder().setTenant(tenant.id()).setUuid(uuid))
                 .setSubmitter(QuerySubmitters.of(request.client()))
                 .setJob(job)
                 .setOnlyReads(queries.surelyOnlyReads(job.getSql()))
                 .setLifetimes(lifetimes(body))
-                .setKey(ending.or(request::requestKey)
-                        .orElseGet(() -> RequestKey.newBuilder().setKey(uuid).build()))
+                .setKey(ending.orElse(ownKey))
                 .setMaxOpen(backend.admission().allowed(tenant.id(), Limit.OPEN_QUERIES));
-        QueryRecord submitted = ending.isPresent() ? submitEnding(submit) : queries.submit(submit);
+        QueryRecord submitted = ending.isPresent() ? submitEnding(submit, ownKey) : queries.submit(submit);
         // A tenant's credentials share their keys, and a statement's outcome depends on its sender's grants.
         if (!isVisible(request.client(), submitted)
                 || !QuerySubmitters.clientOf(submitted.getQuery()).grants().equals(grants)) {
@@ -106,18 +107,16 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         return awaited(request, submitted);
     }
 
-    /** The ledger calls a request invalid if another has used its key. */
-    private QueryRecord submitEnding(QueryCommand.Submit.Builder submit) {
+    /** The ledger calls a request invalid if another has used its key. The latecomer then fails as any query does. */
+    private QueryRecord submitEnding(QueryCommand.Submit.Builder submit, RequestKey ownKey) {
         try {
             return queries.submit(submit);
         } catch (RequestException refused) {
             if (refused.failure() != Failure.INVALID) {
                 throw refused;
             }
-            throw Failure.EXPIRED.because(
-                    "another COMMIT or ROLLBACK has ended this transaction, so %s came too late"
-                            .formatted(submit.getJob().getSql()),
-                    refused);
+            return queries.submit(submit.setKey(ownKey)
+                    .setJob(submit.getJob().toBuilder().setTransaction(queries.endedTransaction())));
         }
     }
 

@@ -116,6 +116,12 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     }
 
     @Override
+    public String endedTransaction() {
+        return TransactionToken.of(
+                TransactionToken.FRESH.toBuilder().setHasEnded(true).build());
+    }
+
+    @Override
     public Optional<RequestKey> endingKey(Job job, String credential) {
         String id = TransactionToken.parse(job.getTransaction()).getId();
         if (id.isEmpty() || job.getDescribeOnly()) {

@@ -67,7 +67,9 @@ class QueriesIT {
                     sql.queries().inTransaction(insert.status().result().transaction());
             transaction.run("ROLLBACK");
 
-            assertThatThrownBy(() -> transaction.run("COMMIT")).hasMessageContaining("COMMIT came too late");
+            Query late = transaction.submit("COMMIT");
+
+            assertThatThrownBy(late::await).hasMessageContaining("COMMIT came too late");
         }
         assertThat(sql.rows("FROM t")).isEmpty();
     }

@@ -151,6 +151,9 @@ public final class SqlTransaction {
      * @param storages by a table's UUID
      */
     public void decide(String verb, Function<String, Storage> storages) {
+        if (before.getHasEnded()) {
+            throw Failure.EXPIRED.because(tooLate(verb));
+        }
         if (!before.hasWritten()) {
             return;
         }
@@ -162,15 +165,17 @@ public final class SqlTransaction {
             storages.apply(written.getTableUuid()).put(TablePaths.uri(table, path), verb.getBytes(UTF_8));
         } catch (RequestException refused) {
             if (refused.failure() == Failure.ALREADY_EXISTS) {
-                throw Failure.EXPIRED.because(
-                        "both COMMIT and ROLLBACK were sent for this transaction, and %s came too late".formatted(verb),
-                        refused);
+                throw Failure.EXPIRED.because(tooLate(verb), refused);
             }
             // Nothing can land in a table that is gone.
             if (refused.failure() != Failure.NO_SUCH_TABLE) {
                 throw refused;
             }
         }
+    }
+
+    private static String tooLate(String verb) {
+        return "another COMMIT or ROLLBACK has ended this transaction, so %s came too late".formatted(verb);
     }
 
     /** What COMMIT has to land. */
