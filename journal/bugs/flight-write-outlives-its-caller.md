@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `FlightSqlIT#alsoIfItGoesBeforeItHasTheTicket`.
+
+**The rest of it.** Another independent tester (a model) left between the two calls, with a deadline of 1.1 s, and the `DELETE` landed again. No call is open then, so nothing can notice. A write now gets its ticket only once it has ended. The test's second deadline, of 2.5 s, shows it. The cost is that a write's own error comes from the first call and not the second, as it always did for a quick one.

@@ -31,7 +31,7 @@ import org.apache.arrow.vector.types.pojo.Schema;
 
 /** Flight SQL's statements. A prepared statement's handle is its text and any bound values, so no node keeps anything for it. */
 final class SqlProducer extends CatalogProducer {
-    /** A slower query is waited for in its stream, which is the only call that the JDBC driver can cancel. */
+    /** A slower read is waited for in its stream, which is the only call that the JDBC driver can cancel. */
     private static final Duration WAIT_FOR_SCHEMA = Duration.ofSeconds(1);
 
     /** It parts the two in a handle. No statement can have it. */
@@ -168,7 +168,8 @@ final class SqlProducer extends CatalogProducer {
             try {
                 QueryStatus status = query.statusAtFirstPage(WAIT_FOR_SCHEMA);
                 QueryResults.cancelling(query, call::isCancelled).accept(status);
-                columns = status.hasEnded() || status.stream() != null
+                // A write is awaited here, since nothing would tell that its caller went away between the two calls.
+                columns = status.hasEnded() || status.stream() != null || !Statements.onlyReads(sql)
                         ? QueryResults.schema(query, call::isCancelled)
                         : null;
             } catch (RuntimeException problem) {

@@ -296,9 +296,10 @@ class FlightSqlIT {
         TenantSql.awaitState(write, "cancelled");
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(ints = {400, 2500})
     @SuppressWarnings("try") // Closing the client may be interrupted, which fails the test.
-    void alsoIfItGoesBeforeItHasTheTicket() throws Exception {
+    void alsoIfItGoesBeforeItHasTheTicket(int deadlineMs) throws Exception {
         sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
         CallOption token =
                 new CredentialCallOption(new BearerCredentialWriter(sql.tenant().token()));
@@ -309,7 +310,7 @@ class FlightSqlIT {
                 assertThatThrownBy(() -> client.execute(
                                 ENDLESS_WRITE.replace("FROM t", "FROM app.t"),
                                 token,
-                                CallOptions.timeout(400, TimeUnit.MILLISECONDS)))
+                                CallOptions.timeout(deadlineMs, TimeUnit.MILLISECONDS)))
                         .isInstanceOf(FlightRuntimeException.class);
                 return sql.queries().list().count() > 1;
             });
