@@ -14,7 +14,6 @@ import io.tallyhouse.postgres.types.PgColumn;
 import io.tallyhouse.postgres.types.PgType;
 import io.tallyhouse.postgres.wire.SqlState;
 import io.tallyhouse.query.engine.syntax.SettingChange;
-import io.tallyhouse.query.engine.write.StatementCommits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -96,7 +95,7 @@ record WorkerStatements(
             }
             return rows;
         } catch (RequestException failed) {
-            if (failed.failure() == Failure.UNKNOWN || failed.getMessage().endsWith(StatementCommits.PARTLY_DONE)) {
+            if (failed.failure() == Failure.UNKNOWN) {
                 transaction.wrote();
             }
             throw failed;

@@ -13,11 +13,12 @@ public final class Checkpoints {
 
     private Checkpoints() {}
 
-    static Checkpoint.Builder of(Map<String, Source> sources, TargetBinding target) {
+    static Checkpoint.Builder of(Map<String, Source> sources, TargetBinding target, boolean isPartlyDone) {
         return Checkpoint.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .putAllSources(sources)
-                .setTargetUuid(target.uuid());
+                .setTargetUuid(target.uuid())
+                .setIsPartlyDone(isPartlyDone);
     }
 
     /** The checkpoint without the pins that its statement has handed to a transaction. */

@@ -45,6 +45,7 @@ final class Execution {
     private boolean isCauseLost;
     private boolean mayStartOver;
     private boolean hasHadEffect;
+    private boolean isPartlyDone;
 
     /** Why the last change that was sent is certainly not applied, if it is not. */
     private @Nullable RequestException conflict;
@@ -55,6 +56,7 @@ final class Execution {
         this.attempt = attempt;
         this.saved = Checkpoints.parse(attempt.checkpoint());
         this.target = new TargetBinding(saved.getTargetUuid());
+        this.isPartlyDone = saved.getIsPartlyDone();
     }
 
     StatementOutcome run(Function<Work, StatementOutcome> sandboxes) throws InterruptedException {
@@ -71,15 +73,17 @@ final class Execution {
                 if (!failure.equals(conflict)
                         || !mayStartOver
                         || (round >= MIN_ROUNDS && trying.elapsed().compareTo(MIN_PERSISTENCE) > 0)) {
-                    throw hasHadEffect && failure.failure() != Failure.UNKNOWN
-                            ? failure.failure().because(failure.getMessage() + StatementCommits.PARTLY_DONE, failure)
-                            : failure;
+                    throw isPartlyDone && !mayPass(failure) ? new PartlyDone(failure) : failure;
                 }
             }
             startOver();
             // Those that lost together would otherwise race again in step.
             Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_PAUSE_MS));
         }
+    }
+
+    private static boolean mayPass(RequestException failure) {
+        return failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN;
     }
 
     /** Its last worker may have died before it extended them, or a run that a rebuild lost may have released them. */
@@ -128,7 +132,7 @@ final class Execution {
                         statement.describeOnly() ? statement.transaction() : sources.handOver(scans, statement.id()));
             } catch (RequestException failure) {
                 mayStartOver &= !transaction.hasUsedTarget(target.uuid());
-                if (failure.failure() == Failure.UNAVAILABLE || failure.failure() == Failure.UNKNOWN) {
+                if (mayPass(failure)) {
                     sources.renewInBackground();
                 } else if (failure.failure() == Failure.INVALID && sources.mayHaveBeenRead()) {
                     transaction.failed();
@@ -175,7 +179,7 @@ final class Execution {
                 return change.getRows();
             }
             last = change;
-            Checkpoint next = Checkpoints.of(saved.getSourcesMap(), target)
+            Checkpoint next = Checkpoints.of(saved.getSourcesMap(), target, isPartlyDone)
                     .setChange(StatementCommits.seal(tenant, change, attempt.lastingKey()))
                     .build();
             attempt.saveBeforeCommit(next.toByteString());
@@ -194,6 +198,7 @@ final class Execution {
         try {
             return StatementCommits.send(tenant, change, () -> hasHadEffect = true);
         } catch (RequestException refused) {
+            isPartlyDone |= hasHadEffect;
             conflict = refused.failure() == Failure.CONFLICT ? refused : null;
             throw refused;
         }
@@ -212,8 +217,13 @@ final class Execution {
     }
 
     private void save(Map<String, Source> sources) {
-        Checkpoint next = Checkpoints.of(sources, target).build();
-        attempt.save(next.toByteString());
+        Checkpoint next = Checkpoints.of(sources, target, isPartlyDone).build();
+        if (isPartlyDone) {
+            // A statement that is cancelled has changed nothing.
+            attempt.saveBeforeCommit(next.toByteString());
+        } else {
+            attempt.save(next.toByteString());
+        }
         saved = next;
     }
 }

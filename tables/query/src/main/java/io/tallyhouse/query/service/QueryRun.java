@@ -21,6 +21,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.query.engine.Attempt;
+import io.tallyhouse.query.engine.PartlyDone;
 import io.tallyhouse.query.engine.Statement;
 import io.tallyhouse.query.engine.StatementOutcome;
 import io.tallyhouse.query.engine.sandbox.Audience;
@@ -189,6 +190,10 @@ final class QueryRun {
                 return Optional.of(QueryCommand.End.newBuilder().setResult(tryOnce()));
             } catch (RequestException failed) {
                 failure = failed;
+            } catch (PartlyDone half) {
+                requireHeld();
+                return Optional.of(QueryCommand.End.newBuilder()
+                        .setProblem(QueryStates.problem(Failure.UNKNOWN.because(String.valueOf(half.getMessage())))));
             } catch (RuntimeException bug) {
                 if (!abandoned.get()) {
                     LOG.error("query {} failed", query.getId().getUuid(), bug);

@@ -10,6 +10,7 @@ import io.tallyhouse.catalog.queries.proto.QueryCommand;
 import io.tallyhouse.catalog.queries.proto.QueryId;
 import io.tallyhouse.catalog.queries.proto.Room;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.query.engine.PartlyDone;
 import io.tallyhouse.query.engine.StatementOutcome;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.DiskHealth;
@@ -72,6 +73,18 @@ class WorkerTest extends ScriptedWorkers {
         });
 
         assertThat(ended(id).getProblem().getFailure()).isEqualTo(reported);
+    }
+
+    @Test
+    void aCascadeThatIsPartlyDoneNeverPassesForARefusal() {
+        QueryId id = submit();
+        startWorker(attempt -> {
+            attempt.saveBeforeCommit(WRITE);
+            throw new PartlyDone(Failure.FORBIDDEN.because("b is protected"));
+        });
+
+        assertThat(ended(id).getProblem().getFailure()).isEqualTo("UNKNOWN");
+        assertThat(ended(id).getProblem().getMessage()).contains("b is protected", "already dropped is gone");
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.access.TenantRole;
+import io.tallyhouse.query.engine.PartlyDone;
 import io.tallyhouse.query.engine.write.Draft;
 import io.tallyhouse.tests.iceberg.StockClient;
 import java.io.IOException;
@@ -298,11 +299,27 @@ class SqlConflictsIT extends SqlTest {
         drop.beforeCommit = () -> run("ALTER TABLE s.b SET ('drop.enabled' = 'false')");
 
         assertThatThrownBy(drop::finish)
+                .isInstanceOf(PartlyDone.class)
                 .hasMessageEndingWith("already dropped is gone")
                 .hasMessageContaining("drop.enabled");
 
         KnownBug.stillFails(
                 "there is no table", () -> assertThatCode(() -> run("FROM s.a")).doesNotThrowAnyException());
+    }
+
+    @Test
+    void aCascadeThatHasDroppedATableCannotBeCancelledNorForgetIt() {
+        List.of("CREATE SCHEMA s", "CREATE TABLE s.a (n INTEGER)").forEach(this::run);
+        TestEngine.Query drop = engine.query(tenant, "DROP SCHEMA s CASCADE");
+        drop.beforeCommit = () -> {
+            run("CREATE TABLE s.late (n INTEGER) WITH ('drop.enabled' = 'false')");
+            drop.afterSave = () -> {
+                throw new IllegalStateException("it could be cancelled now");
+            };
+        };
+
+        assertThatThrownBy(drop::attempt).isInstanceOf(PartlyDone.class);
+        assertThatThrownBy(drop::finish).as("on the next worker").isInstanceOf(PartlyDone.class);
     }
 
     @Test

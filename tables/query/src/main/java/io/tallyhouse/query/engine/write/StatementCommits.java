@@ -33,8 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class StatementCommits {
     private static final Logger LOG = LoggerFactory.getLogger(StatementCommits.class);
-    /** Ends the message of a cascade that failed half done. */
-    public static final String PARTLY_DONE = "; what the statement had already dropped is gone";
 
     private static final int MAX_INLINE_BYTES = 64 << 10;
     private static final int UUID_CHARS = 36;
