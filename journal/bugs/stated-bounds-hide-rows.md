@@ -14,3 +14,6 @@ A receipt has a digest of four bytes for each of the first 100 columns, and spar
 **Cost.** An upload and a commit decode whole footers. A receipt is up to 540 characters longer. It no longer spares the read if statistics are stated for a file without ids, or in another mode than Iceberg's default. None of this was timed.
 
 **Tests.** The first case of `SqlReadsIT#boundsThatACommitStatedWronglyHideNoRow` was an expected failure before, with other numbers. `StatedMetricsTest` checks for each type that right statistics are kept. `SqlReadsIT#norIfTheFooterHasNone` is expected to fail.
+
+**A repair.** In a whole build on a crowded machine, `WideTablesIT` then ended its node of 256 MB with an `OutOfMemoryError`. Each of 32 files of 1,000 columns had a whole row group decoded from the first 64 KiB of its footer, which was useless, before it waited for a place to read the rest. A long footer is now decoded only in that place, and a column's chunk at a time. The failure did not repeat alone, so we compared the collector's logs of one run each: the heap was nearly full for about 60 s before and 10 s after, with 12,207 and 3,471 stalled allocations.
+`FooterReadsTest#onlyTheStartOfALongFooterIsRead` demanded a read of 64 KiB, which cannot hold the statistics. It now demands the bound of 4 MiB, and `#fewLongFootersAreReadAtOnce` demands that a tenant has only two such reads at once.

@@ -61,9 +61,20 @@ class FooterReadsTest {
 
     @Test
     void onlyTheStartOfALongFooterIsRead() throws IOException {
-        commit(table(1), file(1, 200_000), 1);
+        commit(table(1), file(1, 5 << 20), 1);
 
-        assertThat(longestRead).hasValue(USUAL_READ_BYTES);
+        assertThat(longestRead).hasValue(4 << 20);
+    }
+
+    @Test
+    void fewLongFootersAreReadAtOnce() throws IOException {
+        stalls = (_, length) -> length > USUAL_READ_BYTES;
+        CompletableFuture<Void> commits = startCommits(table(1), file(1, 200_000));
+        awaitStalled(2);
+
+        commit(table(1), file(1, 0), FILES);
+        released.countDown();
+        commits.join();
     }
 
     @Test

@@ -13,9 +13,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
-import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ConvertedType;
-import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.TimeUnit;
@@ -37,12 +36,9 @@ public final class FooterMetrics {
                 .toArray();
     }
 
-    void add(RowGroup group) {
-        for (int leaf = 0; leaf < leaves.length; leaf++) {
-            ColumnMetaData chunk = group.columns.get(leaf).meta_data;
-            if (chunk != null && chunk.statistics != null) {
-                add(leaves[leaf], chunk.statistics);
-            }
+    void add(int leaf, ColumnChunk chunk) {
+        if (chunk.meta_data != null && chunk.meta_data.statistics != null) {
+            add(leaves[leaf], chunk.meta_data.statistics);
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
@@ -38,8 +39,7 @@ public final class Footers {
 
     private static final int TAIL_BYTES = 32 << 10;
 
-    /** The schema comes first in a footer, and is seldom larger than this. */
-    private static final int USUAL_SCHEMA_BYTES = 64 << 10;
+    private static final int USUAL_FOOTER_BYTES = 64 << 10;
 
     /** Decoded, a column takes some hundred bytes, however few it takes in the file. */
     private static final int USUAL_COLUMNS = 4096;
@@ -86,8 +86,7 @@ public final class Footers {
      */
     public static Optional<Stored> schema(ObjectStore store, StoredObject object, Runnable beforeLargeRead) {
         Glance first = glance(store, object);
-        boolean isCut = first.footerBytes() > USUAL_SCHEMA_BYTES;
-        if ((first.schema().isPresent() && !isCut) || first.footerBytes() == 0) {
+        if (first.schema().isPresent() || first.footerBytes() == 0) {
             return first.schema();
         }
         beforeLargeRead.run();
@@ -102,8 +101,11 @@ public final class Footers {
         if (length <= 0 || length > object.size() - TRAILER_BYTES) {
             return new Glance(Optional.empty(), 0);
         }
-        byte[] start = footerIn(tail).orElseGet(() -> footerStart(store, object, length, USUAL_SCHEMA_BYTES));
-        return new Glance(decode(start, USUAL_COLUMNS), length);
+        if (length > USUAL_FOOTER_BYTES) {
+            return new Glance(Optional.empty(), length);
+        }
+        byte[] footer = footerIn(tail).orElseGet(() -> footerStart(store, object, length, length));
+        return new Glance(decode(footer, USUAL_COLUMNS), length);
     }
 
     private static byte[] footerStart(ObjectStore store, StoredObject object, int footerBytes, int maxBytes) {
@@ -156,6 +158,24 @@ public final class Footers {
         }
     }
 
+    /** A chunk at a time, since a wide table's row group takes megabytes once it is decoded. */
+    private static void readRowGroup(TProtocol thrift, FooterMetrics metrics) throws TException {
+        thrift.readStructBegin();
+        for (TField field = thrift.readFieldBegin(); field.type != END_OF_STRUCT; field = thrift.readFieldBegin()) {
+            if (field.id == RowGroup._Fields.COLUMNS.getThriftFieldId()) {
+                int leaves = thrift.readListBegin().size;
+                for (int leaf = 0; leaf < leaves; leaf++) {
+                    ColumnChunk chunk = new ColumnChunk();
+                    chunk.read(thrift);
+                    metrics.add(leaf, chunk);
+                }
+            } else {
+                TProtocolUtil.skip(thrift, field.type, MAX_SKIPPED_DEPTH);
+            }
+        }
+        thrift.readStructEnd();
+    }
+
     /** What follows the schema, or empty if that is cut short. The row groups go to {@code metrics}, and are not kept. */
     private static Optional<FileMetaData> rest(List<SchemaElement> elements, TProtocol rest, FooterMetrics metrics) {
         FileMetaData footer = new FileMetaData().setSchema(elements);
@@ -167,9 +187,7 @@ public final class Footers {
                     readNotes(rest, footer);
                 } else if (field.id == FileMetaData._Fields.ROW_GROUPS.getThriftFieldId()) {
                     for (int left = rest.readListBegin().size; left > 0; left--) {
-                        RowGroup group = new RowGroup();
-                        group.read(rest);
-                        metrics.add(group);
+                        readRowGroup(rest, metrics);
                     }
                 } else {
                     TProtocolUtil.skip(rest, field.type, MAX_SKIPPED_DEPTH);
