@@ -36,7 +36,8 @@ class StockClientTest {
 
                 assertThat(catalog.listNamespaces()).containsExactly(top);
                 assertThat(catalog.listNamespaces(top)).containsExactly(nested);
-                assertThat(catalog.loadNamespaceMetadata(nested)).isEqualTo(Map.of("b", "2"));
+                assertThat(catalog.loadNamespaceMetadata(nested))
+                        .isEqualTo(Map.of("b", "2", "location", "s3://tallyhouse/anywhere"));
                 assertThat(catalog.listTables(top)).map(TableIdentifier::name).isEqualTo(names.subList(0, 4));
                 assertThat(catalog.listTables(top))
                         .allMatch(catalog::tableExists)
