@@ -176,6 +176,28 @@ def test_a_retry_of_a_full_refresh_keeps_the_batches_that_had_finished(project: 
     assert project.sql("SELECT user_id FROM marts.daily ORDER BY ALL") == [[1], [2]]
 
 
+def test_a_retry_never_appends_what_the_failed_run_had_landed(project: Project) -> None:
+    failing = "materialized='incremental', post_hook='from app.gate'"
+    project.model("blind", failing, "select 1 as id")
+    project.model("careful", failing, "select 1 as id {% if is_incremental() %} except from {{ this }} {% endif %}")
+    clearing = "pre_hook='{% if is_incremental() %} delete from {{ this }} {% endif %}'"
+    project.model("cleared", f"{failing}, {clearing}", "select 1 as id")
+    project.model("keyed", failing + ", unique_key='id'", "select 1 as id")
+    project.model("unlanded", "materialized='incremental'", "from app.gate")
+    names = ("blind", "careful", "cleared", "keyed", "unlanded")
+    project.dbt("run", "--select", *names, succeeds=False)
+    project.sql("CREATE TABLE app.gate AS SELECT 1 AS id")
+
+    for _ in range(2):
+        output = project.dbt("retry", succeeds=False)
+        assert "a retry would append them again" in output
+        assert "ERROR=1 " in output
+
+    assert [project.sql(f"FROM marts.{name}") for name in names] == [[[1]]] * len(names)
+    project.dbt("run", "--select", "blind")
+    assert project.sql("FROM marts.blind") == [[1], [1]]
+
+
 def test_a_table_is_found_under_any_database_and_any_case_of_an_unquoted_name(project: Project) -> None:
     places = {"elsewhere": "database='other'", "upper_schema": "schema='MARTS'", "upper_name": "alias='UPPER_NAME'"}
     settings = (project.directory / "dbt_project.yml").read_text()

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass, field
 from decimal import Decimal
+from multiprocessing.context import SpawnContext
+from pathlib import Path
 from typing import Any
 
 import agate
@@ -12,6 +14,7 @@ from dbt.adapters.sql import SQLAdapter
 from dbt_common.exceptions import DbtRuntimeError
 
 from .connections import TallyhouseConnections
+from .landings import Landings
 
 # A statement has at most 256 KiB with its parameters, and quoting can double a value.
 SEED_BATCH_BYTES = 100_000
@@ -39,6 +42,11 @@ def _is_printed_double(number: Decimal) -> bool:
 class TallyhouseAdapter(SQLAdapter):
     ConnectionManager = TallyhouseConnections
     Relation = TallyhouseRelation
+
+    def __init__(self, config: Any, mp_context: SpawnContext) -> None:
+        super().__init__(config, mp_context)
+        # The configuration of `dbt debug` has no project.
+        self._landings = Landings(Path(getattr(config, "project_root", "")), getattr(config, "target_path", ""))
 
     @classmethod
     def date_function(cls) -> str:
@@ -93,6 +101,16 @@ class TallyhouseAdapter(SQLAdapter):
                 self.execute(f"alter table {table.render()} drop column {column.quoted}")
             except DbtRuntimeError as refusal:
                 AdapterLogger("Tallyhouse").warning(f"{table} keeps its column {column.name}: {refusal.msg}")
+
+    @available
+    def has_landed(self, model: str) -> bool:
+        return model in self._landings
+
+    @available
+    def note_landing(self, model: str) -> None:
+        """Rows in a transaction that a hook began have not landed yet."""
+        if not self.connections.get_thread_connection().handle.in_transaction:
+            self._landings.add(model)
 
     @available
     def seed_batches(self, seed: agate.Table) -> list[list[Any]]:

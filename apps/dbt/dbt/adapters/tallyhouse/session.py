@@ -39,12 +39,15 @@ class Session:
         # A cancellation waits for whoever holds this.
         self.uninterrupted = threading.RLock()
 
+    @property
+    def in_transaction(self) -> bool:
+        return bool(self._fields["transaction"])
+
     def cursor(self) -> "Cursor":
         return Cursor(self)
 
     def run(self, verb: str, sql: str, parameters: Sequence[Any] | None) -> dict[str, Any]:
         """Returns the finished query, or nothing for a BEGIN."""
-        in_transaction = bool(self._fields["transaction"])
         if verb in ("BEGIN", "START"):
             if any(token[0].upper() == "ONLY" for token in _tokens(sql)):
                 raise TallyhouseError("this adapter cannot make a transaction READ ONLY")
@@ -53,7 +56,7 @@ class Session:
         body: dict[str, Any] = {"sql": sql, **self._fields}
         if verb in ("COMMIT", "ROLLBACK"):
             # dbt sends a COMMIT before some hooks, whether or not a transaction is open.
-            if not in_transaction:
+            if not self.in_transaction:
                 return {}
             self._fields["transaction"] = ""
         if parameters:

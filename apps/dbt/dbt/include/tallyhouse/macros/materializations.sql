@@ -15,11 +15,14 @@
 {% materialization incremental, adapter='tallyhouse' %}
   {% set strategy = adapter.get_incremental_strategy_macro(context, config.get('incremental_strategy') or 'default') %}
   {% set existing = load_cached_relation(this) %}
-  {% set target = tallyhouse_start_build('table') %}
   {# A retry asks for a full refresh with the first batch that had failed, though earlier ones have landed. #}
   {% set refreshes = should_full_refresh() and not config.model.previous_batch_results %}
-  {% if existing is none or not existing.is_table or refreshes %}
+  {% set replaces = existing is none or not existing.is_table or refreshes %}
+  {% do tallyhouse_refuse_second_append() if not replaces %}
+  {% set target = tallyhouse_start_build('table') %}
+  {% if replaces %}
     {% do tallyhouse_replace(target) %}
+    {% do adapter.note_landing(model.unique_id) %}
   {% else %}
     {% set increment = make_temp_relation(target) %}
     {% do run_query(get_create_table_as_sql(true, increment, sql)) %}
@@ -38,6 +41,7 @@
       'incremental_predicates': config.get('predicates') or config.get('incremental_predicates'),
     }) %}
     {% call statement('main') %}{{ change }}{% endcall %}
+    {% do adapter.note_landing(model.unique_id) %}
     {% if changes %}
       {% do adapter.drop_unused_columns(target, changes['target_not_in_source']) %}
     {% endif %}
@@ -45,6 +49,16 @@
   {% endif %}
   {{ return(tallyhouse_finish_build(target)) }}
 {% endmaterialization %}
+
+{# A model is safe to repeat if it has a key or batches, or if it or a hook before it looks at its own table. #}
+{% macro tallyhouse_refuse_second_append() %}
+  {% set is_keyed = config.get('unique_key') and config.get('incremental_strategy') != 'append' %}
+  {% if adapter.has_landed(model.unique_id) and not is_keyed and not model.batch
+      and this.render() not in sql and 'this' not in pre_hooks | join(' ', 'sql') %}
+    {% do exceptions.raise_compiler_error("The rows of " ~ this ~ " landed in the run that failed, and a retry would"
+      ~ " append them again. To go on, use dbt run --select " ~ model.name ~ "+ --exclude " ~ model.name) %}
+  {% endif %}
+{% endmacro %}
 
 {% macro tallyhouse_start_build(type) %}
   {% if config.get('grants') %}
