@@ -245,6 +245,17 @@ class ToolStatementsIT {
     }
 
     @Test
+    void aColumnThatBecomesTextKeepsItsComment() {
+        runAll(
+                "CREATE TABLE t (seen TIMESTAMP_S)",
+                "COMMENT ON COLUMN t.seen IS 'When'",
+                "ALTER TABLE t ALTER seen TYPE TEXT");
+
+        assertThat(rows("SELECT data_type, column_comment FROM information_schema.columns WHERE table_name = 't'"))
+                .containsExactly("[\"VARCHAR\",\"When\"]");
+    }
+
+    @Test
     void aCascadeThatLacksTheSchemasGrantDropsNothing() {
         runAll("CREATE TABLE t AS SELECT 1 AS n");
         Tenant narrowed =

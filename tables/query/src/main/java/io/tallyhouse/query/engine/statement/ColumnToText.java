@@ -171,7 +171,7 @@ final class ColumnToText {
         }
         NestedField text = NestedField.from(now)
                 .ofType(Types.StringType.get())
-                .withDoc(DeclaredTypes.of(now).isPresent() ? null : now.doc())
+                .withDoc(DeclaredTypes.of(now).isPresent() ? DeclaredTypes.remark(now) : now.doc())
                 .build();
         return new Schema(
                 present.columns().stream()
