@@ -13,3 +13,5 @@
 **Test.** `SkippedEventsTest#aBrokenLineCostsNoOtherThoughItComesFirst` and the next.
 
 **A repair.** Another tester (a model) showed that a TSV with JSON in its first column and empty cells after it was now read as JSON, since tabs are white space there. A line must now end with its brace. One object is enough if the first line has no delimiter. A first line such as `[WARN` or `["a"]` still gets 400.
+
+**A second repair.** To allow a long preamble, we had let one object make JSON of a text whose first line has no delimiter. An independent tester (a model) posted a column of search terms, of which one was JSON, and with `on-error=skip` only that one landed. The two cannot be told apart. Such a text is one column again, as in 0.4.0, and under `skip` it is refused until `format` is set. `#aLongPreambleCouldBeAColumnOfText` replaces the test that demanded the guess.

@@ -90,10 +90,12 @@ class SkippedEventsTest {
     }
 
     @Test
-    void norDoesALongPreamble() {
-        send("Starting the server\nReading settings\nReady now\n{'id':1}\n", SKIP);
+    void aLongPreambleCouldBeAColumnOfText() {
+        String text = "Search term\nshoes\nhats\n{\"id\":1}\n";
 
-        assertThat(table.ids()).containsExactly(1L);
+        sender.refuses(table, Sender.bytes(text), SKIP, "set format to json or csv");
+        assertThat(send(text, "format=json&" + SKIP).rows()).isEqualTo(1);
+        sender.refuses(table, Sender.bytes(text), "", "the first line must be a header");
     }
 
     @Test

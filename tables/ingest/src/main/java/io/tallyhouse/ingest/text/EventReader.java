@@ -34,7 +34,7 @@ public final class EventReader implements AutoCloseable {
     private static final int HEAD_CHARS = 1 << 20;
 
     private static final int PREAMBLE_CHARS = 4096;
-    private static final Pattern ONE_WORD = Pattern.compile("(?U)\\w++");
+    private static final Pattern ONE_WORD = Pattern.compile("(?U)\"?\\w++(?:[.-]\\w++)*+\"?");
     /** It names options of the parser, which a sender cannot set. */
     private static final Pattern PARSER_ADVICE = Pattern.compile(": enable `.*");
 
@@ -150,18 +150,25 @@ public final class EventReader implements AutoCloseable {
         for (int read = 1; read < HEAD_CHARS && Character.isWhitespace(first); read++) {
             first = text.charAt(read);
         }
-        return first == '{' || first == '[' || (options.delimiter().isEmpty() && hasALineOfJson(text));
+        return first == '{' || first == '[' || (options.delimiter().isEmpty() && hasLinesOfJson(text, options));
     }
 
     /** A log may start with other text. Below a single word, though, such lines may be the cells of one column. */
-    private static boolean hasALineOfJson(TextHead text) throws IOException {
+    private static boolean hasLinesOfJson(TextHead text, EventOptions options) throws IOException {
         List<String> lines = text.linesStartingWithin(PREAMBLE_CHARS, HEAD_CHARS);
         long objects = lines.stream().filter(EventReader::isObject).count();
-        return objects > 0
-                && !ONE_WORD.matcher(lines.getFirst()).matches()
-                && (2 * objects >= lines.size()
-                        || EventOptions.DELIMITERS.values().stream()
-                                .allMatch(mark -> lines.getFirst().indexOf(mark) < 0));
+        if (objects == 0 || ONE_WORD.matcher(lines.getFirst()).matches()) {
+            return false;
+        }
+        boolean isMostlyJson = 2 * objects >= lines.size();
+        if (!isMostlyJson
+                && options.skipsBadEvents()
+                && EventOptions.DELIMITERS.values().stream()
+                        .allMatch(mark -> lines.getFirst().indexOf(mark) < 0)) {
+            throw Failure.INVALID.because(
+                    "the text could be JSON among other lines, or one column with JSON in some cells; set format to json or csv");
+        }
+        return isMostlyJson;
     }
 
     private static boolean isObject(String line) {
