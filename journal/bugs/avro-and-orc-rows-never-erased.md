@@ -10,7 +10,7 @@
 and would have lost the columns that the table lacks.
 
 **Fix.** `AvroOrOrcFile` reads the columns that deletes need, and matches them to the table's by the same rules as for Parquet. Erasure then copies the file in its own format and schema.
-An Avro row is copied byte for byte, and ORC's batches pass from its reader to its writer. The checks of [moved rows](equality-delete-misses-a-moved-row.md) and of rewritten position deletes use the same readers, but were not run on these formats.
+An Avro row is copied byte for byte, and ORC's batches pass from its reader to its writer. The checks of [moved rows](equality-delete-misses-a-moved-row.md) and of rewritten position deletes use the same readers. Of those, only the first was run, with a delete file in Avro.
 
 **What is left.** Such files are still not merged. An encrypted or damaged file cannot be copied.
 

@@ -5,6 +5,7 @@ import static io.tallyhouse.engines.Lake.MAX_SNAPSHOTS;
 import static io.tallyhouse.engines.Lake.NO_COMPACTION;
 import static io.tallyhouse.engines.Lake.events;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -12,6 +13,7 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -270,6 +272,21 @@ class SparkIT extends SparkNullsContract {
         engine.sqlOvertakenBy(() -> Lake.appendEach(table, 11, 16), REWRITE, "rewritten");
         assertThat(table.files().paths()).hasSize(7).doesNotContainAnyElementsOf(inputs);
         assertThat(engine.rows("rewritten")).isEqualTo(Lake.rows(table)).isEqualTo(events(1, 16));
+    }
+
+    @Test
+    void aLongRewriteLandsThoughItsStartHasExpired() {
+        Table table = lake.create("outlasted", Map.of("compaction.enabled", "false", MAX_SNAPSHOTS, "3"));
+        Lake.appendEach(table, 1, 4);
+        Runnable appends = () -> {
+            Lake.appendEach(table, 5, 10);
+            Lake.awaitSnapshots(table, 3);
+        };
+
+        KnownBug.stillFails(
+                "Cannot determine history",
+                () -> assertThatCode(() -> engine.sqlOvertakenBy(appends, REWRITE, "outlasted"))
+                        .doesNotThrowAnyException());
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RewriteFiles;
@@ -81,6 +82,17 @@ class MovedRowsIT {
         assertThatThrownBy(() -> delete(30, 99)).hasMessageContaining("may have moved");
         deleteIn(table.spec(), 30);
         delete(30, 99);
+    }
+
+    @Test
+    void alsoIfTheDeleteIsInAvro() throws IOException {
+        sql.run("INSERT INTO t VALUES (1, 'a stayer'), (99, 'a stayer')");
+        insertAndMove("(10, 'a'), (30, 'a')");
+        table.updateProperties().set("write.format.default", "avro").commit();
+
+        assertThat(keys(firstSpec(), 20).format()).isEqualTo(FileFormat.AVRO);
+        delete(20);
+        assertThatThrownBy(() -> delete(30)).hasMessageContaining("may have moved");
     }
 
     @Test
