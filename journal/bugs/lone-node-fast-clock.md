@@ -16,10 +16,16 @@ We rejected these fixes on paper.
 | Remember the newest forgotten key, and take any later one | A client on the same machine dates its keys by the same fast clock, so that record would be in the future too. |
 | Lower the fence | An upload's receipt could then name a file that the sweep has deleted. |
 
-**Fix.** A group of one follows a jump of over five minutes at once, but doubts it for three days of log time. If the clock goes back meanwhile, so does the group's time. Keys are forgotten, and fences raised, only by the *sure* time,
+**Fix.** A group of one follows a jump of over a day at once, but doubts it for three days of log time. If the clock goes back by over a day meanwhile, so does the group's time. Keys are forgotten, and fences raised, only by the *sure* time,
 which leaves out what is doubted and never goes back. So a forgotten key is refused for good, and no fence has to be lowered. A key from the fast clock is kept until the real time has passed its date.
 
 **Cost.** A real outage looks the same. After one, a lone node keeps dated keys for longer by the outage's length, and sweeps orphans by a time that lags for three days, or for up to six after several outages.
+
+**A first form went too far.** It doubted every jump of over five minutes. An independent tester (a model) showed that after a night's outage, a clock that was an hour slow then backdated a snapshot and revived a rotated secret,
+and that orphans outlived a short grace. So the least jump is now a day. The same can still follow a longer outage and a clock that is days slow, whose readings are exactly those of a fast clock that is corrected.
+A lead of under a day is not taken back, and ends by itself within that day.
+
+That tester also found that a copied directory which first starts under the fast clock records that date as its rebuild's, so keyed SQL writes get 500 until then. We left it, with no test, since lowering the date could let a lost write run twice.
 
 **What remains.** A clock that was fast when the shard was founded, or for over three days of running, is believed for good. Doubting a new shard's whole time would leave it no time to sweep by.
 A table that was written under the fast clock keeps that date for its later snapshots, since the search by time and Iceberg's library both need their dates to rise. Each has a test that is expected to fail.

@@ -52,6 +52,32 @@ class LoneClockTest {
     }
 
     @Test
+    void norDoesOneThatIsSlowByUpToADay() {
+        onDay(0, 100);
+        onDay(0, 110);
+
+        assertThat(onDay(0, 109).wallTimeMs()).isEqualTo(110 * DAY_MS);
+    }
+
+    @Test
+    void norByLonger() {
+        onDay(0, 100);
+        onDay(0, 110);
+
+        long day = onDay(0, 105).wallTimeMs() / DAY_MS;
+
+        KnownBug.stillFails(
+                "the group's day", () -> assertThat(day).as("the group's day").isEqualTo(110));
+    }
+
+    @Test
+    void outagesOfUpToADayAreBelievedAtOnce() {
+        for (int day = 100; day < 105; day++) {
+            assertThat(onDay(0, day).sureWallMs()).isEqualTo(day * DAY_MS);
+        }
+    }
+
+    @Test
     void aClockThatWasFastFromTheStartCanBeCorrectedToo() {
         onDay(0, 130);
 

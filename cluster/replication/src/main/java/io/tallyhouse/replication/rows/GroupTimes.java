@@ -9,8 +9,8 @@ import java.time.Duration;
  * that was off. So it follows the jump, but doubts it for a while, and takes it back if the clock does.
  */
 public final class GroupTimes {
-    /** Well within a request key's lifetime and an orphan's grace. */
-    private static final long HARMLESS_MS = Duration.ofMinutes(5).toMillis();
+    /** A smaller jump is mostly a night's outage, which no slow clock should undo. Real time soon makes up for it. */
+    private static final long BELIEVED_JUMP_MS = Duration.ofDays(1).toMillis();
 
     /** In log time. It is an orphan's default grace, so that an outage hardly delays the sweep. */
     private static final long BELIEVED_AFTER_MS = Duration.ofDays(3).toMillis();
@@ -25,7 +25,8 @@ public final class GroupTimes {
         long logMs = Math.max(last.getLogTimeMs(), logTimeMs);
         long sureMs = last.getWallTimeMs() - last.getDoubtedMs() + logMs - last.getLogTimeMs();
         // A clock that is behind even the sure time is wrong itself.
-        boolean isCorrection = clockMs < last.getWallTimeMs() - HARMLESS_MS && clockMs >= sureMs - HARMLESS_MS;
+        boolean isCorrection =
+                clockMs < last.getWallTimeMs() - BELIEVED_JUMP_MS && clockMs >= sureMs - BELIEVED_JUMP_MS;
         long wallMs = Math.max(clockMs, isCorrection ? Math.min(sureMs, last.getWallTimeMs()) : last.getWallTimeMs());
         long doubtedMs =
                 alone && last.getWallTimeMs() != 0 ? wallMs - sureMs : Math.min(wallMs - sureMs, last.getDoubtedMs());
@@ -42,7 +43,7 @@ public final class GroupTimes {
         long onTrialMs = Math.min(next.getOnTrialMs(), doubtedMs);
         boolean isOver = next.getLogTimeMs() >= next.getTrialEndMs();
         long leftMs = isOver ? doubtedMs - onTrialMs : doubtedMs;
-        if (leftMs <= HARMLESS_MS) {
+        if (leftMs <= BELIEVED_JUMP_MS) {
             return next.clearDoubtedMs().clearOnTrialMs().clearTrialEndMs();
         }
         next.setDoubtedMs(leftMs);
