@@ -11,4 +11,4 @@ cursor is checked every 20 seconds, and closed if its access has ended.
 
 **Cost.** One local request a second for each cursor that is being read.
 
-**Test.** `test_postgres.py#test_a_cursor_ends_with_its_credential`. Flight's check and the closing of a quiet connection have no test.
+**Test.** `test_postgres.py#test_a_cursor_ends_with_its_credential`. `FlightStreamsTest` and `PostgresPortIT#aQuietConnectionWithACursorIsClosedOnceItsCredentialHasEnded` came later, and failed with their checks taken out.

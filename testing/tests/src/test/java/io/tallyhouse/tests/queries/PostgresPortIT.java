@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 import org.postgresql.util.PGInterval;
 
 /** PostgreSQL's stock JDBC driver, and raw bytes, against one node. test_postgres.py has the other clients. */
@@ -315,6 +316,19 @@ class PostgresPortIT {
                     .hasSize(100_000);
             hoarder.send("Q", "DEALLOCATE ALL; SELECT repeat('x', 4000000)\0");
             assertThat(hoarder.readUntilReady().get(3)).isEqualTo("CSELECT 1\0");
+        }
+    }
+
+    /** Otherwise a deleted tenant's rows would stay in the node's memory. */
+    @Test
+    void aQuietConnectionWithACursorIsClosedOnceItsCredentialHasEnded() throws Exception {
+        try (Connection connection = connect()) {
+            connection.createStatement().execute("DECLARE c CURSOR WITH HOLD FOR FROM range(10)");
+            sql.tenant().access().revoke("default");
+
+            // This only listens.
+            assertThatThrownBy(() -> connection.unwrap(PGConnection.class).getNotifications(90_000))
+                    .isInstanceOf(SQLException.class);
         }
     }
 
