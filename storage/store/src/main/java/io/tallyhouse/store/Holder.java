@@ -97,7 +97,7 @@ final class Holder {
         absences = new AbsenceRecords(disk, coordinator, holdings, poller, repairer);
         Supplier<BucketTitle> title = bucket.map(
                         client -> keepBucket(new BucketDuties(disk, coordinator, poller, client), settings, meters))
-                .orElse(() -> BucketTitle.NO_TITLE);
+                .orElse(() -> BucketOwnership.titleWithoutMark(disk));
         reporter = new Reporter(disk, coordinator, poller, recovery, absences, title);
         Requests requests = new Requests(
                 disk,

@@ -68,7 +68,7 @@ public final class StoreSettings {
     public static final Setting<Instant> BUCKET_GIVEN_UP = new Setting<>(
             "store.bucket.give-up-before",
             Instant.EPOCH.toString(),
-            "Objects that a rebuild or vouch may have lost track of are deleted only if they went to the bucket before this time, and it was set after that event",
+            "Objects that a rebuild or vouch may have lost track of are deleted only if this time was set after that event. Those that release 0.4.0 wrote after this time stay",
             StoreSettings::time);
 
     public static final Setting<String> BUCKET_TAKE_OVER = new Setting<>(

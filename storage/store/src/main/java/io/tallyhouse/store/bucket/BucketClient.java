@@ -24,6 +24,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -73,9 +74,13 @@ public final class BucketClient implements Closeable {
     private static final long LEAST_PART_BLOCKS = 512;
     private static final long MAX_PARTS = 10_000;
     private static final String KEY_METADATA = "key";
+    private static final String OWNED_METADATA = "owned";
 
-    /** @param key of the object that this is a copy of; empty in one that no node wrote */
-    record Found(long framedSize, String key, Instant storedAt) {}
+    /**
+     * @param key of the object that this is a copy of; empty in one that no node wrote
+     * @param byOwner false if release 0.4.0 wrote it, which goes on writing after a takeover
+     */
+    record Found(long framedSize, String key, Instant storedAt, boolean byOwner) {}
 
     /** The framed blocks of part of an object. */
     @FunctionalInterface
@@ -147,7 +152,8 @@ public final class BucketClient implements Closeable {
                         BaseEncoding.base64Url().canDecode(key)
                                 ? new String(BaseEncoding.base64Url().decode(key), UTF_8)
                                 : "",
-                        Objects.requireNonNullElse(head.lastModified(), Instant.MAX)));
+                        Objects.requireNonNullElse(head.lastModified(), Instant.MAX),
+                        head.metadata().keySet().stream().anyMatch(OWNED_METADATA::equalsIgnoreCase)));
             } catch (NoSuchKeyException absent) {
                 return Optional.empty();
             }
@@ -214,7 +220,8 @@ public final class BucketClient implements Closeable {
 
     void upload(CopyName name, String key, long size, Source source) {
         requireOwner();
-        Map<String, String> metadata = metadataWith(key);
+        Map<String, String> metadata = new HashMap<>(metadataWith(key));
+        metadata.put(OWNED_METADATA, "true");
         long blocks = Blocks.count(size);
         long partBlocks = Math.max(LEAST_PART_BLOCKS, Math.ceilDiv(blocks, MAX_PARTS));
         Duration limit =

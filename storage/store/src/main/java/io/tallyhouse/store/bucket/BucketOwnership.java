@@ -9,6 +9,7 @@ import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.agreement.Coordinator;
 import io.tallyhouse.store.agreement.Holders;
+import io.tallyhouse.store.disk.StoreDisk;
 import io.tallyhouse.store.format.BucketTitle;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Report;
@@ -129,15 +130,20 @@ public final class BucketOwnership {
     }
 
     /** Release 0.4.0 recorded no identity, so any of its directories may be a copy. Its original heeds no marks. */
+    public static BucketTitle titleWithoutMark(StoreDisk disk) {
+        return disk.index().state().getOwningDirectory().equals(disk.identity())
+                ? BucketTitle.NO_TITLE
+                : BucketTitle.UNPROVEN;
+    }
+
     private BucketTitle judge(DiskState state) {
-        boolean copied = !state.getOwningDirectory().equals(directory);
         if (mark.isEmpty()) {
-            return copied ? BucketTitle.UNPROVEN : BucketTitle.NO_TITLE;
+            return titleWithoutMark(duties.disk());
         }
         if (mark.get().directory().equals(directory) && mark.get().count() <= state.getBucketMarks()) {
             return BucketTitle.MARKED;
         }
-        return copied || state.getBucketMarks() > 0 ? BucketTitle.UNPROVEN : BucketTitle.NO_TITLE;
+        return state.getBucketMarks() > 0 ? BucketTitle.UNPROVEN : titleWithoutMark(duties.disk());
     }
 
     private boolean mayBecomeOwner() {

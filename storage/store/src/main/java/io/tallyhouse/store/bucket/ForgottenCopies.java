@@ -31,7 +31,7 @@ record ForgottenCopies(BucketDuties duties, Instant givenUpBefore) {
         Doubt doubt = noteDoubt();
         boolean givenUp = !givenUpBefore.toString().equals(doubt.getEarlierConsent())
                 && givenUpBefore.isAfter(Instant.ofEpochMilli(doubt.getNotedAtMs()))
-                && givenUpBefore.isAfter(copy.storedAt());
+                && (copy.byOwner() || givenUpBefore.isAfter(copy.storedAt()));
         return doubt.getUnsureThrough() != 0 && !givenUp;
     }
 }

@@ -18,6 +18,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,8 +143,14 @@ class BucketOwnershipTest extends BucketCase {
             cluster.stop(node);
             cluster.changeState(node, DiskState.Builder::clearOwningDirectory);
         }
+        // A new disk gets the bucket first.
+        cluster.wipe("c");
+        List.of("a", "b").forEach(cluster::start);
         set(StoreSettings.BUCKET, "s3://bucket/cold");
-        cluster.holders.forEach(cluster::start);
+        cluster.start("c");
+        cluster.awaitCaughtUp("c");
+        staysSo(() -> assertThat(cluster.metric("c", "store.bucket.owned")).isZero());
+        cluster.holders.forEach(cluster::restart);
         cluster.holders.forEach(cluster::awaitCaughtUp);
         staysSo(() -> assertThat(total("store.bucket.owned")).isZero());
         takeOver("a");
@@ -155,6 +162,32 @@ class BucketOwnershipTest extends BucketCase {
         eventually(() -> assertThat(total("store.bucket.strays.kept")).isPositive());
         bucket.put("cold/ours/" + new CopyName(originals.group(), 2, 1), bucket.get("cold/ours/" + originals));
         staysSo(() -> assertThat(bucket.copies()).hasSize(3));
+    }
+
+    @Test
+    void onceTheOperatorHasGivenUpLaterStraysGoUnlessRelease040MadeThem() throws IOException {
+        set(StoreSettings.ERASE, 1);
+        bucket.put("cold/ours/in-use", new Blob(ByteString.EMPTY, Map.of()));
+        cluster.startAll();
+        takeOver("a");
+        staysSo(this::awaitOwners);
+        set(StoreSettings.BUCKET_GIVEN_UP, Instant.now());
+        cluster.holders.forEach(cluster::restart);
+        staysSo(this::awaitOwners);
+        StoredObject object = put("k", JUST_LARGE);
+        awaitMoved(1);
+        String name = bucket.copies().getFirst();
+        Blob late = bucket.get(name);
+        store().deleteAll(List.of(object.version()));
+        awaitMoved(0);
+        staysSo(this::awaitOwners);
+
+        bucket.put(name, late);
+        awaitMoved(0);
+
+        staysSo(this::awaitOwners);
+        bucket.put(name, new Blob(late.content(), Map.of("key", "aw==")));
+        staysSo(() -> assertThat(bucket.copies()).hasSize(1));
     }
 
     @Test
