@@ -1,6 +1,9 @@
 package io.tallyhouse.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.tallyhouse.client.http.Renewing;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
@@ -100,6 +103,16 @@ public final class Table {
         Head head = Head.parse(rest.get(route.to("head")));
         adopt(Layout.of(head));
         return head;
+    }
+
+    /** The ids that snapshots had which a rebuild or a backup's restore has lost, among others that were never used. */
+    public RangeSet<Long> skippedSnapshotIds() {
+        RangeSet<Long> ids = TreeRangeSet.create();
+        rest.get(route.to("head"))
+                .path("skipped-snapshot-ids")
+                .forEach(gap -> ids.add(
+                        Range.closed(gap.required(0).asLong(), gap.required(1).asLong())));
+        return ids;
     }
 
     /** Unlike {@link #load}, this holds no snapshot. */

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import io.tallyhouse.client.http.RestJson;
@@ -47,7 +49,7 @@ final class ImportLog implements AutoCloseable {
     private final Path path;
     private final RandomAccessFile file;
     private final Map<String, List<String>> uploaded = new HashMap<>();
-    private final Map<String, Long> snapshotsByPiece = new HashMap<>();
+    private final SetMultimap<String, Long> snapshotsByPiece = HashMultimap.create();
     private final Set<String> inDoubtElsewhere = new HashSet<>();
     private @Nullable Attempt inDoubt;
 
@@ -81,8 +83,8 @@ final class ImportLog implements AutoCloseable {
         return Optional.ofNullable(uploaded.get(batch));
     }
 
-    synchronized Optional<Long> snapshotWith(String piece) {
-        return Optional.ofNullable(snapshotsByPiece.get(piece));
+    synchronized Set<Long> snapshotsWith(String piece) {
+        return Set.copyOf(snapshotsByPiece.get(piece));
     }
 
     synchronized Optional<Attempt> inDoubt() {
@@ -104,6 +106,11 @@ final class ImportLog implements AutoCloseable {
 
     void addSuccess(long snapshotId) {
         append(Map.of("snapshot-id", snapshotId));
+    }
+
+    /** Gives up the attempt, but keeps its uploads. */
+    void addConflict() {
+        append(Map.of("conflict", true));
     }
 
     /** Gives up the attempt and its uploads, which may be too old to commit. */
@@ -164,6 +171,8 @@ final class ImportLog implements AutoCloseable {
             uploaded.put(line.required("batch").asText(), List.of(RestJson.as(String[].class, line.required("files"))));
         } else if (line.has("attempt")) {
             inDoubt = RestJson.as(Attempt.class, line.required("attempt"));
+        } else if (line.has("conflict")) {
+            inDoubt = null;
         } else {
             if (line.has("snapshot-id")) {
                 requireNonNull(inDoubt)

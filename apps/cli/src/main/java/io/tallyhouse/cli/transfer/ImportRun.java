@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.RangeSet;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tallyhouse.cli.UnfinishedException;
 import io.tallyhouse.client.Commit;
@@ -44,6 +45,7 @@ final class ImportRun {
     private final PrintWriter progress;
     private final List<String> pieces;
     private final ImportedFiles marks;
+    private final RangeSet<Long> lost;
     private int copied;
     private int resumed;
 
@@ -56,6 +58,7 @@ final class ImportRun {
         this.progress = progress;
         this.pieces = source.pieces().stream().map(ImportSource.Piece::id).toList();
         this.marks = new ImportedFiles(pieces);
+        this.lost = table.skippedSnapshotIds();
         this.resumed = pieces.size();
     }
 
@@ -77,7 +80,8 @@ final class ImportRun {
             }
         }
         List<Snapshot> history = table.snapshots().toList();
-        long headAtStart = history.isEmpty() ? 0 : history.getLast().snapshotId();
+        long headAtStart = earlier.map(ImportLog.Attempt::headBefore)
+                .orElse(history.isEmpty() ? 0 : history.getLast().snapshotId());
         if (!again) {
             requireNew();
             requireNotIn(history);
@@ -116,7 +120,7 @@ final class ImportRun {
         }
     }
 
-    /** For an attempt whose key the cluster has forgotten. Its files may have been compacted, so their absence proves nothing. */
+    /** The cluster may have forgotten the key. The files may have been compacted, so their absence proves nothing. */
     private Optional<Map<String, Number>> settleByHistory(ImportLog.Attempt earlier, RequestException failed) {
         Long before = earlier.headBefore();
         List<DataFile> files = FileTexts.parse(earlier.files(), table.spec(earlier.specId()));
@@ -135,6 +139,10 @@ final class ImportRun {
             }
             checked += id == checked + 1 ? 1 : 0;
             isWhole = id <= checked;
+        }
+        if (failed.failure() == Failure.CONFLICT) {
+            log.addConflict();
+            return Optional.empty();
         }
         if (!isWhole) {
             throw Failure.UNKNOWN.because(
@@ -162,7 +170,8 @@ final class ImportRun {
                 pieces.stream().noneMatch(log::isInDoubtElsewhere),
                 "an unfinished import from another source may have added some of these files; finish that one first, or give --again");
         List<Long> snapshots = pieces.stream()
-                .flatMap(piece -> log.snapshotWith(piece).stream())
+                .flatMap(piece -> log.snapshotsWith(piece).stream())
+                .filter(id -> !lost.contains(id))
                 .toList();
         if (!snapshots.isEmpty()) {
             throw Failure.INVALID.because(

@@ -21,6 +21,7 @@ import io.tallyhouse.client.Query;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
+import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.RawHttp;
 import io.tallyhouse.harness.TestCluster;
@@ -115,6 +116,9 @@ class BackupIT {
         JsonNode made = backUpThroughADropAndADeath();
         stop.set(true);
         writer.join();
+        Files.write(scratch.resolve("tenant.json"), RestJson.write(credentials));
+        asTenant(SOURCE, "export app.churned --to", scratch.resolve("out")).lines();
+        importIntoLate(SOURCE).lines();
 
         startTarget(1, 2);
         JsonNode restored = restore().json();
@@ -146,7 +150,19 @@ class BackupIT {
         assertThatThrownBy(() -> revived.queries().byId(openWrite.id()).await())
                 .hasMessageContaining("rebuilt or restored");
         assertThat(Clicks.readIds(revived.table(name("late")))).isEmpty();
+        importIntoLate(target).lines();
+        importIntoLate(target).failsWith(1, "already imported");
+        assertThat(Clicks.readIds(revived.table(name("late")))).hasSize(1);
         awaitCollectionAfterOverwriting(churnedAgain);
+    }
+
+    private CommandRun importIntoLate(TestCluster cluster) {
+        return asTenant(cluster, "import app.late --progress-dir", scratch.resolve("progress"), scratch.resolve("out"));
+    }
+
+    private CommandRun asTenant(TestCluster cluster, String words, Object... more) {
+        Object[] signIn = {"--dir", cluster.directory(), "--credentials", scratch.resolve("tenant.json")};
+        return CommandRun.of(words, ObjectArrays.concat(more, signIn, Object.class));
     }
 
     /** Only the hold keeps the dropped table's files until they have been copied. */

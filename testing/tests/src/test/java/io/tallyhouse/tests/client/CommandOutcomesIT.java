@@ -3,6 +3,7 @@ package io.tallyhouse.tests.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ObjectArrays;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A command does what was typed, and its exit code and advice are true of what it did. */
 class CommandOutcomesIT {
@@ -118,13 +119,14 @@ class CommandOutcomesIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"progress", "elsewhere"})
-    void anImportGivesWayToAnOverlappingOneThatOvertookIt(String othersProgress) {
+    @CsvSource({"progress,false", "elsewhere,false", "progress,true", "elsewhere,true"})
+    void anImportGivesWayToAnOverlappingOneThatOvertookIt(String othersProgress, boolean late) {
         exportTwoRows();
-        justBeforeTheCommit(() -> {
+        Runnable overtake = () -> {
             importDirectly(files.resolve("out/part-00000.parquet"), othersProgress);
             table.restore(table.head().snapshotId());
-        });
+        };
+        relay.at("/credentials", late ? () -> relay.at("/snapshots", overtake) : overtake);
 
         importByRelay(files.resolve("out")).failsWith(1, "already imported");
 
@@ -143,6 +145,27 @@ class CommandOutcomesIT {
         importByRelay(files.resolve("out")).lines();
 
         assertThat(Clicks.readIds(table)).hasSize(6);
+    }
+
+    @Test
+    void anImportWhoseCommitNeverArrivedFinishesAfterAnother() throws IOException {
+        exportTwoRows();
+        justBeforeTheCommit(relay::cut);
+        CommandRun cut = run("import app.t", files.resolve("out"), "--progress-dir", files.resolve("progress"));
+        assertThat(cut.err()).contains("run the same command again");
+        Path other = Files.createDirectory(files.resolve("other"));
+        for (String name : List.of("a", "b")) {
+            Files.copy(files.resolve("out/part-00000.parquet"), other.resolve(name));
+        }
+        importDirectly(other, "progress");
+        relay.at("", () -> {});
+
+        assertThat(importByRelay(files.resolve("out"))
+                        .json()
+                        .required("resumed-files")
+                        .asInt())
+                .isOne();
+        assertThat(Clicks.readIds(table)).hasSize(8);
     }
 
     @Test
@@ -288,16 +311,16 @@ class CommandOutcomesIT {
     }
 
     private CommandRun importByRelay(Path source) {
-        return run("import app.t", source, "--progress-dir", files.resolve("progress"));
+        return runAt(relay.url(), "import app.t", source, "--progress-dir", files.resolve("progress"));
     }
 
     private CommandRun run(String words, Object... more) {
-        return runAt(relay.url(), words, more);
+        return runAt(relay.url(), words, ObjectArrays.concat(more, "--timeout=300"));
     }
 
     private CommandRun runAt(Object url, String words, Object... more) {
         List<Object> rest = new ArrayList<>(List.of(more));
-        rest.addAll(List.of("--url", url, "--timeout", 300, "--credentials", files.resolve("tenant.json")));
+        rest.addAll(List.of("--url", url, "--credentials", files.resolve("tenant.json")));
         return CommandRun.of(words, rest.toArray());
     }
 

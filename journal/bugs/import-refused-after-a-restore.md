@@ -1,0 +1,13 @@
+# After a restore, lost rows counted as already imported
+
+**Found by** an independent tester (a model).
+
+**How it showed.** An import that had followed the last backup was run again on the restored cluster. It was refused as "already imported", though the table lacked its rows.
+
+**Cause.** The import's log goes by the table's UUID, which a restore keeps.
+
+**Fix.** The command ignores the logged snapshots whose ids the table has skipped.
+
+**Cost.** One more request for each import.
+
+**Test.** `BackupIT#aBackupUnderWritesSurvivesANodesDeathAndRestoresExactly` now repeats such an import, and failed before the fix.
