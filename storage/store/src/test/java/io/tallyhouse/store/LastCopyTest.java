@@ -6,7 +6,6 @@ import static io.tallyhouse.store.StoreCluster.eventually;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.Stoppage.Cause;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.DiskProbe;
@@ -129,17 +128,20 @@ class LastCopyTest extends ThreeNodeTest {
         assertThat(cluster.read("a", replaced)).isEqualTo(bytes(3, SMALL));
     }
 
-    @Test
-    void evenIfAPartnerIsDownWhenItReturns() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c"})
+    void evenIfAPartnerIsDownWhenItReturns(String down) throws IOException {
         StoredObject replaced = cluster.put("a", "replaced", bytes(3, SMALL));
-        rebuildWithoutChangesTo(replaced, cluster.put("a", "undeleted", bytes(2, SMALL)));
-        cluster.stop("c");
+        StoredObject last = rebuildWithoutChangesTo(replaced, cluster.put("a", "undeleted", bytes(2, SMALL)));
+        cluster.stop(down);
 
         cluster.start("a");
         cluster.restartWith(StoreCluster.CLIENT, StoreSettings.REQUEST_TIMEOUT, 60_000);
-        StoredObject found = cluster.via(StoreCluster.CLIENT).stat("replaced").orElseThrow();
 
-        KnownBug.stillFails("but was", () -> assertThat(found).isEqualTo(replaced));
+        assertThat(cluster.via(CLIENT).stat("replaced")).contains(replaced);
+        cluster.start(down);
+        assertComesBackToB(last, 2);
+        assertThat(readOwnCopy("a", replaced)).isEqualTo(bytes(3, SMALL));
     }
 
     /** A ran on an empty disk meanwhile, so its partners' cursors have passed all that its own disk has. */

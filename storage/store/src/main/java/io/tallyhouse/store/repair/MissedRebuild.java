@@ -6,6 +6,7 @@ import io.tallyhouse.model.Futures;
 import io.tallyhouse.store.agreement.Acceptor;
 import io.tallyhouse.store.agreement.Coordinator;
 import io.tallyhouse.store.agreement.Holders;
+import io.tallyhouse.store.agreement.PeerReplies;
 import io.tallyhouse.store.agreement.Placement;
 import io.tallyhouse.store.agreement.VoteTally;
 import io.tallyhouse.store.disk.StoreDisk;
@@ -13,7 +14,9 @@ import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Report;
 import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Row;
+import io.tallyhouse.store.format.Standing;
 import io.tallyhouse.store.format.Vote;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,12 +46,11 @@ record MissedRebuild(StoreDisk disk, Coordinator coordinator, Holdings holdings,
             return;
         }
         Placement placement = holdings.aligned();
-        Set<String> well =
-                Maps.filterValues(reports, report -> !report.getBadDisk()).keySet();
+        Map<String, Report> well = Maps.filterValues(reports, report -> !report.getBadDisk());
         disk.index()
                 .pagesOfRows()
                 .forEach(page -> placement.inBatches(
-                        page, Map.Entry::getKey, (holders, rows) -> drop(placement, holders, rows, well)));
+                        page, Map.Entry::getKey, (holders, rows) -> drop(placement, holders, rows, well, generation)));
         // The cursors may be into the feeds of lost disks, and ahead of all that the new ones have.
         disk.writer()
                 .commit(batch -> enter(
@@ -59,18 +61,31 @@ record MissedRebuild(StoreDisk disk, Coordinator coordinator, Holdings holdings,
         LOG.info("The store has given way to a rebuild that its disk took no part in");
     }
 
-    private void drop(Placement placement, Holders holders, List<Map.Entry<String, Row>> rows, Set<String> well) {
-        List<String> others = holders.all().stream().filter(well::contains).toList();
-        List<Response> answers = coordinator
+    private void drop(
+            Placement placement,
+            Holders holders,
+            List<Map.Entry<String, Row>> rows,
+            Map<String, Report> well,
+            long generation) {
+        List<String> others = holders.all().stream().filter(well::containsKey).toList();
+        PeerReplies replies = coordinator
                 .peers()
-                .askAll(others, StoreRecovery.inspect(placement, Lists.transform(rows, Map.Entry::getKey)))
-                .gather(others.size(), Long.MAX_VALUE);
+                .askAll(others, StoreRecovery.inspect(placement, Lists.transform(rows, Map.Entry::getKey)));
+        replies.gather(others.size(), Long.MAX_VALUE);
+        Map<String, Response> answers = replies.answers();
+        Set<String> intact = Maps.filterValues(well, report -> report.getStanding() != Standing.LOST)
+                .keySet();
         boolean ofQuorum = holders.isQuorum(others::contains);
         disk.writer().commit(batch -> {
             for (int position = 0; position < rows.size(); position++) {
                 int asked = position;
                 Row row = rows.get(position).getValue();
-                if (isGivenUp(row.getVote(), Lists.transform(answers, answer -> answer.getVotes(asked)), ofQuorum)) {
+                Map<String, Vote> theirs = Maps.transformValues(answers, answer -> answer.getVotes(asked));
+                if (isGivenUp(row.getVote(), theirs.values(), ofQuorum)
+                        || isReplacedSince(
+                                generation,
+                                row.getVote(),
+                                Maps.filterKeys(theirs, intact::contains).values())) {
                     batch.forget(rows.get(position).getKey(), row.getSequence());
                 }
             }
@@ -78,13 +93,23 @@ record MissedRebuild(StoreDisk disk, Coordinator coordinator, Holdings holdings,
     }
 
     /** A write may be the last copy, so it goes only if a quorum has another in its place. */
-    private static boolean isGivenUp(Vote own, List<Vote> theirs, boolean ofQuorum) {
+    private static boolean isGivenUp(Vote own, Collection<Vote> theirs, boolean ofQuorum) {
         return theirs.stream().allMatch(vote -> vote.getBallot() < own.getBallot())
-                && (!own.hasWrite()
-                        || (ofQuorum
-                                && theirs.stream()
-                                        .allMatch(vote -> vote.hasWrite()
-                                                && !VoteTally.isFor(
-                                                        vote, own.getWrite().getId()))));
+                && (!own.hasWrite() || (ofQuorum && theirs.stream().allMatch(vote -> wouldDisplace(own, vote))));
+    }
+
+    /**
+     * Or if another has been voted for since the rebuild, which votes again for all that it keeps. The silent holders
+     * may have made a quorum for that one. An older vote may only be one that repair has yet to reach.
+     */
+    private static boolean isReplacedSince(long generation, Vote own, Collection<Vote> theirs) {
+        return !theirs.isEmpty()
+                && theirs.stream().allMatch(vote -> vote.getBallot() >= generation && wouldDisplace(own, vote));
+    }
+
+    private static boolean wouldDisplace(Vote own, Vote theirs) {
+        return theirs.hasWrite()
+                && theirs.getBallot() < own.getBallot()
+                && !VoteTally.isFor(own, theirs.getWrite().getId());
     }
 }
