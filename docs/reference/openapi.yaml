@@ -547,6 +547,23 @@ paths:
           description: Oldest first
           content: {application/json: {schema: {$ref: '#/components/schemas/Snapshots'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/imports:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    get:
+      tags: [history]
+      summary: List the imports on which the table builds, even if their snapshots have expired
+      parameters:
+        - $ref: '#/components/parameters/expected-uuid'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Newest first, with the restores among them, and the snapshot that last emptied the table
+          content: {application/json: {schema: {$ref: '#/components/schemas/Snapshots'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/{prefix}/namespaces/{namespace}/tables/{table}/files:
     parameters:
       - $ref: '#/components/parameters/prefix'

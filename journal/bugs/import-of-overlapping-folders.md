@@ -33,7 +33,7 @@ We did not use `unedited-since`, since upserts would then starve an import, and 
 **Cost.** A summary can take 64 KB, which engines load with the table while that snapshot is kept. Imports that commit together resend their commits. Neither was timed.
 
 **Tests.** `CommandOutcomesIT#anImportGivesWayToAnOverlappingOneThatOvertookIt` now strikes after the last listing. Its case with another machine failed before, and so did `#anotherMachineRefusesAnyPartOfAnImportedFolder`.
-`#evenOnceTheImportsSnapshotHasExpired` is expected to fail, since the catalog still keeps no record beyond its snapshots.
+[A later fix](import-forgotten-by-the-table.md) keeps the record beyond the snapshots.
 
 **What a tester then found.** An import whose commit had never arrived got 409 when it was resumed after another import. It took that for a forgotten key, and so uploaded everything again, or could not finish if a snapshot had expired.
 A 409 shows that the attempt never landed, so the import now keeps its uploads and makes a new attempt. `CommandOutcomesIT#anImportWhoseCommitNeverArrivedFinishesAfterAnother` checks that.

@@ -11,3 +11,6 @@
 **Cost.** One more request for each import.
 
 **Test.** `BackupIT#aBackupUnderWritesSurvivesANodesDeathAndRestoresExactly` now repeats such an import, and failed before the fix.
+
+**What another tester then found.** An import that had been rehearsed on a restored cluster was refused on the original, so the command now also ignores logged snapshots above the table's head.
+An import that had been cut off after the last backup could not be run again on the restored cluster, since it took the skipped ids for expired snapshots. It now steps over them. The same test has both cases, which were seen to fail only in the tester's scripts.

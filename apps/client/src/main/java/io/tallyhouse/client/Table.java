@@ -125,6 +125,18 @@ public final class Table {
         return rest.items(route.to("snapshots"), "snapshots").map(json -> RestJson.as(Snapshot.class, json));
     }
 
+    /** The imports on which the head builds, and the restores and the emptying among them: newest first, even if expired. */
+    public Stream<Snapshot> imports() {
+        return rest.items(route.to("imports"), "snapshots").map(json -> RestJson.as(Snapshot.class, json));
+    }
+
+    /** False only if the table still has every row that it had in this snapshot. */
+    public boolean isEditedSince(long snapshotId) {
+        return rest.get(route.to("edits").with("after", snapshotId))
+                .required("overlaps")
+                .asBoolean();
+    }
+
     public FileListing files() {
         return files(Expressions.alwaysTrue());
     }

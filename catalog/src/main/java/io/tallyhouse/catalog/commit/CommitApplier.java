@@ -306,9 +306,6 @@ public final class CommitApplier {
             row.setPreviousEdit(table.row.getLastEdit());
             table.row.setLastEdit(snapshot.getId());
         }
-        if (commit.hasUnimportedSince()) {
-            table.row.setLastImport(snapshot.getId());
-        }
 
         head.setSnapshotId(snapshot.getId())
                 .setAlias(snapshot.getAlias())
@@ -317,6 +314,7 @@ public final class CommitApplier {
         noteEffects(row.getSnapshot());
         Schemas.use(table, row.getSnapshot());
         Narrowing.afterSnapshot(table, row.getSnapshot());
+        PastImports.afterSnapshot(table, row.getSnapshot(), commit.hasUnimportedSince());
         StreamingWriters.afterSnapshot(table, draft.getWriterId(), row.getSnapshot());
         return row.build();
     }

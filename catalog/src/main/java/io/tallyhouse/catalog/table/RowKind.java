@@ -76,7 +76,9 @@ public enum RowKind {
     DISPLACED_MARKER(35),
     /** A restore's inverted snapshot id, once a marker has been displaced. The value is the restored id. */
     RESTORE(36),
-    RESTORE_POINTS(45);
+    RESTORE_POINTS(45),
+    /** Inverted snapshot id: see {@code PastImports}. */
+    PAST_IMPORT(46);
 
     private final byte marker;
 

@@ -139,6 +139,12 @@ final class ShardTables implements Tables {
         return snapshotPage(table, afterId, limit).getSnapshotsList();
     }
 
+    @Override
+    public List<Snapshot> imports(TableRef table, long throughId, int limit) {
+        return StoredMessages.snapshots(shards.read(query(target(table))
+                .setImports(TableQuery.Page.newBuilder().setFrom(throughId).setLimit(limit))));
+    }
+
     private TableReply snapshotPage(TableRef table, long afterId, int limit) {
         return shards.read(query(target(table))
                 .setSnapshots(TableQuery.Page.newBuilder().setFrom(afterId).setLimit(limit)));

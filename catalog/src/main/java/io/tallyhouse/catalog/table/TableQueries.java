@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import io.tallyhouse.catalog.backups.BackupRows;
 import io.tallyhouse.catalog.buffer.AttachedRows;
 import io.tallyhouse.catalog.commit.Edits;
+import io.tallyhouse.catalog.commit.PastImports;
 import io.tallyhouse.catalog.commit.RequestKeys;
 import io.tallyhouse.catalog.commit.StreamingWriters;
 import io.tallyhouse.catalog.files.ChangeListing;
@@ -118,6 +119,7 @@ final class TableQueries {
                 reply.addSnapshots(
                         SnapshotHistory.at(table, query.getSnapshotAtWallMs()).toByteString());
             case DISPLACED_MARKER -> snapshots(StreamingWriters.displaced(table, query.getDisplacedMarker()).stream());
+            case IMPORTS -> imports(table, query.getImports());
             case FILES -> reply.setEncodedFiles(listing.files(table, query.getFiles(), byId));
             case CHANGES -> reply.setEncodedFiles(ChangeListing.changes(table, query.getChanges()));
             case EDITS ->
@@ -157,6 +159,10 @@ final class TableQueries {
             case SWEPT_BEFORE -> reply.setTimeMs(table.row.getSweptWallMs());
             default -> throw new IllegalArgumentException("unknown table query " + query.getQueryCase());
         };
+    }
+
+    private static TableReply.Builder imports(TableView table, TableQuery.Page page) {
+        return snapshots(PastImports.page(table, page.getFrom(), page.getLimit()).stream());
     }
 
     private static TableReply.Builder heldSnapshots(TableView table, TableQuery.Page page) {

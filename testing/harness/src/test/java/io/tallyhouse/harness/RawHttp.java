@@ -35,6 +35,12 @@ public final class RawHttp {
 
     public static HttpResponse<String> send(String method, URI url, Map<String, List<String>> headers, byte[] body)
             throws IOException, InterruptedException {
+        return send(method, url, headers, body, HttpResponse.BodyHandlers.ofString());
+    }
+
+    public static <T> HttpResponse<T> send(
+            String method, URI url, Map<String, List<String>> headers, byte[] body, HttpResponse.BodyHandler<T> reply)
+            throws IOException, InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(url)
                 .timeout(TestCluster.PATIENCE)
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
@@ -43,6 +49,6 @@ public final class RawHttp {
                 request.header(name, values.getFirst());
             }
         });
-        return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        return HTTP.send(request.build(), reply);
     }
 }

@@ -107,6 +107,14 @@ record FolderPiece(SourceFooter footer, String version, Map<String, String> fold
         return spec.build();
     }
 
+    /** Files of different names may be meant to have the same rows. */
+    @Override
+    public String fingerprint() {
+        String location = footer.file().location();
+        return ImportLog.digest(
+                folders + location.substring(location.lastIndexOf('/')) + "\n" + footer.contentDigest());
+    }
+
     @Override
     public void requireFit(Schema table) {
         footer.notes().requireDispensable(footer.columns()::containsField, name -> !folders.containsKey(name));

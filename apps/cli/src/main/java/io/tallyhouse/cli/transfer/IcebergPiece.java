@@ -71,6 +71,12 @@ record IcebergPiece(BaseTable source, FileScanTask task, SourceFooter footer) im
         return ImportLog.digest(task.file().location());
     }
 
+    /** The metadata gives every machine the same location. */
+    @Override
+    public String fingerprint() {
+        return id();
+    }
+
     @Override
     public String version() {
         return source.schema().schemaId() + " "

@@ -36,6 +36,7 @@ final class ImportLog implements AutoCloseable {
      * @param files as Iceberg's JSON, so that a resend has the same body
      * @param headBefore the table's snapshot before it was sent; null in the log of an earlier release
      * @param schemaId of a schema that has all its files' columns; likewise null there
+     * @param marks of its source's files, for the snapshot's summary; likewise null there
      */
     record Attempt(
             UUID key,
@@ -43,7 +44,8 @@ final class ImportLog implements AutoCloseable {
             int specId,
             List<String> files,
             @Nullable Long headBefore,
-            @Nullable Integer schemaId) {}
+            @Nullable Integer schemaId,
+            @Nullable String marks) {}
 
     private final UUID table;
     private final Path path;

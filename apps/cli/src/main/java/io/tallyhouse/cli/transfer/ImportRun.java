@@ -1,10 +1,13 @@
 package io.tallyhouse.cli.transfer;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tallyhouse.cli.UnfinishedException;
@@ -21,10 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.expressions.Expressions;
@@ -57,7 +58,7 @@ final class ImportRun {
         this.threads = threads;
         this.progress = progress;
         this.pieces = source.pieces().stream().map(ImportSource.Piece::id).toList();
-        this.marks = new ImportedFiles(pieces);
+        this.marks = new ImportedFiles(source, table);
         this.lost = table.skippedSnapshotIds();
         this.resumed = pieces.size();
     }
@@ -79,19 +80,16 @@ final class ImportRun {
                 return totals.get();
             }
         }
-        List<Snapshot> history = table.snapshots().toList();
-        long headAtStart = earlier.map(ImportLog.Attempt::headBefore)
-                .orElse(history.isEmpty() ? 0 : history.getLast().snapshotId());
         if (!again) {
             requireNew();
-            requireNotIn(history);
+            marks.requireNewOrEdited();
         }
         ImportLog.Attempt attempt = upload();
         if (attempt.files().isEmpty()) {
             return totals(table.head().snapshotId(), 0);
         }
         if (!again) {
-            importsAfter(headAtStart).forEach(marks::requireNoneIn);
+            marks.requireNewOrDeleted(filesOf(attempt));
         }
         log.addAttempt(attempt);
         if (!again) {
@@ -123,7 +121,7 @@ final class ImportRun {
     /** The cluster may have forgotten the key. The files may have been compacted, so their absence proves nothing. */
     private Optional<Map<String, Number>> settleByHistory(ImportLog.Attempt earlier, RequestException failed) {
         Long before = earlier.headBefore();
-        List<DataFile> files = FileTexts.parse(earlier.files(), table.spec(earlier.specId()));
+        List<DataFile> files = filesOf(earlier);
         long rows = files.stream().mapToLong(DataFile::recordCount).sum();
         boolean isWhole = true;
         long checked = before == null ? 0 : before;
@@ -137,14 +135,21 @@ final class ImportRun {
                 log.addSuccess(id);
                 return Optional.of(totals(id, rows));
             }
-            checked += id == checked + 1 ? 1 : 0;
+            if (id > checked && (id == checked + 1 || lost.encloses(Range.closed(checked + 1, id - 1)))) {
+                checked = id;
+            }
             isWhole = id <= checked;
+        }
+        Optional<Long> expired = marks.snapshotOf(earlier);
+        if (expired.isPresent()) {
+            log.addSuccess(expired.get());
+            return Optional.of(totals(expired.get(), rows));
         }
         if (failed.failure() == Failure.CONFLICT) {
             log.addConflict();
             return Optional.empty();
         }
-        if (!isWhole) {
+        if (!isWhole && earlier.marks() == null) {
             throw Failure.UNKNOWN.because(
                     "cannot finish an earlier run's commit: %s; if the table lacks the rows, delete %s and run the command again"
                             .formatted(failed.getMessage(), log.path()),
@@ -169,9 +174,11 @@ final class ImportRun {
         checkArgument(
                 pieces.stream().noneMatch(log::isInDoubtElsewhere),
                 "an unfinished import from another source may have added some of these files; finish that one first, or give --again");
+        // A restored cluster has the same table, but skips the ids that its original uses next.
+        Supplier<Long> head = Suppliers.memoize(() -> table.head().snapshotId());
         List<Long> snapshots = pieces.stream()
                 .flatMap(piece -> log.snapshotsWith(piece).stream())
-                .filter(id -> !lost.contains(id))
+                .filter(id -> id <= head.get() && !lost.contains(id))
                 .toList();
         if (!snapshots.isEmpty()) {
             throw Failure.INVALID.because(
@@ -180,18 +187,8 @@ final class ImportRun {
         }
     }
 
-    /** A job that starts afresh each time may well have deleted the rows in order to load them again. */
-    private void requireNotIn(List<Snapshot> history) {
-        history.reversed().stream()
-                .takeWhile(snapshot ->
-                        Set.of(DataOperations.APPEND, DataOperations.REPLACE).contains(snapshot.operation()))
-                .forEach(marks::requireNoneIn);
-    }
-
-    private List<Snapshot> importsAfter(long snapshotId) {
-        return table.snapshots()
-                .filter(snapshot -> snapshot.snapshotId() > snapshotId && ImportedFiles.isImport(snapshot))
-                .toList();
+    private List<DataFile> filesOf(ImportLog.Attempt attempt) {
+        return FileTexts.parse(attempt.files(), table.spec(attempt.specId()));
     }
 
     private ImportLog.Attempt upload() {
@@ -228,7 +225,8 @@ final class ImportRun {
                 spec.specId(),
                 FileTexts.shortened(files, spec, MAX_COMMIT_CHARS),
                 table.head().snapshotId(),
-                table.presentSchemaIdFor(schema));
+                table.presentSchemaIdFor(schema),
+                marks.text());
     }
 
     private static void requireFewFiles(int count) {
@@ -272,23 +270,24 @@ final class ImportRun {
                 }
                 long head = table.head().snapshotId();
                 Integer present = table.presentSchemaIdFor(schema);
-                List<Snapshot> overtaking = importsAfter(requireNonNull(attempt.headBefore()));
-                if (overtaking.isEmpty() && present.equals(attempt.schemaId())) {
+                long before = requireNonNull(attempt.headBefore());
+                boolean overtaken = table.imports().limit(1).anyMatch(last -> last.snapshotId() > before);
+                if (!overtaken && present.equals(attempt.schemaId())) {
                     throw refused;
                 }
                 if (!again) {
-                    overtaking.forEach(marks::requireNoneIn);
+                    marks.requireNewOrDeleted(filesOf(attempt));
                 }
                 attempt = new ImportLog.Attempt(
-                        UUIDUtil.generateUuidV7(), pieces, first.specId(), first.files(), head, present);
+                        UUIDUtil.generateUuidV7(), pieces, first.specId(), first.files(), head, present, first.marks());
             }
         }
     }
 
     private Map<String, Number> commit(ImportLog.Attempt attempt) {
-        List<DataFile> files = FileTexts.parse(attempt.files(), table.spec(attempt.specId()));
+        List<DataFile> files = filesOf(attempt);
         Commit append = Commit.append(files)
-                .withSummary(new ImportedFiles(attempt.pieces()).summary())
+                .withSummary(ImportedFiles.summaryOf(attempt))
                 .unimportedSince(Objects.requireNonNullElse(attempt.headBefore(), 0L));
         Integer schemaId = attempt.schemaId();
         long snapshotId = table.commit((schemaId == null ? append : append.onSchema(schemaId)).withKey(attempt.key()));

@@ -44,6 +44,9 @@ record ImportSource(Supplier<PartitionSpec> spec, List<? extends Piece> pieces) 
             return ImportLog.digest(footer().file().location() + "\n" + version());
         }
 
+        /** Like the id, but the same wherever a machine finds the file. */
+        String fingerprint();
+
         /** Makes a failure say which file it is about. */
         default void naming(Runnable work) {
             try {

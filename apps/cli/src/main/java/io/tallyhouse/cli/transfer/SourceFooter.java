@@ -6,10 +6,12 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import io.tallyhouse.cli.ingest.ParquetTypes;
 import io.tallyhouse.ingest.WriterNotes;
 import io.tallyhouse.model.Failure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,8 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 record SourceFooter(InputFile file, MessageType columns, long rows, String writer, WriterNotes notes) {
     private static final int NANOS_PER_MICRO = 1000;
 
+    private static final int DIGESTED_BYTES = 1 << 20;
+
     /** Most files of a source have the same columns. */
     private static final Interner<MessageType> SHARED = Interners.newWeakInterner();
 
@@ -57,6 +61,17 @@ record SourceFooter(InputFile file, MessageType columns, long rows, String write
         List<List<String>> paths = Lists.transform(columns.getPaths(), List::of);
         checkArgument(Set.copyOf(paths).size() == paths.size(), "two of its columns have the same name");
         return ParquetTypes.withUnknowns(columns);
+    }
+
+    /** Of a large file it reads only the end, where the footer has each column's sizes and bounds. */
+    String contentDigest() {
+        try (SeekableInputStream content = file.newStream()) {
+            content.seek(Math.max(0, file.getLength() - DIGESTED_BYTES));
+            return file.getLength() + " " + Hashing.murmur3_128().hashBytes(content.readNBytes(DIGESTED_BYTES));
+        } catch (IOException problem) {
+            throw new UncheckedIOException(
+                    "cannot read %s: %s".formatted(file.location(), problem.getMessage()), problem);
+        }
     }
 
     /** Tables keep microseconds. Spark and pandas store nanoseconds, though their values seldom have any. */

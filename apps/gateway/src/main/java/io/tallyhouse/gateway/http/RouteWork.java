@@ -7,7 +7,7 @@ import java.util.Set;
 /** What kind of work each route is. Any that is not named here is a read or DDL, so none goes uncharged. */
 final class RouteWork {
     private static final Set<String> LISTINGS =
-            Set.of("files", "edits", "snapshots", "tables", "views", "namespaces", "tags");
+            Set.of("files", "edits", "imports", "snapshots", "tables", "views", "namespaces", "tags");
 
     private RouteWork() {}
 

@@ -37,6 +37,8 @@ public record HistoryRoutes(Backend backend, Paging paging, FilePageJson files) 
                 GET,
                 Routes.TABLE + "/snapshots",
                 request -> backend.onTable(request, table -> snapshots(request, table)));
+        routes.tenant(
+                GET, Routes.TABLE + "/imports", request -> backend.onTable(request, table -> imports(request, table)));
         routes.tenant(GET, Routes.TABLE + "/files", this::files);
         routes.tenant(GET, Routes.TABLE + "/edits", this::edits);
         routes.tenant(
@@ -56,6 +58,19 @@ public record HistoryRoutes(Backend backend, Paging paging, FilePageJson files) 
                 ? Optional.empty()
                 : Optional.of(paging.token(
                         scope, new TablePosition(table.id(), page.getLast().getId(), ByteString.EMPTY).encode()));
+        return new Paging.Reply<>(page, next).respond("snapshots", HistoryRoutes::describe);
+    }
+
+    private Response imports(Request request, TableRef table) {
+        String scope = Paging.scope(request, "imports");
+        long throughId = paging.position(request, scope)
+                .map(bytes -> TablePosition.decode(bytes).within(table).snapshotId())
+                .orElse(Long.MAX_VALUE);
+        List<Snapshot> page = tables().imports(table, throughId, Paging.pageSize(request));
+        long nextId = page.isEmpty() ? 0 : Summaries.builtOn(page.getLast());
+        Optional<String> next = nextId == 0
+                ? Optional.empty()
+                : Optional.of(paging.token(scope, new TablePosition(table.id(), nextId, ByteString.EMPTY).encode()));
         return new Paging.Reply<>(page, next).respond("snapshots", HistoryRoutes::describe);
     }
 

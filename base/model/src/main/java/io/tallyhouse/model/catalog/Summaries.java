@@ -71,6 +71,13 @@ public final class Summaries {
         return isRestore && id != null && id >= 0 && id < snapshot.getId() ? OptionalLong.of(id) : OptionalLong.empty();
     }
 
+    /** The snapshot has no row from any between this id and its own. */
+    public static long builtOn(Snapshot snapshot) {
+        return snapshot.getTotals().getDataFiles() == 0
+                ? 0
+                : restoredId(snapshot).orElse(snapshot.getId() - 1);
+    }
+
     public static String operation(Snapshot snapshot) {
         return snapshot.getOperation().name().toLowerCase(Locale.ROOT);
     }

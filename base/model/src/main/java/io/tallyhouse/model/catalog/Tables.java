@@ -38,6 +38,9 @@ public interface Tables {
     /** The same page, for a caller that need not parse it. */
     List<ByteString> encodedSnapshots(TableRef table, long afterId, int limit);
 
+    /** The imports on which a snapshot builds, and the restores and the emptying among them: newest first, even if expired. */
+    List<Snapshot> imports(TableRef table, long throughId, int limit);
+
     Snapshot snapshot(TableRef table, long snapshotId);
 
     /** The snapshot that was current at a wall time; {@code EXPIRED} if it is no longer retained. */

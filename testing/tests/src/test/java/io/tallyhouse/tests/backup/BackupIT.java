@@ -14,6 +14,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
+import com.google.common.io.MoreFiles;
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.ListedFile;
@@ -150,10 +151,26 @@ class BackupIT {
         assertThatThrownBy(() -> revived.queries().byId(openWrite.id()).await())
                 .hasMessageContaining("rebuilt or restored");
         assertThat(Clicks.readIds(revived.table(name("late")))).isEmpty();
+        assertEachClusterHasItsOwnImports(revived);
+        awaitCollectionAfterOverwriting(churnedAgain);
+    }
+
+    private void assertEachClusterHasItsOwnImports(Tenant revived) throws IOException {
+        Path log = MoreFiles.listFiles(scratch.resolve("progress")).getFirst();
+        List<String> lines = Files.readAllLines(log);
+        Path interrupted = Files.createDirectory(scratch.resolve("interrupted"));
+        Files.write(interrupted.resolve(log.getFileName()), lines.subList(0, lines.size() - 1));
+
         importIntoLate(target).lines();
         importIntoLate(target).failsWith(1, "already imported");
         assertThat(Clicks.readIds(revived.table(name("late")))).hasSize(1);
-        awaitCollectionAfterOverwriting(churnedAgain);
+        asTenant(target, "import app.late --again --progress-dir", interrupted, scratch.resolve("out"))
+                .lines();
+        assertThat(Clicks.readIds(revived.table(name("late")))).hasSize(2);
+        for (TestCluster cluster : List.of(target, SOURCE)) {
+            asTenant(cluster, "import app.ledger --progress-dir", log.getParent(), scratch.resolve("out"))
+                    .lines();
+        }
     }
 
     private CommandRun importIntoLate(TestCluster cluster) {

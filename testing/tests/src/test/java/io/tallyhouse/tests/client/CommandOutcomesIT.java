@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
+import com.google.common.io.MoreFiles;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
@@ -126,7 +127,7 @@ class CommandOutcomesIT {
             importDirectly(files.resolve("out/part-00000.parquet"), othersProgress);
             table.restore(table.head().snapshotId());
         };
-        relay.at("/credentials", late ? () -> relay.at("/snapshots", overtake) : overtake);
+        relay.at("/credentials", late ? () -> relay.at("/imports", overtake) : overtake);
 
         importByRelay(files.resolve("out")).failsWith(1, "already imported");
 
@@ -183,15 +184,112 @@ class CommandOutcomesIT {
     @Test
     void evenOnceTheImportsSnapshotHasExpired() {
         exportTwoRows();
-        table.updateProperties(properties -> properties.set("history.expire.max-snapshots-to-keep", "1"));
         importDirectly(files.resolve("out"), "elsewhere");
-        table.append(Clicks.rows(3));
-        await().atMost(TestCluster.PATIENCE).until(() -> table.snapshots().count() == 1);
+        expireByAnotherRow();
 
-        importByRelay(files.resolve("out"));
+        importByRelay(files.resolve("out")).failsWith(1, "already imported");
+
+        assertThat(Clicks.readIds(table)).hasSize(5);
+    }
+
+    @Test
+    void soDoesAnImportThatIsResumedThen() {
+        exportTwoRows();
+        justBeforeTheCommit(relay::cut);
+        run("import app.t", files.resolve("out"), "--progress-dir", files.resolve("progress"));
+        importDirectly(files.resolve("out"), "elsewhere");
+        expireByAnotherRow();
+        relay.at("", () -> {});
+
+        importByRelay(files.resolve("out")).failsWith(1, "already imported");
+        importByRelay(files.resolve("out")).failsWith(1, "already imported");
+    }
+
+    @Test
+    void anImportFindsItsOwnCommitThoughItsKeyAndSnapshotHaveExpired() throws IOException {
+        exportTwoRows();
+        relay.at("/commits", relay::cutAndLoseReply);
+        Object[] places = {files.resolve("out"), "--progress-dir", files.resolve("progress")};
+        run("import app.t --again", places).failsWith(5, "run the same command again");
+        expireByAnotherRow();
+        relay.at("", () -> {});
+        // A resend that differs is refused, as is one whose key is too old.
+        Path log = MoreFiles.listFiles(files.resolve("progress")).getFirst();
+        Files.writeString(log, Files.readString(log).replace("\"marks\":\"", "\"marks\":\"x"));
+
+        assertThat(run("import app.t --again", places)
+                        .json()
+                        .required("snapshot-id")
+                        .asLong())
+                .isEqualTo(2);
+
+        assertThat(Clicks.readIds(table)).hasSize(5);
+    }
+
+    @Test
+    void orUnderAnotherPathButNotOtherRowsOfTheSameName() throws IOException {
+        exportTwoRows();
+        importDirectly(files.resolve("out"), "elsewhere");
+        Path copy = Files.createDirectory(files.resolve("copy"));
+        Files.copy(files.resolve("out/part-00000.parquet"), copy.resolve("part-00000.parquet"));
+
+        importByRelay(copy).failsWith(1, "already imported");
+        importByRelay(exported("SELECT id + 2 AS id FROM app.t", "next")).lines();
+
+        assertThat(Clicks.readIds(table)).hasSize(8);
+    }
+
+    @Test
+    void orAfterEditsThatLeaveAnyOfItsRows() {
+        table.append(Clicks.rows(1, 2, 3));
+        Path source = exported("SELECT id + 10 AS id FROM app.t", "out");
+        importDirectly(source, "elsewhere");
+
+        for (String edit : List.of("UPDATE app.t SET name = 'x' WHERE id = 11", "DELETE FROM app.t WHERE id < 13")) {
+            tenant.queries().run(edit);
+            importByRelay(source).failsWith(1, "already imported");
+        }
+        table.append(Clicks.rows(4));
+        tenant.queries().run("DELETE FROM app.t WHERE id > 10");
+        importByRelay(source).lines();
+
+        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(4L, 11L, 12L, 13L);
+    }
+
+    @Test
+    void orIfItHadMoreFilesThanASummaryCanName() throws IOException {
+        exportTwoRows();
+        for (int copy = 0; copy < 8_000; copy++) {
+            Files.createLink(files.resolve("out/" + copy), files.resolve("out/part-00000.parquet"));
+        }
+        importDirectly(files.resolve("out"), "elsewhere");
+
+        String marks = table.imports().toList().getFirst().summary().getOrDefault("imported-files", "");
 
         KnownBug.stillFails(
-                "but was: 7", () -> assertThat(Clicks.readIds(table)).hasSize(5));
+                "but was: 8000", () -> assertThat(marks.length() / 8).isEqualTo(8_001));
+    }
+
+    @Test
+    void anImportCountsOnlyWhileTheTableBuildsOnIt() {
+        exportTwoRows();
+        Path source = files.resolve("out");
+        long before = table.head().snapshotId();
+        importDirectly(source, "first");
+        long after = table.head().snapshotId();
+
+        table.restore(before);
+        importDirectly(source, "second");
+        assertThat(Clicks.readIds(table)).hasSize(4);
+
+        tenant.queries().run("DELETE FROM app.t");
+        table.append(Clicks.rows(1));
+        importDirectly(source, "third");
+        assertThat(Clicks.readIds(table)).hasSize(3);
+
+        tenant.queries().run("DELETE FROM app.t");
+        table.restore(after);
+        importByRelay(source).failsWith(1, "already imported, in snapshot " + after);
     }
 
     @Test
@@ -301,8 +399,20 @@ class CommandOutcomesIT {
                 .lines();
     }
 
+    private void expireByAnotherRow() {
+        table.updateProperties(properties -> properties.set("history.expire.max-snapshots-to-keep", "1"));
+        table.append(Clicks.rows(3));
+        await().atMost(TestCluster.PATIENCE).until(() -> table.snapshots().count() == 1);
+    }
+
+    private Path exported(String query, String folder) {
+        runAt(CLUSTER.nodes().getFirst().url(), "export --query", query, "--to", files.resolve(folder))
+                .lines();
+        return files.resolve(folder);
+    }
+
     private void justBeforeTheCommit(Runnable step) {
-        relay.at("/credentials", () -> relay.at("/snapshots", step));
+        relay.at("/credentials", () -> relay.at("/imports", step));
     }
 
     private void importDirectly(Path source, String progress) {

@@ -16,7 +16,7 @@ import java.util.Set;
 
 /** Passes requests on to a node, until it is cut. From then on it refuses them for longer than a client keeps trying. */
 final class CuttableProxy implements AutoCloseable {
-    private static final Set<String> HEADERS = Set.of("Authorization", "Content-type", "Idempotency-key");
+    private static final Set<String> HEADERS = Set.of("Accept", "Authorization", "Content-type", "Idempotency-key");
 
     private final HttpServer server;
     private final URI node;
@@ -62,30 +62,33 @@ final class CuttableProxy implements AutoCloseable {
         byte[] request = exchange.getRequestBody().readAllBytes();
         if (isCut) {
             exchange.getResponseHeaders().set("Retry-After", "3600");
-            answer(exchange, 429, "{}");
+            answer(exchange, 429, "{}".getBytes(UTF_8));
             return;
         }
-        HttpResponse<String> reply;
+        HttpResponse<byte[]> reply;
         try {
             reply = RawHttp.send(
                     exchange.getRequestMethod(),
                     node.resolve(exchange.getRequestURI()),
                     Maps.filterKeys(exchange.getRequestHeaders(), HEADERS::contains),
-                    request);
+                    request,
+                    HttpResponse.BodyHandlers.ofByteArray());
         } catch (InterruptedException stopped) {
             throw new InterruptedIOException();
         }
         status = reply.statusCode();
-        if (status < 300 && (exchange.getRequestURI() + reply.body()).contains(awaited)) {
+        if (status < 300 && (exchange.getRequestURI() + new String(reply.body(), UTF_8)).contains(awaited)) {
             Runnable act = onReply;
             onReply = () -> {};
             act.run();
         }
+        reply.headers()
+                .firstValue("Content-Type")
+                .ifPresent(type -> exchange.getResponseHeaders().set("Content-Type", type));
         answer(exchange, status, reply.body());
     }
 
-    private static void answer(HttpExchange exchange, int status, String body) throws IOException {
-        byte[] bytes = body.getBytes(UTF_8);
+    private static void answer(HttpExchange exchange, int status, byte[] bytes) throws IOException {
         try (exchange) {
             exchange.sendResponseHeaders(status, bytes.length == 0 ? -1 : bytes.length);
             exchange.getResponseBody().write(bytes);
