@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from datetime import UTC, date, datetime
 from pathlib import Path
 from typing import Any
+from uuid import UUID
 
 import pandas as pd
 import pyarrow as pa
@@ -16,7 +17,7 @@ import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.memory import InMemoryCatalog
 from pyiceberg.table import Table
-from pyiceberg.types import DoubleType, StringType
+from pyiceberg.types import DoubleType, StringType, UUIDType
 
 from cluster import LAUNCHER, Cluster
 from storage import Storage
@@ -246,6 +247,16 @@ def test_a_folders_number_is_kept_exactly_or_refused(commands: Commands, tmp_pat
     commands.run("import", NAME, tmp_path / "in")
 
     assert sorted(map(str, commands.table().scan().to_arrow()["k"].to_pylist())) == ["-inf", "9.0", "nan"]
+
+
+def test_a_folder_can_hold_a_uuid(commands: Commands, tmp_path: Path) -> None:
+    table = commands.tenant.pyiceberg().create_table(NAME, pa.schema([("id", pa.int64())]))
+    table.update_schema().add_column("k", UUIDType()).commit()
+    key = UUID("f47ac10b-58cc-4372-a567-0e02b2c3d479")
+
+    commands.run("import", NAME, in_folder(tmp_path / f"k={key}"))
+
+    assert commands.table().scan().to_arrow()["k"].to_pylist() == [key]
 
 
 def test_again_does_not_repeat_a_commit_whose_key_is_forgotten(commands: Commands, tmp_path: Path) -> None:

@@ -4,8 +4,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.catalog.table.ShardClient;
 import io.tallyhouse.catalog.table.proto.BackupHold;
 import io.tallyhouse.catalog.table.proto.Nothing;
+import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.Targets;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.store.ObjectVersion;
 import java.time.Duration;
 import java.util.List;
 
@@ -47,6 +50,19 @@ public record ShardBackups(ShardClient shards) {
         return ShardClient.ids(
                 shards.read(ShardClient.query(ShardClient.wholeShard(shard)).setLandingAmong(targets))
                         .getTablesList());
+    }
+
+    /** Those files, in the order of their keys. */
+    public List<ObjectVersion> landingObjects(TableId table, String afterKey, int limit) {
+        TableQuery.Page.Builder page = TableQuery.Page.newBuilder()
+                .setAfterPath(TablePaths.pathOfKey(afterKey))
+                .setLimit(limit);
+        return shards
+                .read(ShardClient.query(ShardClient.target(table)).setLandingObjects(page))
+                .getObjectsList()
+                .stream()
+                .map(object -> new ObjectVersion(TablePaths.key(table, object.getPath()), object.getWriteId()))
+                .toList();
     }
 
     private void send(int shard, BackupHold.Builder hold) {

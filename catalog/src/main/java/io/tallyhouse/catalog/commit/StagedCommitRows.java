@@ -1,23 +1,30 @@
 package io.tallyhouse.catalog.commit;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.CommandRules;
+import io.tallyhouse.catalog.files.PageBudget;
 import io.tallyhouse.catalog.retention.StepBudget;
 import io.tallyhouse.catalog.retention.TableTimers;
 import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.catalog.table.RefusalCodec;
 import io.tallyhouse.catalog.table.RowKind;
 import io.tallyhouse.catalog.table.ScannedRow;
+import io.tallyhouse.catalog.table.StoredMessages;
 import io.tallyhouse.catalog.table.TableEdit;
 import io.tallyhouse.catalog.table.TableView;
 import io.tallyhouse.catalog.table.proto.CommitSums;
 import io.tallyhouse.catalog.table.proto.FileChanges;
+import io.tallyhouse.catalog.table.proto.ObjectWrite;
 import io.tallyhouse.catalog.table.proto.StageRow;
 import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.table.proto.TableQuery;
 import io.tallyhouse.catalog.table.proto.TableReply;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +95,21 @@ public final class StagedCommitRows {
             case BUFFER_FULL -> reply.setBufferFull(true);
             case OUTCOME_NOT_SET -> reply.setLandingStage(stageId);
         };
+    }
+
+    /** The uploads in the parts that the landing commit has yet to write, in the order of their paths' bytes. */
+    public static List<ObjectWrite> unwritten(TableView table, TableQuery.Page page) {
+        Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
+        return table.take(partsKey(table, table.row.getLandingStage()), Integer.MAX_VALUE).stream()
+                .flatMap(part -> StoredMessages.parse(FileChanges.parser(), part.value()).getAdditionsList().stream())
+                .filter(addition -> !addition.hasAttached() && !addition.getRevived())
+                .map(addition -> ObjectWrite.newBuilder()
+                        .setPathBytes(addition.getFile().getPathBytes())
+                        .setWriteId(addition.getFile().getWriteId())
+                        .build())
+                .filter(object -> order.compare(object.getPathBytes(), page.getAfterPathBytes()) > 0)
+                .collect(Comparators.least(
+                        PageBudget.cap(page.getLimit()), Comparator.comparing(ObjectWrite::getPathBytes, order)));
     }
 
     /** The stage's row goes first, so that one with parts missing can never begin. */

@@ -148,17 +148,20 @@ final class TableQueries {
                         table,
                         query.getObjects().getAfterPath(),
                         query.getObjects().getLimit()));
+            case LANDING_OBJECTS -> reply.addAllObjects(StagedCommitRows.unwritten(table, query.getLandingObjects()));
             case HELD_SNAPSHOTS -> heldSnapshots(table, query.getHeldSnapshots());
-            case COLUMN_NAMES ->
-                reply.setColumnNames(Objects.requireNonNullElse(
-                        table.find(table.key(RowKind.COLUMN_NAMES), ColumnNames.parser()),
-                        ColumnNames.getDefaultInstance()));
+            case COLUMN_NAMES -> reply.setColumnNames(columnNames(table));
             case ATTACHED -> reply.addAllPacks(AttachedRows.find(table, query.getAttached()));
             case ATTACHED_FROM -> reply.addAllPacks(AttachedRows.list(table, query.getAttachedFrom()));
             case TO_PACK -> AttachedRows.toPack(table);
             case SWEPT_BEFORE -> reply.setTimeMs(table.row.getSweptWallMs());
             default -> throw new IllegalArgumentException("unknown table query " + query.getQueryCase());
         };
+    }
+
+    private static ColumnNames columnNames(TableView table) {
+        return Objects.requireNonNullElse(
+                table.find(table.key(RowKind.COLUMN_NAMES), ColumnNames.parser()), ColumnNames.getDefaultInstance());
     }
 
     private static TableReply.Builder imports(TableView table, TableQuery.Page page) {

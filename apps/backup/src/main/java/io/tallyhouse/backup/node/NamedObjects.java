@@ -86,6 +86,9 @@ record NamedObjects(TableShards checkpoint, ObjectStore store) {
             byKey.put(ByteString.copyFromUtf8(object.key()), new KnownObject(object.version(), unneeded));
         }
         // The store's listing leaves out what the store has lost.
+        for (ObjectVersion landing : checkpoint.backups().landingObjects(table, afterKey, OBJECTS_PER_PAGE)) {
+            byKey.put(ByteString.copyFromUtf8(landing.key()), new KnownObject(landing, false));
+        }
         for (KnownObject known : checkpoint.catalog().inventory().objects(table, afterKey, OBJECTS_PER_PAGE)) {
             byKey.put(ByteString.copyFromUtf8(known.version().key()), known);
         }

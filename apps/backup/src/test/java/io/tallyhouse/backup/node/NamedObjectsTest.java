@@ -31,6 +31,8 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NamedObjectsTest {
     private static final Schema SCHEMA = new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()));
@@ -69,8 +71,9 @@ class NamedObjectsTest {
         assertThat(listed()).hasSameElementsAs(keys(table, commit));
     }
 
-    @Test
-    void soAreThatTablesLostFiles() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soAreThatTablesLostFiles(boolean ofThatCommitToo) {
         TableRef table = newTable();
         SnapshotDraft files = upload(table, 3_000).getSnapshots(0);
         Commit first = Commit.newBuilder()
@@ -86,6 +89,13 @@ class NamedObjectsTest {
                         .commits()
                         .commit(table, rest))
                 .hasMessageContaining("begun to land");
+        if (ofThatCommitToo) {
+            memory.store()
+                    .deleteAll(List.of(memory.store()
+                            .find(keys(table, rest).getLast())
+                            .orElseThrow()
+                            .version()));
+        }
 
         assertThat(listed()).hasSize(3_000).contains(lost);
     }
