@@ -11,3 +11,6 @@
 **Cost.** A cluster with one moved directory needs a takeover for its first bucket, in whatever order its nodes restart.
 
 **Test.** `BucketOwnershipTest#aCopyOfRelease040OwnsNotEvenAnUnusedPlace` now has such a node, and failed before the fix.
+
+**What another tester then found.** A copy of one node grew to three, and the two new nodes started first with the bucket. They were a quorum, and so became owners.
+A first owner must now have heard every partner. So a cluster that first gets a bucket while a node is down moves nothing until that node is back or removed. `BucketOwnershipTest#norWhileItsOnlyCopiedNodeIsDown` checks it.

@@ -7,6 +7,7 @@ import io.tallyhouse.catalog.buffer.AttachedRows;
 import io.tallyhouse.catalog.commit.Edits;
 import io.tallyhouse.catalog.commit.PastImports;
 import io.tallyhouse.catalog.commit.RequestKeys;
+import io.tallyhouse.catalog.commit.StagedCommitRows;
 import io.tallyhouse.catalog.commit.StreamingWriters;
 import io.tallyhouse.catalog.files.ChangeListing;
 import io.tallyhouse.catalog.files.KnownObjects;

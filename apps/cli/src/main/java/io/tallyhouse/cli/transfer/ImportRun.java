@@ -1,10 +1,9 @@
 package io.tallyhouse.cli.transfer;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -177,8 +177,10 @@ final class ImportRun {
         // A restored cluster has the same table, but skips the ids that its original uses next.
         Supplier<Long> head = Suppliers.memoize(() -> table.head().snapshotId());
         List<Long> snapshots = pieces.stream()
-                .flatMap(piece -> log.snapshotsWith(piece).stream())
-                .filter(id -> id <= head.get() && !lost.contains(id))
+                .flatMap(piece -> log.snapshotsWith(piece).stream()
+                        .filter(id -> id <= head.get() && !lost.contains(id))
+                        .max(Long::compare)
+                        .stream())
                 .toList();
         if (!snapshots.isEmpty()) {
             throw Failure.INVALID.because(

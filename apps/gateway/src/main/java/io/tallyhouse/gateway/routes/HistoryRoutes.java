@@ -67,10 +67,11 @@ public record HistoryRoutes(Backend backend, Paging paging, FilePageJson files) 
                 .map(bytes -> TablePosition.decode(bytes).within(table).snapshotId())
                 .orElse(Long.MAX_VALUE);
         List<Snapshot> page = tables().imports(table, throughId, Paging.pageSize(request));
-        long nextId = page.isEmpty() ? 0 : Summaries.builtOn(page.getLast());
-        Optional<String> next = nextId == 0
+        Optional<String> next = page.isEmpty()
                 ? Optional.empty()
-                : Optional.of(paging.token(scope, new TablePosition(table.id(), nextId, ByteString.EMPTY).encode()));
+                : Optional.of(paging.token(
+                        scope,
+                        new TablePosition(table.id(), Summaries.builtOn(page.getLast()), ByteString.EMPTY).encode()));
         return new Paging.Reply<>(page, next).respond("snapshots", HistoryRoutes::describe);
     }
 

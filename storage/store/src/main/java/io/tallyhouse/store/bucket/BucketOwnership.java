@@ -157,17 +157,21 @@ public final class BucketOwnership {
                                 holders -> holders.isQuorum(node -> node.equals(self) || reports.containsKey(node)))) {
             return false;
         }
-        return isBackedBy(reports.values().stream().map(Report::getBucketTitle).toList()) || takeOverIfTold();
+        return isBackedBy(reports) || takeOverIfTold();
     }
 
     /** The mark of a node that has been down since the copies were made fits its copy too, so one is not enough. */
-    private boolean isBackedBy(List<BucketTitle> partners) {
+    private boolean isBackedBy(Map<String, Report> reports) {
+        List<BucketTitle> partners =
+                reports.values().stream().map(Report::getBucketTitle).toList();
         int unproven = Collections.frequency(partners, BucketTitle.UNPROVEN);
         return partners.contains(BucketTitle.OWNER)
                 || (title == BucketTitle.MARKED && Collections.frequency(partners, BucketTitle.MARKED) >= unproven)
                 || (title == BucketTitle.NO_TITLE
                         && mark.isEmpty()
                         && unproven == 0
+                        // A silent partner may have the only disk that shows this cluster to be a copy.
+                        && reports.keySet().containsAll(duties.coordinator().partners())
                         && !placeIsTaken
                         && becomeFirstOwner());
     }

@@ -165,6 +165,20 @@ class BucketOwnershipTest extends BucketCase {
     }
 
     @Test
+    void norWhileItsOnlyCopiedNodeIsDown() throws IOException {
+        cluster.settings.remove(StoreSettings.BUCKET.key());
+        cluster.startAll();
+        cluster.holders.forEach(cluster::stop);
+        cluster.changeState("a", DiskState.Builder::clearOwningDirectory);
+        set(StoreSettings.BUCKET, "s3://bucket/cold");
+
+        List.of("b", "c").forEach(cluster::start);
+        List.of("b", "c").forEach(cluster::awaitCaughtUp);
+
+        staysSo(() -> assertThat(cluster.metric("b", "store.bucket.owned")).isZero());
+    }
+
+    @Test
     void onceTheOperatorHasGivenUpLaterStraysGoUnlessRelease040MadeThem() throws IOException {
         set(StoreSettings.ERASE, 1);
         bucket.put("cold/ours/in-use", new Blob(ByteString.EMPTY, Map.of()));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.Admin;
+import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
@@ -76,8 +77,9 @@ final class FurnishedTenant {
                 PartitionSpec.unpartitioned(),
                 Map.of("owner", mark, "compaction.enabled", "false"));
         // The first file is in the store, and the second in the shard's buffer.
-        Clicks.uploadAndCommit(
-                table, List.of(GenericRecord.create(Clicks.SCHEMA).copy("id", 1L, "name", mark)));
+        table.commit(Commit.append(
+                        table.write(List.of(GenericRecord.create(Clicks.SCHEMA).copy("id", 1L, "name", mark))))
+                .unimportedSince(0));
         table.append(Clicks.rows(2));
         call("PUT", TABLE + "/tags/kept", "{}").json();
         call("POST", "/namespaces/app/properties", "{\"updates\": {\"owner\": \"%s\"}}".formatted(mark))
