@@ -133,7 +133,7 @@ def test_pins_and_queries_outlast_a_rotation_but_no_query_passes_to_a_namesake(
 @pytest.mark.parametrize("grant", ["read:app,read:hr", "read:app, write:hr", "read: app", "read:app ", 'read:"a.b"'])
 def test_a_misspelled_grant_is_not_taken_for_a_name(tenant: Tenant, grant: str) -> None:
     refused(400, tenant, "POST", "credentials", json={"credential": "c", "role": "write", "grants": [grant]})
-    tenant.narrowed("read:app.sales, by region")
+    tenant.narrowed("read:app.sales, by region", 'read:disks 5"')
 
 
 def test_a_listing_by_grants_on_tables_shows_a_renamed_one_once(tenant: Tenant) -> None:

@@ -26,7 +26,7 @@ public record Grants(List<Entry> entries) {
 
     private static final Pattern FORM = Pattern.compile("(read|append|write):(\\P{Cc}+)");
 
-    private static final Pattern MISSPELLED = Pattern.compile("[,; ](read|append|write):|^[ \"]|[ \"]$");
+    private static final Pattern MISSPELLED = Pattern.compile("[,; ](read|append|write):|^[ \"]| $");
 
     /** One grant, written as in {@code read:marts}. */
     public record Entry(Privilege privilege, List<String> path) {
