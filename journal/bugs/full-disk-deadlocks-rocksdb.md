@@ -10,4 +10,4 @@
 
 **Cost.** While RocksDB only wants to slow writes, a write may now wait until the flush or compaction behind that has ended, and up to 32 ms more. We did not measure that.
 
-**Test.** `RocksTuningTest#aWriteThatWaitsForAFlushFailsWithItOnAFullDisk`, which hung in the write before. The index has no test of its own for this.
+**Test.** `RocksTuningTest#aWriteStopsWaitingForAFlushThatFindsTheDiskFull`, which hung in the write before. The index has no test of its own for this.

@@ -14,5 +14,5 @@ We did not let RocksDB go on after its own recovery. That waits on the wall cloc
 
 **Cost.** A group can keep up to 1/128 of the heap, and at most 64 MiB, in that way. Beyond that it stops until there is room, as before. Its commands are refused soon after the disks fill, so little arrives.
 
-**Test.** `RocksTuningTest#rowsWhoseFlushFoundNoRoomGoOnServingAndClaimNothingForTheDisk`. `#aWriteThatWaitsForAFlushFailsWithItOnAFullDisk` now gets its error from a flush after the writes, which must still not hang.
+**Test.** `RocksTuningTest#rowsWhoseFlushFoundNoRoomGoOnServingAndClaimNothingForTheDisk`. `#aWriteStopsWaitingForAFlushThatFindsTheDiskFull` now gets its error from a flush after the writes, which must still not hang.
 On the real nodes, all tables could be read during each of four such outages, writes went on within 3 s of each, and all 4,051 rows were there once after the nodes had been killed.

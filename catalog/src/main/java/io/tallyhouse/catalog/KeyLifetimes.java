@@ -3,7 +3,6 @@ package io.tallyhouse.catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.replication.LogPosition;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -77,15 +76,12 @@ public final class KeyLifetimes {
     }
 
     /**
-     * How much longer a key must be kept before {@link #requireRecent} would refuse it for good. Log time alone
-     * cannot tell, because wall time stands still or goes back after a clock has stepped back.
+     * How much longer a key must be kept before {@link #requireRecent} would refuse it. Log time alone cannot tell,
+     * because wall time stands still after a clock has stepped back.
      */
-    public static long untilRefusedMs(String key, LogPosition now, long lifetimeMs) {
-        long timeMs = timeMs(key);
-        long aheadMs = timeMs - now.sureWallMs();
-        return timeMs - now.peakWallMs() > MOST_AHEAD_MS || aheadMs < -lifetimeMs
-                ? 0
-                : aheadMs + keptMs(lifetimeMs) + 1;
+    public static long untilRefusedMs(String key, long wallTimeMs, long lifetimeMs) {
+        long aheadMs = timeMs(key) - wallTimeMs;
+        return aheadMs > MOST_AHEAD_MS || aheadMs < -lifetimeMs ? 0 : aheadMs + keptMs(lifetimeMs) + 1;
     }
 
     /** A key that the server makes from a client's, and that must last until the client's would be refused. */

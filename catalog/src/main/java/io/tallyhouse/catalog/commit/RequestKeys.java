@@ -168,7 +168,7 @@ public final class RequestKeys {
     }
 
     private static long untilRefusedMs(TableView table, String key) {
-        return KeyLifetimes.untilRefusedMs(key, table.now, table.policy.getKeyLifetimeMs());
+        return KeyLifetimes.untilRefusedMs(key, table.now.wallTimeMs(), table.policy.getKeyLifetimeMs());
     }
 
     private static long noteTime(TableEdit table, RequestKey key) {

@@ -68,7 +68,8 @@ public final class ChoreRows {
     }
 
     private static void forgetKey(Chore chore, long lifetimeMs, LogPosition position, WritableRows rows) {
-        long waitMs = KeyLifetimes.untilRefusedMs(KeyLifetimes.origin(chore.getForgetKey()), position, lifetimeMs);
+        long waitMs = KeyLifetimes.untilRefusedMs(
+                KeyLifetimes.origin(chore.getForgetKey()), position.wallTimeMs(), lifetimeMs);
         if (waitMs == 0) {
             KeyRows.forget(chore.getTenant(), chore.getForgetKey(), position, rows);
         } else {

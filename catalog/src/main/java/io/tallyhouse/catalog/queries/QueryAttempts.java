@@ -134,7 +134,7 @@ final class QueryAttempts {
     private static void forget(Query query, boolean isOlderBeat, QueryEdits edits) {
         LogPosition now = edits.now();
         long waitMs = KeyLifetimes.untilRefusedMs(
-                query.getRequestKey(), now, query.getLifetimes().getKeyMs());
+                query.getRequestKey(), now.wallTimeMs(), query.getLifetimes().getKeyMs());
         if (waitMs == 0 || isOlderBeat) {
             edits.forget(query.getId());
         } else {

@@ -64,7 +64,7 @@ public final class Sweeps {
                     .build();
         }
         table.row
-                .setFenceWallMs(Math.max(table.row.getFenceWallMs(), table.now.sureWallMs() - graceMs))
+                .setFenceWallMs(Math.max(table.row.getFenceWallMs(), table.now.wallTimeMs() - graceMs))
                 .setFenceTimeMs(table.now.logTimeMs() - graceMs);
         return Fence.newBuilder().setBeforeWallMs(table.row.getFenceWallMs()).build();
     }

@@ -3,8 +3,6 @@ package io.tallyhouse.replication;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.replication.rows.GroupTimes;
-import io.tallyhouse.replication.wire.Applied;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -34,7 +32,6 @@ public final class MemoryGroups implements Groups {
     private final Map<Integer, Group> groups = new ConcurrentHashMap<>();
     private final AtomicLong logTimeMs = new AtomicLong();
     private final AtomicLong wallTimeAheadMs;
-    private Applied times = Applied.getDefaultInstance();
 
     /** Starts at the real time, so that keys made from the system clock look fresh. */
     public MemoryGroups() {
@@ -111,13 +108,6 @@ public final class MemoryGroups implements Groups {
         wallTimeAheadMs.addAndGet(duration.toMillis());
     }
 
-    /** The same, in either direction, for a cluster of one node. */
-    public synchronized void stepLoneClock(Duration step) {
-        position(0);
-        wallTimeAheadMs.addAndGet(step.toMillis());
-        times = GroupTimes.advance(times, logTimeMs.get(), clock().millis(), true);
-    }
-
     public InstantSource clock() {
         return () -> Instant.ofEpochMilli(wallTimeAheadMs.get() + logTimeMs.get());
     }
@@ -176,10 +166,9 @@ public final class MemoryGroups implements Groups {
         return copy;
     }
 
-    private synchronized LogPosition position(long index) {
+    private LogPosition position(long index) {
         long nowMs = logTimeMs.get();
-        times = GroupTimes.advance(times, nowMs, wallTimeAheadMs.get() + nowMs, false);
-        return GroupTimes.position(index, times);
+        return new LogPosition(index, nowMs, wallTimeAheadMs.get() + nowMs);
     }
 
     private static CompletableFuture<ByteString> notHosted(int group) {

@@ -171,8 +171,6 @@ public final class ExportingMachine implements StateMachine {
                 : new LogPosition(
                         own.index() + state.getIndexShift(),
                         own.logTimeMs() + state.getLogTimeShiftMs(),
-                        own.wallTimeMs(),
-                        own.sureWallMs(),
-                        own.peakWallMs());
+                        own.wallTimeMs());
     }
 }

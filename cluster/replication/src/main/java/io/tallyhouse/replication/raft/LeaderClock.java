@@ -2,7 +2,6 @@ package io.tallyhouse.replication.raft;
 
 import io.microraft.impl.state.RaftState;
 import io.tallyhouse.replication.LogPosition;
-import io.tallyhouse.replication.rows.GroupTimes;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Applied;
 import java.util.concurrent.TimeUnit;
@@ -34,15 +33,9 @@ final class LeaderClock {
             startLogTimeMs = applied.getLogTimeMs();
             startNanos = nowNanos;
         }
-        Applied times = GroupTimes.advance(
-                applied,
+        return new LogPosition(
+                applied.getIndex(),
                 startLogTimeMs + TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos),
-                context.wallClock().nowMs(state.remoteVotingMembers()),
-                isAlone());
-        return GroupTimes.position(applied.getIndex(), times);
-    }
-
-    boolean isAlone() {
-        return state.remoteVotingMembers().isEmpty();
+                Math.max(applied.getWallTimeMs(), context.wallClock().nowMs(state.remoteVotingMembers())));
     }
 }

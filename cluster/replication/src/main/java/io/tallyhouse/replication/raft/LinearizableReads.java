@@ -9,7 +9,6 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.platform.DamagedException;
-import io.tallyhouse.replication.rows.GroupTimes;
 import io.tallyhouse.replication.rows.RowSnapshot;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Applied;
@@ -111,9 +110,10 @@ final class LinearizableReads {
         }
         RowSnapshot snapshot = moment.rows();
         Applied reached = moment.applied();
-        LogPosition position = GroupTimes.position(
+        LogPosition position = new LogPosition(
                 reached.getIndex(),
-                GroupTimes.advance(reached, confirmedAt.logTimeMs(), confirmedAt.wallTimeMs(), false));
+                Math.max(confirmedAt.logTimeMs(), reached.getLogTimeMs()),
+                Math.max(confirmedAt.wallTimeMs(), reached.getWallTimeMs()));
         AtomicInteger running = new AtomicInteger(requests.size());
         Consumer<RequestQueue.Request> answer = request -> {
             Reply reply = queue.isOverdue(request) ? queue.overloaded() : run(request.payload(), position, moment);

@@ -126,10 +126,7 @@ final class Proposals {
             return;
         }
         List<RequestQueue.Request> requests = take(lacksRoom ? 0 : ENTRY_COMMANDS);
-        Batch.Builder batch = Batch.newBuilder()
-                .setLogTimeMs(now.logTimeMs())
-                .setWallTimeMs(now.wallTimeMs())
-                .setAlone(clock.isAlone());
+        Batch.Builder batch = Batch.newBuilder().setLogTimeMs(now.logTimeMs()).setWallTimeMs(now.wallTimeMs());
         if (afterBackup) {
             batch.setAfterBackup(true);
             termThatMovedIds = state.term();

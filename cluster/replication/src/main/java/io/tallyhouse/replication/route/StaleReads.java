@@ -10,7 +10,6 @@ import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.platform.Messages;
 import io.tallyhouse.replication.platform.Platform;
 import io.tallyhouse.replication.replica.LocalReplicas;
-import io.tallyhouse.replication.rows.GroupTimes;
 import io.tallyhouse.replication.rows.RowSnapshot;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Applied;
@@ -83,7 +82,7 @@ public record StaleReads(Router router, LocalReplicas local, Transport transport
     private static ByteString answer(RowStore rows, StateMachine machine, ByteString query) {
         RowStore.Moment moment = rows.moment();
         Applied at = moment.applied();
-        LogPosition position = GroupTimes.position(at.getIndex(), at);
+        LogPosition position = new LogPosition(at.getIndex(), at.getLogTimeMs(), at.getWallTimeMs());
         try (RowSnapshot snapshot = moment.rows()) {
             return ByteString.copyFrom(Longs.toByteArray(at.getIndex()))
                     .concat(snapshot.read(view -> rows.around(machine, at).query(query, position, view)));

@@ -1,5 +1,6 @@
 package io.tallyhouse.replication.rows;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.LogPosition;
@@ -117,15 +118,17 @@ public final class RowStore {
                     "entry %d cannot follow %d".formatted(entry.getIndex(), applied.getIndex()));
         }
         Batch commands = entry.getBatch();
-        long clockMs = entry.hasRebuild()
-                ? Math.max(applied.getWallTimeMs(), entry.getRebuild().getWallTimeMs())
-                : commands.getWallTimeMs();
-        Applied times = GroupTimes.advance(applied, commands.getLogTimeMs(), clockMs, commands.getAlone());
-        LogPosition position = GroupTimes.position(entry.getIndex(), times);
+        LogPosition position = new LogPosition(
+                entry.getIndex(),
+                Math.max(applied.getLogTimeMs(), commands.getLogTimeMs()),
+                Longs.max(
+                        applied.getWallTimeMs(),
+                        commands.getWallTimeMs(),
+                        entry.getRebuild().getWallTimeMs()));
         requireWhole();
         broken = true;
         if (commands.getAfterBackup()) {
-            moveIds(Math.max(0, position.wallTimeMs() - applied.getWallTimeMs()), position, machine);
+            moveIds(position.wallTimeMs() - applied.getWallTimeMs(), position, machine);
         }
         List<ByteString> replies = new ArrayList<>(commands.getCommandsCount());
         for (ByteString command : commands.getCommandsList()) {
@@ -136,18 +139,18 @@ public final class RowStore {
             if (entry.getRebuild().getSuspendsAccess()) {
                 change(rows -> machine.suspendAccess(position, rows));
             }
+            choose();
         }
         broken = false;
-        applied = machine.recordIn(times.toBuilder())
+        applied = machine.recordIn(applied.toBuilder())
                 .setGeneration(
                         Math.max(applied.getGeneration(), entry.getRebuild().getGeneration()))
                 .setIndex(entry.getIndex())
                 .setTerm(entry.getTerm())
+                .setLogTimeMs(position.logTimeMs())
+                .setWallTimeMs(position.wallTimeMs())
                 .setMembers(entry.hasChange() ? entry.getChange().getMembers() : applied.getMembers())
                 .build();
-        if (entry.hasRebuild()) {
-            choose();
-        }
         machine.afterEntry(position, this::snapshot);
         return replies;
     }

@@ -127,7 +127,7 @@ class RocksTuningTest {
     }
 
     @Test
-    void aWriteThatWaitsForAFlushFailsWithItOnAFullDisk(@TempDir Path directory) throws IOException {
+    void aWriteStopsWaitingForAFlushThatFindsTheDiskFull(@TempDir Path directory) throws IOException {
         database.close();
         tuning.options().setWriteBufferSize(64 << 10);
         database = (RocksDatabase) tuning.create(directory);
