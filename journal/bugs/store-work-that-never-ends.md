@@ -23,8 +23,11 @@ It still waits if the leaver is silent or gets a read error, or if a rebuild may
 
 **Test.** `MovesTest#aDamagedObjectHoldsAMoveUpOnlyWhileTheLeaverHasOrMayHaveTheLastCopyOfABlock` failed before.
 
+**What a tester then found.** A copy that was cut short on a node that stays still held the move up, since its read error ended the search. It now counts as lacking the block. `MovesTest#norDoesACopyThatIsCutShortOnANodeThatStays` failed before.
+
 ## One stopped group keeps a node out of the others (open)
 
 A disk has one standing, and one cursor into each partner's feed, and pacts and witnesses rest on both. Recovering by group would need all of those for each group. No fix was tried, since a mistake there loses writes, while this bug costs only slack after two disks are lost.
+Two smaller changes were rejected by reasoning. Copying the other groups without voting in them gives those no more slack. Voting in them without being a witness would end the partners' pact, so that their next reboot would stop them too.
 
 **Test.** `AbsenceTest#aNodeOfAStoppedGroupStillRecoversItsOtherGroups` is expected to fail.

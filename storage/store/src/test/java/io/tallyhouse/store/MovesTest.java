@@ -10,6 +10,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.store.StoredObject;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -101,6 +102,20 @@ class MovesTest {
         cluster.start("c");
 
         cluster.endMoves();
+    }
+
+    @Test
+    void norDoesACopyThatIsCutShortOnANodeThatStays() throws IOException {
+        cluster.put("a", "k", StoreCluster.bytes(1, 1_500_000));
+        cluster.awaitRepaired();
+        Files.write(cluster.dataFiles("a").getFirst(), new byte[0]);
+        cluster.flipByte("b", 10);
+        cluster.flipByte("c", 10);
+
+        cluster.beginMove("c", "d");
+        cluster.tellAll();
+
+        eventually(() -> assertThat(cluster.areMovesComplete()).isTrue());
     }
 
     @Test

@@ -45,7 +45,15 @@ public record RuinedObjects(Index index, Peers peers, PartnerPoller poller) {
 
     private boolean survives(Holders holders, Read block) {
         return holders.all().stream().noneMatch(node -> !holders.target().contains(node) && has(node, block))
-                || holders.target().stream().anyMatch(node -> has(node, block));
+                || holders.target().stream().anyMatch(node -> surelyHas(node, block));
+    }
+
+    private boolean surelyHas(String node, Read block) {
+        try {
+            return has(node, block);
+        } catch (RequestException unknown) {
+            return false;
+        }
     }
 
     private boolean has(String node, Read block) {

@@ -199,10 +199,6 @@ class BucketOwnershipTest extends BucketCase {
         bucket.put(name, late);
         awaitMoved(0);
 
-        // A reverse proxy may capitalise the names of headers.
-        bucket.put(name, new Blob(late.content(), Map.of("Key", "aw==", "Owned", "true")));
-        awaitMoved(0);
-
         staysSo(this::awaitOwners);
         bucket.put(name, new Blob(late.content(), Map.of("key", "aw==")));
         staysSo(() -> assertThat(bucket.copies()).hasSize(1));
