@@ -13,6 +13,9 @@ A rounded bare `numeric` also leaves room for nine decimals now.
 **What we rejected.** The plan does not say whether a cast was written, so we plan a copy whose written casts take text. Casts under a `UNION` often have no place in the text, so their group is found by trial.
 A plain refusal would have stopped `coalesce(sum(p), 0.000)`, which was right.
 
+**What failed.** Another tester broke our first mend. It paired a `UNION`'s items by their places even behind a `*` or with `BY NAME`, and added its zero to strings, so that `'01'` was stored as `1.0`. It refused most unions of `*`, and took 20 seconds for one of 30 columns.
+Such columns are now paired by name, all at once. Strings are left alone, and so is an integer that another item reads by its alias.
+
 **Cost.** A statement that may have wide decimals is planned once more, and one that needs the mend several times more; we did not time it. Its results have more decimals, and a value that then has over 38 digits fails.
 Some statements that were right by their data are refused, such as an `UNPIVOT` of three sums with two scales. `DESCRIBE` of a query shows the type before the mend. A plan that has no form in JSON is not checked.
 

@@ -4,6 +4,7 @@ import static io.tallyhouse.model.Failure.INVALID;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.tallyhouse.model.KnownBug;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,7 @@ class SqlRareFaultsIT extends SqlTest {
     @Test
     void aDecimalOf38DigitsRoundsNoNeighbour() {
         run("CREATE TABLE w AS SELECT 19.99::DECIMAL(12, 2) AS p, 20::DECIMAL(38, 0) AS n");
+        run("CREATE TABLE whole AS SELECT n FROM w");
         run("CREATE VIEW v AS SELECT coalesce(p, n) AS a, p::DECIMAL(38, 1) AS b FROM w");
         run("UPDATE w SET p = CASE WHEN p < 0 THEN n ELSE p END, n = 20.4");
         run("DELETE FROM w WHERE p IN (SELECT n FROM w)");
@@ -109,16 +111,28 @@ class SqlRareFaultsIT extends SqlTest {
                 19.99|20.0  @ FROM v
                 19.99       @ SELECT least(a, b) FROM v
                 17.991      @ SELECT CASE WHEN count(*) > 1 THEN sum(p) ELSE sum(p) * 0.9 END FROM w
-                19.99       @ SELECT coalesce(p, n) FROM w GROUP BY COALESCE(p,n)
+                19.99       @ SELECT coalesce(p, n) FROM w GROUP BY COALESCE(w.p,n)
                 19.99       @ SELECT "COALESCE(p, n)" FROM (SELECT coalesce(p, n) FROM w)
                 1|39.99     @ SELECT min(k), sum(n) FROM (SELECT 1 AS k, w.n FROM w UNION SELECT DISTINCT 2, p FROM w)
                 false|false @ SELECT n = ANY ([20.4]), n IN [20.4] FROM w
                 39.99       @ WITH a AS (SELECT sum(n) AS s FROM w) SELECT sum(s) FROM (FROM a UNION ALL SELECT p FROM w)
+                01|39.99    @ SELECT min(k), sum(p) FROM (SELECT *, '01' AS k FROM (SELECT n, p FROM w) UNION SELECT NULL, n, '02' FROM w)
+                01|39.99    @ SELECT min(k), sum(p) FROM (SELECT p, '01' AS k FROM w UNION BY NAME SELECT '02' AS k, n AS p FROM w)
+                19.99       @ SELECT p AS n FROM w EXCEPT SELECT * FROM whole EXCEPT SELECT * FROM whole
+                true        @ SELECT (1, p) IS DISTINCT FROM (1, n) FROM w
+                0.01|19.99  @ SELECT coalesce(p, n, '0') - 19.98, list_append([n], p)[2] FROM w
+                0           @ SELECT max(b) FROM (SELECT count(*) AS a, a // 3 AS b FROM w UNION SELECT p, 0 FROM w UNION SELECT n, 0 FROM w)
                 1.5         @ SELECT sum(a) FROM (VALUES (0.5), (1::DECIMAL(38, 0))) r(a)
                 20.0|20     @ SELECT p::DECIMAL(38, 1) AS a, cast_to_type(p, n) FROM w WHERE a > 0 GROUP BY ALL
                 """, (right, sql) -> assertRows(sql, right));
         assertThatThrownBy(() -> run("SELECT coalesce({a: p}, {a: n}) FROM w"))
                 .hasMessageContaining("cast both to one type");
+    }
+
+    @Test
+    void aUnionOfWideDecimalsCanBeOrderedByAnExpression() {
+        KnownBug.stillFails(
+                "cast both", () -> run("SELECT sum(id * 0.5) FROM t UNION ALL SELECT 0.25 ORDER BY sum(id * 0.5)"));
     }
 
     private static void forEachLine(String cases, BiConsumer<String, String> check) {

@@ -1,6 +1,7 @@
 package io.tallyhouse.query.engine.statement;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
@@ -89,7 +90,7 @@ final class WideDecimals {
     }
 
     private Optional<String> exact(String query) {
-        SharedTypes written = parsed(query);
+        SharedTypes written = withSetsMended(parsed(query));
         String probe = written.withoutOwnRounding();
         Map<Integer, Integer> scales = new HashMap<>();
         for (int round = 0; ; round++) {
@@ -105,6 +106,28 @@ final class WideDecimals {
             scales.putAll(raised);
             probe = groups.withDecimals(raised);
         }
+    }
+
+    /** Behind a star, only its name tells a column. */
+    private SharedTypes withSetsMended(SharedTypes query) {
+        SharedTypes mended = query;
+        for (int set = query.unpairedSets().size() - 1; set >= 0; set--) {
+            String probe = mended.withoutOwnRounding();
+            List<JsonNode> losses = losses(probe).orElse(List.of());
+            Map<String, Integer> scales = new HashMap<>();
+            losses.stream()
+                    .filter(loss -> loss.has("alias"))
+                    .forEach(loss ->
+                            scales.merge(Ascii.toLowerCase(loss.path("alias").asText()), lostScale(loss), Math::max));
+            if (!scales.isEmpty()
+                    && losses(parsed(probe).withDecimalsByName(set, scales))
+                                    .orElse(losses)
+                                    .size()
+                            < losses.size()) {
+                mended = parsed(mended.withDecimalsByName(set, scales));
+            }
+        }
+        return mended;
     }
 
     /** The groups that need more decimals than they were given. Some casts have no place in the text, so theirs is found by trial. */
@@ -157,6 +180,10 @@ final class WideDecimals {
         List<JsonNode> before =
                 (value.has("return_type") ? value.path("return_type") : value.at("/value/type")).findParents("width");
         List<JsonNode> after = cast.path("return_type").findParents("width");
+        JsonNode constant = value.at("/value/value");
+        if (constant.isIntegralNumber() && constant.asLong() == 0) {
+            return 0;
+        }
         return IntStream.range(0, before.size() == after.size() ? after.size() : 0)
                 .filter(at -> after.get(at).path("width").asInt() == Numerics.DIGITS
                         && after.get(at).path("scale").asInt()

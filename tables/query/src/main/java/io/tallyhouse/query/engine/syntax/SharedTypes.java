@@ -1,9 +1,11 @@
 package io.tallyhouse.query.engine.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,8 +104,45 @@ public final class SharedTypes {
         scales.forEach((index, scale) -> groups.stream()
                 .filter(group -> areAlike(group, groups.get(index), text))
                 .flatMap(List::stream)
-                .forEach(value -> forms.put(value, "(%s + 0::DECIMAL(38, " + scale + "))")));
+                .forEach(value -> forms.put(value, raised("%s", scale))));
         return respelled(forms);
+    }
+
+    /** The set operations whose columns the text does not pair. Inner ones come first. */
+    public List<JsonNode> unpairedSets() {
+        return nodes.stream()
+                .filter(node -> node.has("setop_type")
+                        && (isByName(node)
+                                || selectLists(node).flatMap(List::stream).anyMatch(SharedTypes::isStar)))
+                .toList();
+    }
+
+    /** @param scales for the columns of one of {@link #unpairedSets}, by their names in lower case */
+    public String withDecimalsByName(int set, Map<String, Integer> scales) {
+        IdentityHashMap<JsonNode, String> forms = new IdentityHashMap<>();
+        selectLists(unpairedSets().get(set)).forEach(items -> {
+            Map<String, Integer> others = new HashMap<>(scales);
+            for (JsonNode item : items) {
+                JsonNode names = item.path("column_names");
+                String name =
+                        item.path("alias").asText(names.path(names.size() - 1).asText());
+                Optional.ofNullable(others.remove(Ascii.toLowerCase(name)))
+                        .filter(_ -> !item.has("literal") && !isReused(item, items))
+                        .ifPresent(scale -> forms.put(item, raised("%s", scale)));
+            }
+            String replaced = Sql.list(
+                    List.copyOf(others.entrySet()),
+                    each -> raised(Sql.name(each.getKey()), each.getValue()) + " AS " + Sql.name(each.getKey()));
+            items.stream()
+                    .filter(item -> isStar(item) && item.has(Respelling.LENGTH) && !others.isEmpty())
+                    .limit(1)
+                    .forEach(star -> forms.put(star, "%s REPLACE (" + replaced.replace("%", "%%") + ")"));
+        });
+        return respelled(forms);
+    }
+
+    private static String raised(String value, int scale) {
+        return "(" + value + " + 0::DECIMAL(38, " + scale + "))";
     }
 
     /**
@@ -159,7 +199,7 @@ public final class SharedTypes {
     }
 
     private static String spelling(List<JsonNode> group, Respelling text) {
-        return Ascii.toLowerCase(Sql.list(group, text::operand)).replaceAll("\\s", "");
+        return Ascii.toLowerCase(Sql.list(group, text::operand)).replaceAll("\\s|\"|\\b[a-z_]\\w*\"?[.]", "");
     }
 
     private String respelled(IdentityHashMap<JsonNode, String> forms) {
@@ -171,7 +211,7 @@ public final class SharedTypes {
         for (JsonNode node : nodes) {
             String form = forms.get(node);
             if (form != null && done.add(text.span(node))) {
-                text.replace(node, form.formatted(text.operand(node)));
+                text.replace(node, form.formatted(isStar(node) ? text.text(text.span(node)) : text.operand(node)));
             }
             if (items.contains(node)) {
                 FaultyForms.formerName(node, text, duckDb).ifPresent(name -> text.alias(node, name));
@@ -182,9 +222,9 @@ public final class SharedTypes {
 
     private List<JsonNode> add(Stream<JsonNode> values) {
         List<JsonNode> group = values.filter(value -> value.findValue(Respelling.LENGTH) != null
-                        && !SyntaxTree.type(value).equals("STAR")
+                        && !isStar(value)
                         && !SyntaxTree.function(value).equals("unnest")
-                        && !value.at("/literal/kind").asText().equals("NULL_LITERAL"))
+                        && !value.at("/literal/kind").asText().matches("NULL_LITERAL|STRING"))
                 .toList();
         if (!group.isEmpty()) {
             groups.add(group);
@@ -212,18 +252,55 @@ public final class SharedTypes {
 
     private static List<List<JsonNode>> rows(JsonNode node) {
         if (node.has("setop_type")) {
-            return selectLists(node).toList();
+            return byPosition(node).toList();
         }
         if (node.path("subquery_type").asText().equals("ANY")) {
-            JsonNode left = node.path("child");
-            List<JsonNode> row = SyntaxTree.function(left).equals("row") ? SyntaxTree.arguments(left) : List.of(left);
-            return Stream.concat(Stream.of(row), selectLists(node.at("/subquery/node")))
+            return Stream.concat(Stream.of(fields(node.path("child"))), byPosition(node.at("/subquery/node")))
                     .toList();
+        }
+        if (SyntaxTree.function(node.path("left")).equals("row")
+                && SyntaxTree.function(node.path("right")).equals("row")) {
+            return List.of(fields(node.path("left")), fields(node.path("right")));
         }
         return node.path("values")
                 .valueStream()
                 .map(row -> row.valueStream().toList())
                 .toList();
+    }
+
+    private static List<JsonNode> fields(JsonNode value) {
+        return SyntaxTree.function(value).equals("row") ? SyntaxTree.arguments(value) : List.of(value);
+    }
+
+    /** The items whose columns the text tells. A star or an unnest shifts those after it. */
+    private static Stream<List<JsonNode>> byPosition(JsonNode query) {
+        if (query.has("setop_type")) {
+            return isByName(query)
+                    ? Stream.of()
+                    : query.path("children").valueStream().flatMap(SharedTypes::byPosition);
+        }
+        return Stream.of(query.path("select_list")
+                .valueStream()
+                .takeWhile(item -> SyntaxTree.parts(item).noneMatch(SharedTypes::isStar)
+                        && !SyntaxTree.function(item).equals("unnest"))
+                .map(item -> isReused(item, query.path("select_list")) ? MissingNode.getInstance() : item)
+                .toList());
+    }
+
+    /** Another item may need it as the integer that it is. */
+    private static boolean isReused(JsonNode item, Iterable<JsonNode> items) {
+        Predicate<JsonNode> reads = reader -> reader.findValues("column_names").stream()
+                .anyMatch(names -> Ascii.equalsIgnoreCase(
+                        names.path(0).asText(), item.path("alias").asText()));
+        return item.has("alias") && !reads.test(item) && Streams.stream(items).anyMatch(reads);
+    }
+
+    private static boolean isByName(JsonNode query) {
+        return query.path("setop_type").asText().endsWith("BY_NAME");
+    }
+
+    private static boolean isStar(JsonNode item) {
+        return SyntaxTree.type(item).equals("STAR");
     }
 
     private static Stream<List<JsonNode>> selectLists(JsonNode query) {
