@@ -8,6 +8,8 @@ import io.tallyhouse.model.KnownBug;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** More of the pinned DuckDB's wrong answers, beside the sound forms that resemble them. */
 class SqlRareFaultsIT extends SqlTest {
@@ -129,10 +131,15 @@ class SqlRareFaultsIT extends SqlTest {
                 .hasMessageContaining("cast both to one type");
     }
 
-    @Test
-    void aUnionOfWideDecimalsCanBeOrderedByAnExpression() {
-        KnownBug.stillFails(
-                "cast both", () -> run("SELECT sum(id * 0.5) FROM t UNION ALL SELECT 0.25 ORDER BY sum(id * 0.5)"));
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', textBlock = """
+            cast both @ SELECT sum(id * 0.5) FROM t UNION ALL SELECT 0.25 ORDER BY sum(id * 0.5)
+            cast both @ UNPIVOT (SELECT sum(id * 0.5) a, sum(id * 1.5) b, sum(id * 0.25) c FROM t) ON a, b, c
+            cast both @ SELECT {n: 1::DECIMAL(38, 0)} IS DISTINCT FROM {n: 0.5}
+            Overflow  @ SELECT v * v FROM (SELECT coalesce(sum(id * 200.0), 1::DECIMAL(38, 18)) AS v FROM t)
+            """)
+    void wideDecimalsStillFail(String symptom, String sql) {
+        KnownBug.stillFails(symptom, () -> run(sql));
     }
 
     private static void forEachLine(String cases, BiConsumer<String, String> check) {
