@@ -178,18 +178,19 @@ def test_a_retry_of_a_full_refresh_keeps_the_batches_that_had_finished(project: 
 
 def test_a_retry_never_appends_what_the_failed_run_had_landed(project: Project) -> None:
     failing = "materialized='incremental', post_hook='from app.gate'"
-    project.model("blind", failing, "select 1 as id")
+    project.model("blind", failing + ", pre_hook='select 1 -- {{ this }}'", "select 1 as id")
     project.model("careful", failing, "select 1 as id {% if is_incremental() %} except from {{ this }} {% endif %}")
-    clearing = "pre_hook='{% if is_incremental() %} delete from {{ this }} {% endif %}'"
-    project.model("cleared", f"{failing}, {clearing}", "select 1 as id")
+    clearing = "{% if is_incremental() %} delete from {{ this }} {% endif %}"
+    project.write("macros/clear.sql", "{% macro clear() %}" + clearing + "{% endmacro %}")
+    project.model("cleared", failing + ", pre_hook='{{ clear() }}'", "select 1 as id")
     project.model("keyed", failing + ", unique_key='id'", "select 1 as id")
     project.model("unlanded", "materialized='incremental'", "from app.gate")
     names = ("blind", "careful", "cleared", "keyed", "unlanded")
-    project.dbt("run", "--select", *names, succeeds=False)
+    project.dbt("run", "--select", *names, "--target-path", "out", succeeds=False)
     project.sql("CREATE TABLE app.gate AS SELECT 1 AS id")
 
-    for _ in range(2):
-        output = project.dbt("retry", succeeds=False)
+    for options in (["--state", "out"], []):
+        output = project.dbt("retry", *options, succeeds=False)
         assert "a retry would append them again" in output
         assert "ERROR=1 " in output
 

@@ -16,16 +16,16 @@ class Landings:
         # A retry's flags are those of the run that it repeats, so only the command tells it from that run.
         command = click.get_current_context(silent=True)
         if command and command.command.name == "retry":
-            results = project / (command.params.get("state") or target) / "run_results.json"
-            retried = json.loads(results.read_bytes())["metadata"]["invocation_id"]
-            for file in self._directory.glob("*"):
+            state = project / (command.params.get("state") or target)
+            retried = json.loads((state / "run_results.json").read_bytes())["metadata"]["invocation_id"]
+            for file in (state / self._directory.name).glob("*"):
                 if retried in (runs := file.read_text().split()):
-                    file.write_text("\n".join([*runs, self._run]))
+                    self.add(file.name, *runs)
 
     def __contains__(self, model: str) -> bool:
         file = self._directory / model
         return file.exists() and self._run in file.read_text().split()
 
-    def add(self, model: str) -> None:
+    def add(self, model: str, *earlier_runs: str) -> None:
         self._directory.mkdir(parents=True, exist_ok=True)
-        (self._directory / model).write_text(self._run)
+        (self._directory / model).write_text("\n".join([*earlier_runs, self._run]))

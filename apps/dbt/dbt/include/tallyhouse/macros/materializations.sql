@@ -18,8 +18,13 @@
   {# A retry asks for a full refresh with the first batch that had failed, though earlier ones have landed. #}
   {% set refreshes = should_full_refresh() and not config.model.previous_batch_results %}
   {% set replaces = existing is none or not existing.is_table or refreshes %}
-  {% do tallyhouse_refuse_second_append() if not replaces %}
+  {% set landed_rows = tallyhouse_count_rows() if not replaces and tallyhouse_would_append_again() else 0 %}
   {% set target = tallyhouse_start_build('table') %}
+  {# A pre-hook may have removed them. #}
+  {% if landed_rows and tallyhouse_count_rows() >= landed_rows %}
+    {% do exceptions.raise_compiler_error("The rows of " ~ this ~ " landed in the run that failed, and a retry would"
+      ~ " append them again. To go on, use dbt run --select " ~ model.name ~ "+ --exclude " ~ model.name) %}
+  {% endif %}
   {% if replaces %}
     {% do tallyhouse_replace(target) %}
     {% do adapter.note_landing(model.unique_id) %}
@@ -50,14 +55,16 @@
   {{ return(tallyhouse_finish_build(target)) }}
 {% endmaterialization %}
 
-{# A model is safe to repeat if it has a key or batches, or if it or a hook before it looks at its own table. #}
-{% macro tallyhouse_refuse_second_append() %}
-  {% set is_keyed = config.get('unique_key') and config.get('incremental_strategy') != 'append' %}
-  {% if adapter.has_landed(model.unique_id) and not is_keyed and not model.batch
-      and this.render() not in sql and 'this' not in pre_hooks | join(' ', 'sql') %}
-    {% do exceptions.raise_compiler_error("The rows of " ~ this ~ " landed in the run that failed, and a retry would"
-      ~ " append them again. To go on, use dbt run --select " ~ model.name ~ "+ --exclude " ~ model.name) %}
-  {% endif %}
+{# A model is safe to repeat if it has a key, batches or a strategy of its own, or if it reads its own table. #}
+{% macro tallyhouse_would_append_again() %}
+  {% set strategy = config.get('incremental_strategy') or 'default' %}
+  {% set lacks_key = strategy in ('default', 'merge', 'delete+insert') and not config.get('unique_key') %}
+  {% set reads_itself = modules.re.search('(?<!\\w)' ~ modules.re.escape(this.render()) ~ '(?!\\w)', sql) %}
+  {{ return(adapter.has_landed(model.unique_id) and (strategy == 'append' or lacks_key) and not reads_itself) }}
+{% endmacro %}
+
+{% macro tallyhouse_count_rows() %}
+  {{ return(run_query('select count(*) from ' ~ this)[0][0]) }}
 {% endmacro %}
 
 {% macro tallyhouse_start_build(type) %}
