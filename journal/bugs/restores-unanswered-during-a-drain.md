@@ -1,6 +1,6 @@
 # A restore got no answer for six minutes, and shards kept changing leaders
 
-**Open.** We have no proven cause, no fix and no test.
+**Not closed.** Several causes are fixed, each with a file of its own, but the run has not passed for a whole hour.
 
 **Found by** `torture --all --backups --bucket URL --seconds 3600 --seed 4200`, on `b4f784c8`. It had nine cores, and shared its disk with a run of CI.
 
@@ -28,3 +28,8 @@ Both shared the machine with other work, at load averages of up to 390. Neither 
 - On `ee98219c`, 602 restores were acknowledged, and elections mostly stayed under 25 a minute. The run stopped after 48 minutes and 44 faults, for [another bug](unfinished-pact-blocks-the-next.md).
 - On `8f65ceda`, it stopped after 29 minutes. A node's removal had ended, but one replica of a busy shard was still 5,581 entries behind when the wait ran out. Nothing slows a shard's writers for a follower that gets too little CPU.
   Our bucket's server had failed to start, so this run moved no file. Its verdict also says that a dropped name reappeared. The look-up that we traced showed a new table, whose creation seems to have been under way, and so unrecorded, when the run stopped.
+
+## Three more
+
+The first stopped after five minutes, for [a deadlock on a full disk](full-disk-deadlocks-rocksdb.md). The second stopped after 16, because [every write flushed](small-write-budget-flushes-every-write.md); that may also be why the replica above stayed behind.
+With both fixed, the third kept every promise through 56 faults and 383,617 commits. We ended it ourselves after 28 minutes, since the build needed its cores.
