@@ -12,4 +12,4 @@
 
 **What it costs.** After an upgrade from 0.4.0, strays stay until the operator gives up on them.
 
-**Test.** `BucketOwnershipTest#newDisksClaimNoPlaceThatOtherNodesHaveUsed`, `DirectoryOriginTest`.
+**Test.** `BucketOwnershipTest#newDisksClaimNoPlaceThatOtherNodesHaveUsed`. `DirectoryOriginTest` showed it too, and has since been removed.

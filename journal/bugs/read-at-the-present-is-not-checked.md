@@ -6,8 +6,8 @@
 
 **Cause.** Every `AT` clause took a pin of its own, whose reads were not recorded.
 
-**Fix.** In a transaction, the present means the transaction's snapshot. What a failed statement read is still not recorded, because an error carries
-no token.
+**Fix.** In a transaction, the present means the transaction's snapshot. What a failed statement read was not recorded until a later fix gave errors
+a token too.
 
 **Cost.** The clause's expression is worked out twice in a transaction.
 

@@ -7,7 +7,7 @@
 **Cause.** SQLAlchemy writes `FLOAT` and `NUMERIC`, which are narrower in DuckDB than in PostgreSQL.
 
 **Fix.** On the PostgreSQL port, `FLOAT` has eight bytes, and a column of bare `NUMERIC` is refused. A cast of a column or an expression to bare
-`numeric` is still DuckDB's `DECIMAL(18,3)`.
+`numeric` stayed DuckDB's `DECIMAL(18,3)` until [later](bare-numeric-depended-on-its-surroundings.md).
 
 **Cost.** A definition with a bare `NUMERIC` or `DECIMAL` must be changed.
 

@@ -39,3 +39,10 @@ The commands and the method were the same. By then a commit also compared its st
 | mixed: CPU for a native write | 6.13, 6.23, 6.94 | 6.90, 6.06, 7.60 |
 
 Every check passed. The extra CPU of the write in one call did not show again. Both p99s of the mixed load were higher in each pair. The host took about a core from its third pair.
+
+Three more pairs of that load, against `a3b78b6b`, gave a commit's p99 of 27.5, 13.6 and 14.3 ms for 0.4.0, and 19.0, 16.8 and 13.8 with the fixes. The slow runs were those from which the host took CPU, so a cost is neither shown nor ruled out.
+
+`bench noisy --only table-flood --rate 500 --history-every 200 --seconds 10 --warm-up 25` ran in the same pairs. An honest commit's p99 beside the flood was 18.1, 14.5 and 13.6 ms for 0.4.0, and 14.0, 15.9 and 12.4 with the fixes.
+Each kept within 1.5 times the first quiet window plus 1 ms in all runs, and missed that once against the last window. At this light rate the fix shows only in the nodes' cores, which fell from 19 to 6.
+
+`bench steady` passed its own check three times of three on `a3b78b6b`, with no options. A partition had at most 275 files. That benchmark now shortens `store.erase-seconds`, so it asks less of the catalog's size than it did in 0.4.0.
