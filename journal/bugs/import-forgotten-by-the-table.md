@@ -14,7 +14,7 @@ After an edit, the command uploads first, and goes on only if no live file lies 
 **Cost.** The catalog keeps a row for each import, with eight bytes for each file, and every import lists them twice. The command reads up to 1 MiB of each file once more. None of this was timed.
 A job needs `--again` to reload rows that it deleted from among others, or to add a file with the name and bytes of an earlier one.
 
-**What is left.** A summary has room for 8,000 files, so a few files of a larger import can be added again. Release 0.4.0's imports left no record. If a column has been updated out of its bounds in all the imported rows, and the old files are gone, they count as deleted.
+**What is left.** A summary has room for 8,000 files, so a few files of a larger import can be added again. Release 0.4.0's imports left no record. If a column has been updated out of its bounds in all the imported rows, and the old files are gone, they count as deleted. A third tester (a model) showed that, and `#orAfterAnUpdateOfAllItsRows` is expected to fail for it.
 
 **Tests.** In `CommandOutcomesIT`, `#evenOnceTheImportsSnapshotHasExpired`, `#orUnderAnotherPathButNotOtherRowsOfTheSameName`, `#orAfterEditsThatLeaveAnyOfItsRows` and `#anImportCountsOnlyWhileTheTableBuildsOnIt` failed before the fix.
 `#soDoesAnImportThatIsResumedThen` and `#anImportFindsItsOwnCommitThoughItsKeyAndSnapshotHaveExpired` were written after it.

@@ -257,6 +257,19 @@ class CommandOutcomesIT {
     }
 
     @Test
+    void orAfterAnUpdateOfAllItsRows() {
+        table.append(Clicks.rows(1));
+        Path source = exported("SELECT id + 10 AS id FROM app.t", "out");
+        importDirectly(source, "elsewhere");
+        tenant.queries().run("UPDATE app.t SET id = 20 WHERE id = 11");
+
+        importByRelay(source);
+
+        List<Long> ids = Clicks.readIds(table);
+        KnownBug.stillFails("11L", () -> assertThat(ids).containsExactlyInAnyOrder(1L, 20L));
+    }
+
+    @Test
     void orIfItHadMoreFilesThanASummaryCanName() throws IOException {
         exportTwoRows();
         for (int copy = 0; copy < 8_000; copy++) {
