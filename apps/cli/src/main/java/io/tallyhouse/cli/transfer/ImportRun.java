@@ -149,7 +149,7 @@ final class ImportRun {
             log.addConflict();
             return Optional.empty();
         }
-        if (!isWhole && earlier.marks() == null) {
+        if (!isWhole) {
             throw Failure.UNKNOWN.because(
                     "cannot finish an earlier run's commit: %s; if the table lacks the rows, delete %s and run the command again"
                             .formatted(failed.getMessage(), log.path()),

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +96,15 @@ final class ImportedFiles {
                 .flatMap(column -> range(file, column))
                 .limit(MAX_BOUNDED_COLUMNS)
                 .reduce(Expressions.alwaysTrue(), Expressions::and);
-        return table.files(within).stream().anyMatch(listed -> listed.file() instanceof DataFile);
+        return table.files(within).stream()
+                .anyMatch(listed -> listed.file() instanceof DataFile live && maySharePartition(file, live));
+    }
+
+    private boolean maySharePartition(DataFile one, DataFile other) {
+        return one.specId() != other.specId()
+                || Comparators.forType(table.spec(one.specId()).partitionType())
+                                .compare(one.partition(), other.partition())
+                        == 0;
     }
 
     /** What is true of this column in all the file's rows. Bounds say nothing of nulls or NaN. */

@@ -6,6 +6,8 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Funnels;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tallyhouse.cli.ingest.ParquetTypes;
 import io.tallyhouse.ingest.WriterNotes;
@@ -36,8 +38,6 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 record SourceFooter(InputFile file, MessageType columns, long rows, String writer, WriterNotes notes) {
     private static final int NANOS_PER_MICRO = 1000;
 
-    private static final int DIGESTED_BYTES = 1 << 20;
-
     /** Most files of a source have the same columns. */
     private static final Interner<MessageType> SHARED = Interners.newWeakInterner();
 
@@ -63,11 +63,11 @@ record SourceFooter(InputFile file, MessageType columns, long rows, String write
         return ParquetTypes.withUnknowns(columns);
     }
 
-    /** Of a large file it reads only the end, where the footer has each column's sizes and bounds. */
     String contentDigest() {
         try (SeekableInputStream content = file.newStream()) {
-            content.seek(Math.max(0, file.getLength() - DIGESTED_BYTES));
-            return file.getLength() + " " + Hashing.murmur3_128().hashBytes(content.readNBytes(DIGESTED_BYTES));
+            Hasher digest = Hashing.murmur3_128().newHasher();
+            content.transferTo(Funnels.asOutputStream(digest));
+            return digest.hash().toString();
         } catch (IOException problem) {
             throw new UncheckedIOException(
                     "cannot read %s: %s".formatted(file.location(), problem.getMessage()), problem);

@@ -215,7 +215,8 @@ class CommandOutcomesIT {
         relay.at("", () -> {});
         // A resend that differs is refused, as is one whose key is too old.
         Path log = MoreFiles.listFiles(files.resolve("progress")).getFirst();
-        Files.writeString(log, Files.readString(log).replace("\"marks\":\"", "\"marks\":\"x"));
+        String unfinished = Files.readString(log).replace("\"marks\":\"", "\"marks\":\"x");
+        Files.writeString(log, unfinished);
 
         assertThat(run("import app.t --again", places)
                         .json()
@@ -224,6 +225,31 @@ class CommandOutcomesIT {
                 .isEqualTo(2);
 
         assertThat(Clicks.readIds(table)).hasSize(5);
+
+        // An engine's overwrite empties the table on the way, which ends the record but may keep the rows.
+        List.of("DELETE FROM app.t", "INSERT INTO app.t (id) VALUES (1), (2)").forEach(tenant.queries()::run);
+        Files.writeString(log, unfinished);
+        run("import app.t", places).failsWith(5, "cannot finish an earlier run's commit");
+    }
+
+    @Test
+    void aFileThatDiffersOnlyAtItsStartIsNew() {
+        String rows = "SELECT range %% 2 = %d AS flag, md5(range::TEXT) AS hash FROM range(90000)";
+        tenant.queries().run("CREATE OR REPLACE TABLE app.t AS SELECT true AS flag, '' AS hash");
+        importDirectly(exported(rows.formatted(0), "monday"), "progress");
+        importDirectly(exported(rows.formatted(1), "tuesday"), "progress");
+
+        assertThat(table.imports()).hasSize(2);
+    }
+
+    @Test
+    void aDeletedPartitionOfNullsCanBeLoadedAgain() {
+        tenant.queries().run("CREATE OR REPLACE TABLE app.t PARTITIONED BY (k) AS SELECT 1 AS n, 'a' AS k");
+        importDirectly(exported("SELECT 1 AS n, NULL::TEXT AS k", "out"), "first");
+        tenant.queries().run("DELETE FROM app.t WHERE k IS NULL");
+        importDirectly(files.resolve("out"), "second");
+
+        assertThat(table.imports()).hasSize(2);
     }
 
     @Test
