@@ -10,4 +10,4 @@
 
 **What it costs.** On a very slow link the first uploads after a start fail, until the allowance has grown.
 
-**Test.** `BucketTest#anUploadThatHangsHoldsUpNoOther`. No test waits for the limit itself.
+**Test.** `BucketTest#anUploadThatHangsHoldsUpNoOther`. `BucketClientTest#anUploadThatTheServerStopsReadingRunsOutOfTime` and `#soDoesARequestWhoseAnswerTrickles` wait for a limit of a second, and both fail with the limits taken out. No test covers the doubling.

@@ -10,4 +10,4 @@
 
 **What it costs.** Nothing.
 
-**Test.** `BucketTest#aSweepTakesOnlyThisClustersStrays` covers the count. No test of the project covers the case of the name, since its S3 server sends lower case.
+**Test.** `BucketTest#aSweepTakesOnlyThisClustersStrays` covers the count. `BucketClientTest#metadataIsFoundThoughAProxyCapitalisesItsNames` covers the case of the name, and fails with the fix taken out.

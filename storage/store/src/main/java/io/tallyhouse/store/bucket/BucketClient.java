@@ -90,6 +90,7 @@ public final class BucketClient implements Closeable {
 
     private final BucketAddress address;
     private final Supplier<ClusterIdentity> identity;
+    private final Duration attemptLimit;
     private final S3Client reads;
     private final S3Client chores;
     private final Counter failures;
@@ -97,14 +98,26 @@ public final class BucketClient implements Closeable {
     private final Cache<CopyName, Read> damagedRanges =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_DAMAGES).build();
     /** Halved whenever both attempts at a request run out of time, so that a slow link still gets its uploads through. */
-    private final AtomicLong slowBytesPerSecond = new AtomicLong(SLOW_BYTES_PER_SECOND);
+    private final AtomicLong slowBytesPerSecond;
 
     private volatile BooleanSupplier isOwner = () -> false;
     private volatile @Nullable Long vainWaitNanos;
 
     public BucketClient(
             BucketAddress address, Supplier<ClusterIdentity> identity, Settings settings, MeterRegistry meters) {
+        this(address, identity, settings, meters, ATTEMPT_LIMIT, SLOW_BYTES_PER_SECOND);
+    }
+
+    BucketClient(
+            BucketAddress address,
+            Supplier<ClusterIdentity> identity,
+            Settings settings,
+            MeterRegistry meters,
+            Duration attemptLimit,
+            long slowBytesPerSecond) {
         this.address = address;
+        this.attemptLimit = attemptLimit;
+        this.slowBytesPerSecond = new AtomicLong(slowBytesPerSecond);
         this.identity = identity;
         this.failures = meters.counter("store.bucket.failures");
         Optional<URI> endpoint = settings.get(StoreSettings.BUCKET_ENDPOINT);
@@ -225,7 +238,7 @@ public final class BucketClient implements Closeable {
         long blocks = Blocks.count(size);
         long partBlocks = Math.max(LEAST_PART_BLOCKS, Math.ceilDiv(blocks, MAX_PARTS));
         Duration limit =
-                ATTEMPT_LIMIT.plusSeconds(Math.min(blocks, partBlocks) * Blocks.BLOCK_BYTES / slowBytesPerSecond.get());
+                attemptLimit.plusSeconds(Math.min(blocks, partBlocks) * Blocks.BLOCK_BYTES / slowBytesPerSecond.get());
         AwsRequestOverrideConfiguration bounded = AwsRequestOverrideConfiguration.builder()
                 .apiCallAttemptTimeout(limit)
                 .build();
@@ -405,7 +418,7 @@ public final class BucketClient implements Closeable {
                     .httpClientBuilder(Apache5HttpClient.builder()
                             .maxConnections(MAX_CONNECTIONS)
                             .socketTimeout(silence))
-                    .overrideConfiguration(client -> client.apiCallAttemptTimeout(ATTEMPT_LIMIT)
+                    .overrideConfiguration(client -> client.apiCallAttemptTimeout(attemptLimit)
                             .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS)))
                     .build();
         } catch (SdkException problem) {
