@@ -10,14 +10,13 @@ import io.tallyhouse.backup.wire.SavedObject;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectVersion;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -33,6 +32,12 @@ public final class BackupPruning {
 
     /** @param freedBytes of objects, without the removed backups' own files */
     public record Result(List<String> kept, List<String> removed, long freedBytes) {}
+
+    private record NeededPack(ObjectPack pack, List<SavedObject> live) {
+        boolean isWhole() {
+            return live.size() == pack.objects().size();
+        }
+    }
 
     public BackupPruning(Repository repository, CopyProgress progress) {
         this.repository = repository;
@@ -61,7 +66,16 @@ public final class BackupPruning {
             }
             List<Integer> shards = repository.shardsWithPacks();
             progress.begin("Pruning", shards.size(), "shards");
-            shards.forEach(shard -> prune(shard, kept, requireLock));
+            // A full place has room for a rewrite only after the deletions.
+            List<Integer> partlyNeeded = new ArrayList<>();
+            for (int shard : shards) {
+                if (deleteUnneeded(shard, kept, requireLock)) {
+                    progress.finished(1);
+                } else {
+                    partlyNeeded.add(shard);
+                }
+            }
+            partlyNeeded.forEach(shard -> rewrite(shard, kept, requireLock));
             return new Result(names(kept.keySet()), names(removed), freedBytes.sum());
         }
     }
@@ -97,24 +111,36 @@ public final class BackupPruning {
         return kept;
     }
 
-    private void prune(int shard, Map<Backup, BackupManifest> kept, Runnable requireLock) {
+    /** Returns whether all that is left is needed. */
+    private boolean deleteUnneeded(int shard, Map<Backup, BackupManifest> kept, Runnable requireLock) {
         ShardPacks packs = repository.packs(shard);
-        Set<ObjectVersion> needed = needed(shard, packs, kept);
-        Queue<ObjectPack> whole = new ConcurrentLinkedQueue<>();
-        SideBySide.forEach(packs.all().stream(), PACKS_AT_ONCE, pack -> {
-            List<SavedObject> live = pack.objects().stream()
-                    .filter(object -> needed.contains(ObjectParts.version(object)))
-                    .toList();
-            if (live.size() == pack.objects().size()) {
-                whole.add(pack);
-            } else if (!live.isEmpty()) {
-                progress.awaitTurn(ObjectParts.totalBytes(live));
-                packs.write(live, _ -> pack.bytesOf(live));
-                freedBytes.add(-ObjectParts.totalBytes(live));
-            }
-        });
-        freedBytes.add(packs.deleteAllBut(whole, requireLock));
+        List<NeededPack> needed = neededPacks(shard, packs, kept);
+        freedBytes.add(packs.deleteAllBut(needed.stream().map(NeededPack::pack).toList(), requireLock));
+        return needed.stream().allMatch(NeededPack::isWhole);
+    }
+
+    private void rewrite(int shard, Map<Backup, BackupManifest> kept, Runnable requireLock) {
+        ShardPacks packs = repository.packs(shard);
+        SideBySide.forEach(
+                neededPacks(shard, packs, kept).stream().filter(old -> !old.isWhole()), PACKS_AT_ONCE, old -> {
+                    long liveBytes = ObjectParts.totalBytes(old.live());
+                    progress.awaitTurn(liveBytes);
+                    packs.write(old.live(), _ -> old.pack().bytesOf(old.live()));
+                    freedBytes.add(packs.delete(old.pack(), requireLock) - liveBytes);
+                });
         progress.finished(1);
+    }
+
+    private static List<NeededPack> neededPacks(int shard, ShardPacks packs, Map<Backup, BackupManifest> kept) {
+        Set<ObjectVersion> needed = needed(shard, packs, kept);
+        return packs.all().stream()
+                .map(pack -> new NeededPack(
+                        pack,
+                        pack.objects().stream()
+                                .filter(object -> needed.contains(ObjectParts.version(object)))
+                                .toList()))
+                .filter(pack -> !pack.live().isEmpty())
+                .toList();
     }
 
     private static Set<ObjectVersion> needed(int shard, ShardPacks packs, Map<Backup, BackupManifest> kept) {

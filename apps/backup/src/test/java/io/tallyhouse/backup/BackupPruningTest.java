@@ -1,6 +1,8 @@
 package io.tallyhouse.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
@@ -8,9 +10,9 @@ import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.repository.DirectoryStorage;
 import io.tallyhouse.backup.repository.FileStorage;
 import io.tallyhouse.backup.repository.Repository;
+import io.tallyhouse.backup.repository.RepositoryLock;
 import io.tallyhouse.backup.wire.BackupManifest;
 import io.tallyhouse.backup.wire.SavedObject;
-import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
@@ -18,10 +20,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupPruningTest {
     private FileStorage storage;
@@ -73,35 +78,113 @@ class BackupPruningTest {
                 .containsExactly(ahead, recent, newest);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aFullPlaceFirstLosesThePacksThatNoBackupNeeds(int theirShard) {
+        SavedObject kept = pack(1, "kept", "beside");
+        pack(theirShard, "dead");
+        backUp(List.of(kept));
+
+        pruneWithRoomFor(2);
+
+        assertOnlyPacked(List.of(kept));
+    }
+
     @Test
-    void aFullPlaceFirstLosesThePacksThatNoBackupNeeds() {
-        List<SavedObject> objects = Stream.of("kept", "beside", "dead")
+    void eachRewrittenPackMakesRoomForTheNext() {
+        List<SavedObject> kept = IntStream.range(0, 6)
+                .mapToObj(number -> pack(1, "kept" + number, "beside" + number))
+                .toList();
+        backUp(kept);
+
+        pruneWithRoomFor(10);
+
+        assertOnlyPacked(kept);
+    }
+
+    @Test
+    void aPruneThatCanWriteNoByteStillLocksThePlace() throws IOException, InterruptedException {
+        SavedObject kept = pack(1, "kept");
+        pack(1, "dead");
+        backUp(List.of(kept));
+
+        Process process = new ProcessBuilder(
+                        System.getProperty("java.home") + "/bin/java",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        PruneAndLeaveALock.class.getName(),
+                        storage.location())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+
+        assertThat(process.waitFor()).as(output).isZero();
+        assertOnlyPacked(List.of(kept));
+        assertThat(storage.list("locks/").values()).containsExactly(0L);
+        assertThatThrownBy(() -> repository.lock(RepositoryLock.Purpose.BACKUP))
+                .hasMessageContaining("a prune is using");
+    }
+
+    interface PruneAndLeaveALock {
+        static void main(String[] arguments) throws IOException, InterruptedException {
+            Repository place = Repository.open(new DirectoryStorage(Path.of(arguments[0])));
+            // This unpacks Zstandard's library, which the limit would prevent.
+            var _ = place.choose(Optional.empty()).manifest();
+            Process limit = new ProcessBuilder(
+                            "prlimit",
+                            "--fsize=0",
+                            "--pid=" + ProcessHandle.current().pid())
+                    .start();
+            assertThat(limit.waitFor()).isZero();
+            new BackupPruning(place, new CopyProgress(1 << 30, _ -> {})).keep(1, Instant.MAX);
+            var _ = place.lock(RepositoryLock.Purpose.PRUNE);
+        }
+    }
+
+    /** Returns the first object. */
+    private SavedObject pack(int shard, String... keys) {
+        List<SavedObject> objects = Stream.of(keys)
                 .map(key -> SavedObject.newBuilder()
                         .setKey(key)
-                        .setSize(1)
-                        .setCrc32C(ObjectParts.checksum(ByteString.copyFromUtf8("x")))
+                        .setSize(key.length())
+                        .setCrc32C(ObjectParts.checksum(ByteString.copyFromUtf8(key)))
                         .build())
                 .toList();
-        repository.packs(1).write(objects.subList(0, 2), _ -> ByteString.copyFromUtf8("xx"));
-        repository.packs(1).write(objects.subList(2, 3), _ -> ByteString.copyFromUtf8("x"));
+        repository.packs(shard).write(objects, _ -> ByteString.copyFromUtf8(String.join("", keys)));
+        return objects.getFirst();
+    }
+
+    private void pruneWithRoomFor(int packs) {
+        Repository whole = repository;
+        InvocationHandler full = (_, method, arguments) -> {
+            synchronized (whole) {
+                if (method.getName().equals("put")
+                        && !arguments[0].toString().startsWith("locks/")
+                        && whole.packs(1).all().size() + whole.packs(2).all().size() >= packs) {
+                    throw new UncheckedIOException(new IOException("No space left on device"));
+                }
+                return method.invoke(storage, arguments);
+            }
+        };
+        repository = Repository.openFor("ours", Reflection.newProxy(FileStorage.class, full));
+        prune();
+    }
+
+    private void assertOnlyPacked(List<SavedObject> objects) {
+        assertThat(storage.list("packs/")).hasSize(2 * objects.size());
+        assertThat(repository.packs(1).all())
+                .map(pack -> pack.part(0).toStringUtf8())
+                .containsExactlyInAnyOrderElementsOf(
+                        objects.stream().map(SavedObject::getKey).toList());
+    }
+
+    private void backUp(List<SavedObject> objects) {
         Backup backup = repository.newBackup(Instant.EPOCH, List.of());
-        backup.writeObjects(1, 0, objects.subList(0, 1));
+        backup.writeObjects(1, 0, objects);
         backup.writeAccess(List.of(), Instant.EPOCH);
         BackupManifest.Builder manifest = BackupManifest.newBuilder();
         manifest.addShardsBuilder().setNumber(1).setObjectFiles(1);
         backup.finish(manifest.build());
-        Repository whole = repository;
-        InvocationHandler full = (_, method, arguments) -> {
-            if (method.getName().equals("put")
-                    && !arguments[0].toString().startsWith("locks/")
-                    && whole.packs(1).all().size() > 1) {
-                throw new UncheckedIOException(new IOException("No space left on device"));
-            }
-            return method.invoke(storage, arguments);
-        };
-        repository = Repository.openFor("ours", Reflection.newProxy(FileStorage.class, full));
-
-        KnownBug.stillFails("No space left", this::prune);
     }
 
     private String backUp(int second, String... lostKeys) {

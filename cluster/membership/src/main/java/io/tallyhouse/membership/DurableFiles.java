@@ -22,6 +22,10 @@ public final class DurableFiles {
         try (FileChannel out = FileChannel.open(draft, WRITE)) {
             Channels.newOutputStream(out).write(content);
             out.force(true);
+        } catch (IOException failure) {
+            // On a full disk it has taken the last free blocks.
+            draft.toFile().delete();
+            throw failure;
         }
         Files.move(draft, file, ATOMIC_MOVE);
         sync(directory);

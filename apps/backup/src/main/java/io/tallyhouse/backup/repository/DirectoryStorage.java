@@ -1,5 +1,6 @@
 package io.tallyhouse.backup.repository;
 
+import com.google.common.primitives.Longs;
 import io.tallyhouse.membership.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -20,10 +23,10 @@ public record DirectoryStorage(Path root) implements FileStorage {
     @Override
     public void put(String name, byte[] content) {
         try {
-            DurableFiles.replace(root.resolve(name), content);
             if (name.startsWith(RepositoryLock.LOCKS)) {
-                // Another user of the place must be able to see that it has ended.
-                var _ = root.resolve(name).toFile().setReadable(true, false);
+                putLock(root.resolve(name), content);
+            } else {
+                DurableFiles.replace(root.resolve(name), content);
             }
         } catch (IOException problem) {
             throw failed("write", name, problem);
@@ -33,7 +36,8 @@ public record DirectoryStorage(Path root) implements FileStorage {
     @Override
     public Optional<byte[]> get(String name) {
         try {
-            return Optional.of(Files.readAllBytes(root.resolve(name)));
+            Path file = root.resolve(name);
+            return Optional.of(name.startsWith(RepositoryLock.LOCKS) ? readLock(file) : Files.readAllBytes(file));
         } catch (NoSuchFileException absent) {
             return Optional.empty();
         } catch (IOException problem) {
@@ -85,6 +89,40 @@ public record DirectoryStorage(Path root) implements FileStorage {
     @Override
     public String location() {
         return root.toString();
+    }
+
+    /** A disk with no free block may still take an empty file, whose date then holds the end of the lease. */
+    private static void putLock(Path file, byte[] endMs) throws IOException {
+        try {
+            DurableFiles.replace(file, endMs);
+        } catch (IOException refusal) {
+            Path draft = file.resolveSibling("." + file.getFileName() + ".draft");
+            try {
+                Files.write(draft, new byte[0]);
+                Files.setLastModifiedTime(draft, FileTime.fromMillis(Longs.fromByteArray(endMs)));
+                Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            } catch (IOException again) {
+                draft.toFile().delete();
+                refusal.addSuppressed(again);
+                throw refusal;
+            }
+        }
+        // Another user of the place must be able to see that it has ended.
+        var _ = file.toFile().setReadable(true, false);
+    }
+
+    private static byte[] readLock(Path file) throws IOException {
+        while (true) {
+            byte[] content = Files.readAllBytes(file);
+            if (content.length > 0) {
+                return content;
+            }
+            // A renewal may have put a file with content in its place since.
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            if (attributes.size() == 0) {
+                return Longs.toByteArray(attributes.lastModifiedTime().toMillis());
+            }
+        }
     }
 
     private UncheckedIOException failed(String verb, String name, IOException cause) {

@@ -1,5 +1,6 @@
 package io.tallyhouse.backup.repository;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.ObjectParts;
 import io.tallyhouse.backup.wire.PackIndex;
@@ -14,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
@@ -88,14 +90,24 @@ public final class ShardPacks {
      */
     public long deleteAllBut(Collection<ObjectPack> kept, Runnable beforeEach) {
         Set<String> stems = kept.stream().map(pack -> pack.name() + ".").collect(Collectors.toSet());
+        return delete(
+                Maps.filterKeys(sizes, file -> !stems.contains(file.substring(0, file.lastIndexOf('.') + 1))),
+                beforeEach);
+    }
+
+    /** The same for the files of one pack. */
+    public long delete(ObjectPack pack, Runnable beforeEach) {
+        // A slash is the character after a dot.
+        return delete(sizes.subMap(pack.name() + ".", pack.name() + "/"), beforeEach);
+    }
+
+    private long delete(SortedMap<String, Long> doomed, Runnable beforeEach) {
         long bytes = 0;
         // In this order a pack's index goes before its parts.
-        for (Map.Entry<String, Long> file : sizes.reversed().entrySet()) {
-            if (!stems.contains(file.getKey().substring(0, file.getKey().lastIndexOf('.') + 1))) {
-                beforeEach.run();
-                files.storage().delete(file.getKey());
-                bytes += file.getValue();
-            }
+        for (Map.Entry<String, Long> file : doomed.reversed().entrySet()) {
+            beforeEach.run();
+            files.storage().delete(file.getKey());
+            bytes += file.getValue();
         }
         return bytes;
     }
