@@ -27,7 +27,18 @@ It still waits if the leaver is silent or gets a read error, or if a rebuild may
 
 ## One stopped group keeps a node out of the others (open)
 
-A disk has one standing, and one cursor into each partner's feed, and pacts and witnesses rest on both. Recovering by group would need all of those for each group. No fix was tried, since a mistake there loses writes, while this bug costs only slack after two disks are lost.
-Two smaller changes were rejected by reasoning. Copying the other groups without voting in them gives those no more slack. Voting in them without being a witness would end the partners' pact, so that their next reboot would stop them too.
+A disk has one standing, and one cursor into each partner's feed, and pacts and witnesses rest on both. Recovering by group would need all of those for each group.
+
+We built a prototype of less than that, and ran it on five nodes of which `a` and `b` had empty disks. Node `a` stayed lost. But it fenced `d` and `e`, with which it shares a group that had not stopped, copied their feeds, and then answered for that group's keys.
+
+| the pact with which `d` and `e` keep `a` out | after `d` stopped | after `d` rebooted |
+|---|---|---|
+| stays | A look-up still failed, since callers drop the vote of a node that is out. | `d` recovered. |
+| ends | The look-up succeeded. | `d` had not recovered after 15 s. It now needs `a` as a witness, and a lost disk is none. |
+
+So the first form gains no slack, and the second lets a plain reboot take one more node out of all its groups. We kept neither. To be a witness for some groups only, a disk needs a standing for each, which reboots, the checks for old disks, moves and rebuilds must all respect.
+We did not build that, since a mistake there loses writes, and the simulation does not cover the store's protocol.
+
+With either form, the group also stopped when all three of its nodes rebooted. By the code, that is this bug too, since `e` shares a stopped group with `a` and `b`.
 
 **Test.** `AbsenceTest#aNodeOfAStoppedGroupStillRecoversItsOtherGroups` is expected to fail.
