@@ -33,3 +33,15 @@ An independent tester (a model) then showed what that cost, since a real outage 
 Doubting only jumps of over a day made the tester's first two scripts pass. But a long outage and a slow clock still give exactly the readings of a fast clock that is corrected. A wrong answer is worse than the refusal, so we undid the fix.
 
 We have not tried a narrower form, in which wall time never goes back, and only the age of keys is judged by the corrected clock.
+
+## A second attempt, which we did not keep
+
+We made a table record the newest date among all the keys that it has forgotten, as it does for the keys of SQL, and accept any later key. In a test of the catalog, we then put the shard's time 30 days ahead.
+
+- A table that had been idle under the fast clock accepted a key with the right date.
+- A table that had taken one key from the fast clock still gave 410 two hours later.
+- `CommitRulesTest#aStatementsKeyLandsOnceAfterALongPowerCutAndAClientsIsTooOld` failed, since a client's old key no longer got 410.
+
+We did not build a way to lower a fence, since it is unsafe. A sweep deletes by the fence that it was given, however late it runs. With a lower fence, a file that the sweep had just found unknown could be committed, and would then be deleted.
+
+A safer step is untried. A sweep could send its own clock's time, above which the fence would not count. Only sweeps under the fast clock would then fence off later uploads.
