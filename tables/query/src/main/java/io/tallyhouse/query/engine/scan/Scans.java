@@ -60,6 +60,7 @@ public final class Scans implements AutoCloseable {
     private final TypedForms forms;
     private final NumericScale numerics;
     private final QuotedFractions fractions;
+    private final RoundingCasts casts;
     private final ListedFiles listedFiles = new ListedFiles();
     private final boolean prunes;
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
@@ -73,6 +74,7 @@ public final class Scans implements AutoCloseable {
         this.forms = new TypedForms(sandbox);
         this.numerics = new NumericScale(sandbox);
         this.fractions = new QuotedFractions(sandbox::run, this::planAsBound);
+        this.casts = new RoundingCasts(sandbox::run, this::planAsBound);
         this.prunes = prunes;
         this.ranges = new MissingRanges(sandbox, inputs);
     }
@@ -96,6 +98,7 @@ public final class Scans implements AutoCloseable {
         forms.notice(tree);
         numerics.notice(tree);
         fractions.notice(tree);
+        casts.notice(tree);
     }
 
     /**
@@ -105,10 +108,10 @@ public final class Scans implements AutoCloseable {
      */
     public String withFittedNumbers(String query, int mostDecimals, Function<String, Optional<String>> exact) {
         Optional<String> fitted = numerics.whileTyping(() -> {
-            String mended = withWholeFractions(query);
+            String mended = fractions.mended(query);
             numerics.settle(
                     mostDecimals, this::readsDecimals, () -> exact.apply(mended).flatMap(this::planAsBound));
-            return exact.apply(mended);
+            return exact.apply(casts.mended(mended));
         });
         RefusedForms.refuseIf(
                 fitted.isEmpty(),
@@ -116,9 +119,9 @@ public final class Scans implements AutoCloseable {
         return fitted.orElseThrow();
     }
 
-    /** The query in a form that rounds none of its strings. */
+    /** A view's query in a form that rounds no value to its neighbour's type. */
     public String withWholeFractions(String query) {
-        return fractions.mended(query);
+        return numerics.whileTyping(() -> casts.mendedView(fractions.mended(query)));
     }
 
     public boolean readsDecimals(Predicate<Types.DecimalType> test) {
