@@ -30,3 +30,16 @@ So one of the two must go: such scripts, or safety in that case. We kept the scr
 **Cost.** Nodes whose configurations are in a read-only folder, or that are started afresh with used configurations, need `new-cluster`.
 
 **Test.** `WrongDiskIT#nodesWhoseDirectoriesAreAllMissingFoundNothing`.
+
+## A configuration from before the boot
+
+**Found by** a developer (a model), from the code. Nodes with no directories and no marks still founded a cluster after a reboot, as when a machine starts from an image that has its configuration.
+
+**Fix.** The bytes are the same as at a first start, but the file's date is not. A script writes its configurations and starts the nodes within one boot. So a file that is older than the boot no longer asks for a cluster.
+
+**What is left.** Wiped machines whose configurations are written anew after the boot take exactly the steps of such a script. The scripts write the files themselves and run only `tallyhouse node`, so none of our commands could leave a permission for them.
+Only breaking those scripts would close that case.
+
+**Cost.** A first start needs `new-cluster` if the machine was rebooted after its file was written, or the file was copied with an older date. The node's log says so.
+
+**Tests.** `NewClusterTest#oneFromBeforeTheBootAsksForNoneThoughItHasNoMark`. `#norDoesOneThatIsWrittenAgainOnAWipedMachine` is expected to fail.
