@@ -13,3 +13,13 @@
 **Cost.** Until then the new shards have two replicas, as the old ones in effect do. `status` calls them healthy meanwhile.
 
 **Test.** `NewShardsIT`.
+
+## A founder that dies within seconds of the request
+
+**Cause.** A node counts as up for 3 s after its death, and so was made a founder. Founding waits for all of them, and in a cluster of three no other node could take its place.
+
+**Fix.** The planner drops a silent founder from a shard that is not yet open and has no leader, if two are left.
+
+**Cost.** Such a shard has two replicas until a third node is up. One that had only two founders still needs both, as any shard does.
+
+**Tests.** `NewShardsIT#soAreShardsThatAreAskedForJustAfterItDied`. `MembershipTest#aFounderWhoseListNobodyTookJoinsTheGroupThatTheOthersFounded` guards the case in which the dead node had already founded the shard for itself.

@@ -16,9 +16,6 @@ import java.util.Optional;
 
 /** Checks an operator's changes against the latest map, and commits them. */
 record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) implements ClusterAdmin {
-    /** Every commit is then on two disks, as when a third member is out. The balancer adds that one when it can. */
-    private static final int FEWEST_FOUNDERS = 2;
-
     @Override
     public void add(ClusterNode node, Optional<String> replaces) {
         if (replaces.equals(Optional.of(node.id()))) {
@@ -46,7 +43,7 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
             List<ClusterNode> hosts = before.nodesWith(Role.CATALOG).stream()
                     .filter(node -> node.isActive() && conditions.isUp(node.id()))
                     .toList();
-            if (count > present && hosts.size() < Math.min(FEWEST_FOUNDERS, copies(before.groups()))) {
+            if (count > present && hosts.size() < Math.min(InitialLayout.FEWEST_FOUNDERS, copies(before.groups()))) {
                 throw Failure.UNAVAILABLE.because("too few catalog nodes are up to hold a new shard");
             }
             List<Assignment> groups = new ArrayList<>(before.groups());

@@ -12,11 +12,14 @@ import io.tallyhouse.replication.log.GroupLog;
 import io.tallyhouse.replication.log.SharedLog;
 import io.tallyhouse.replication.platform.Messages;
 import io.tallyhouse.replication.platform.SystemPlatform;
+import io.tallyhouse.replication.replica.Probes;
 import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Envelope;
 import io.tallyhouse.replication.wire.LogPoint;
 import io.tallyhouse.replication.wire.MemberChange;
+import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +49,33 @@ class MembershipTest {
 
             load.verifyOn("a");
             assertThat(load.failures()).isZero();
+        }
+    }
+
+    @Test
+    void aFounderWhoseListNobodyTookJoinsTheGroupThatTheOthersFounded() throws IOException {
+        try (ReplicaCluster cluster = new ReplicaCluster(directory, 1, Map.of())) {
+            cluster.setMembers("b", "c", "silent");
+            cluster.start("b", "c");
+            ReplicaNode a = cluster.node("a");
+            a.start();
+            a.replicas().host(ReplicaCluster.GROUP, List.of("a", "b", "c"), new LedgerMachine(a::beforeCommand));
+            Transport asker = cluster.network.join("asker");
+            Probe probe = Probe.newBuilder().setGroup(ReplicaCluster.GROUP).build();
+            ReplicaCluster.eventually()
+                    .until(() -> Probes.ask(asker, List.of("a"), probe).join().stream()
+                            .anyMatch(standing -> standing.getCommitted().getVotersCount() == 3));
+            a.crash();
+
+            cluster.running().forEach(node -> node.replicas().route(ReplicaCluster.GROUP, List.of("b", "c")));
+            cluster.awaitCount("b");
+            cluster.fill("b", 3);
+            cluster.setMembers("a", "b", "c");
+            cluster.start("a");
+            move(cluster, "a", "b", "c");
+
+            cluster.awaitHealthy();
+            assertThat(cluster.countOn("a")).isEqualTo(3);
         }
     }
 

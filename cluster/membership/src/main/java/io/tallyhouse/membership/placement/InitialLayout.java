@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
 
 /** Lays out a new cluster. Nodes that were given the same founders, in any order, get the same layout. */
 public final class InitialLayout {
+    /** Every commit is then on two disks, as when a third member is out. The balancer adds that one when it can. */
+    public static final int FEWEST_FOUNDERS = 2;
+
     static final int REPLICAS = 3;
 
     private static final int MAX_GROUPS = Math.min(TableId.MAX_SHARD, 4096);

@@ -74,6 +74,11 @@ public final class Planner {
                 groups.set(group, assignment.settledOn(assignment.target(), now.nextVersion()));
             }
         }
+        for (int group = now.openShards() + 1; group < groups.size(); group++) {
+            if (!arrived.contains(group)) {
+                groups.set(group, withoutSilentFounder(groups.get(group), now.nextVersion()));
+            }
+        }
         Traffic traffic = new Traffic(conditions.liveness(), groups.size());
         Balancer.Kind kind = new Balancer.Kind(Role.CATALOG, 1, ARRIVING_SHARDS, true, traffic::ofReplica);
         groups = new Balancer(kind, groups, now, conditions).plan();
@@ -81,6 +86,14 @@ public final class Planner {
             return new LeaderSpread(groups, traffic, conditions::isUp, now.nextVersion()).plan();
         }
         return groups;
+    }
+
+    /** A shard is founded only once all its founders answer. The balancer later gives a pair its third member. */
+    private Assignment withoutSilentFounder(Assignment shard, long version) {
+        List<String> up = shard.target().stream().filter(conditions::isUp).toList();
+        return up.size() >= InitialLayout.FEWEST_FOUNDERS && !up.equals(shard.target())
+                ? shard.movingTo(up, version)
+                : shard;
     }
 
     /** A version takes a group only one step, so that the quorums of one epoch overlap those of the next. */

@@ -22,21 +22,38 @@ class NewShardsIT {
                 .until(() ->
                         cluster.admin().cluster().node("node1").orElseThrow().silentSeconds() > 8);
 
-        assertThat(CompletableFuture.supplyAsync(() -> CommandRun.of("shards 2 --wait --dir", cluster.directory())
-                        .exitCode()))
-                .succeedsWithin(TestCluster.PATIENCE)
-                .isEqualTo(0);
-        awaitSecondShardOn(2);
+        growTo(2);
+        awaitShardOn(2, 2);
 
         cluster.node("node1").start();
-        awaitSecondShardOn(3);
+        awaitShardOn(2, 3);
     }
 
-    private void awaitSecondShardOn(int nodes) {
+    /** The others still take it for up, and so make it a founder. */
+    @Test
+    void soAreShardsThatAreAskedForJustAfterItDied() throws Exception {
+        cluster.node("node3").kill();
+
+        growTo(4);
+        awaitShardOn(4, 2);
+
+        cluster.node("node3").start();
+        awaitShardOn(4, 3);
+    }
+
+    private void growTo(int count) {
+        assertThat(CompletableFuture.supplyAsync(
+                        () -> CommandRun.of("shards " + count + " --wait --dir", cluster.directory())
+                                .exitCode()))
+                .succeedsWithin(TestCluster.PATIENCE)
+                .isEqualTo(0);
+    }
+
+    private void awaitShardOn(int id, int nodes) {
         await().atMost(TestCluster.PATIENCE)
                 .ignoreExceptions()
                 .untilAsserted(() -> assertThat(cluster.admin().cluster().shards())
-                        .anyMatch(shard -> shard.id() == 2
+                        .anyMatch(shard -> shard.id() == id
                                 && shard.leader() != null
                                 && shard.replicas().size() == nodes
                                 && shard.movingTo().isEmpty()));
