@@ -16,3 +16,5 @@ Statements that change names or columns keep random keys, because a home shard l
 **Cost.** One field in a checkpoint.
 
 **Tests.** `SqlRerunsIT#aWriteHappensOnceThoughTheLedgerHasLostItsQuery` runs the engine twice against a real node. `WorkerTest#aResendThatPassesForNewAfterARebuildCommitsUnderTheSameKey` covers the ledger's half. No real rebuild was run with a fast client.
+
+`QueryLedgerTest#norOnceTheTimeInItsKeyHasPassed` is the expected failure for what is left. The ledger cannot fix it: it has lost every trace of the key, and the key's date is one that a new request from a right clock could have.

@@ -305,6 +305,12 @@ class QueryLedgerTest {
     }
 
     @Test
+    void norOnceTheTimeInItsKeyHasPassed() {
+        KnownBug.stillFails(
+                "to raise a throwable", () -> assertIsNotMadeAgainAfterARebuild(datedKey(Duration.ofMinutes(15))));
+    }
+
+    @Test
     void anUndatedWriteThatRelease3TookAfterARebuildStillLands() {
         groups.saveForRebuild(ledger.shard()).run();
         QueryCommand.Submit.Builder logged =
