@@ -45,3 +45,17 @@ The first attempt refused every such caller with a removed id. `MembershipIT` fa
 We did not start a copy on real nodes.
 
 **Still open.** A receiver that knows no address for the caller hears it, as when its disk is empty, or an earlier release removed that node. `#aCopyIsNotHeardByAnOriginalThatNeverKnewItsId` is expected to fail. The moves and the client addresses are as they were.
+
+## Addresses that nobody has confirmed
+
+A new cluster id for a recognised copy was the fix left to try, and it cannot work. A node with an empty disk has no id yet, so it hears a caller of any cluster, as `CopiedNodeTest#anUnknownMemberOfAnyClusterIsHeardAtAConfirmedAddress` shows.
+The copy's map would also keep the original's client addresses.
+
+**Fix.** When a node announces a new peer address, the map marks every other node as unconfirmed, and each node that runs clears its own mark within a second. In a copy, the nodes that were not started stay marked for good.
+Clients are not given a marked node's addresses. A caller that has a marked address from its map alone says so, and the receiver then hears it only if it knows that caller at its present address.
+
+**Cost.** The map and the handshake gain a field each. A node that was down while another moved is not called back by members that it has never heard of, unless one of the two files names the other node.
+The operator's list of nodes still shows a marked node's last addresses, as unreachable.
+
+**Tests.** `CopiedNodeTest#aCopyIsNotHeardByAnOriginalThatNeverKnewItsId` and `ClusterServiceTest#aCopySendsNoClientToTheOriginalOfANodeThatWasNotStarted` were expected to fail. The first now gives the caller the marks.
+The second now reads the list that the gateway gives to clients, since the map keeps the address for a node that is merely down.

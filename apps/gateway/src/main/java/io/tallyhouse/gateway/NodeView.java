@@ -30,7 +30,7 @@ public record NodeView(
     /** Tells the client where the table's leader was last known to be, so that its next request can go straight there. */
     public Response namingLeader(TableId table, Response response) {
         String leader = groups.leader(table.shard()).orElse("");
-        for (ClusterNode node : cluster.map().nodes()) {
+        for (ClusterNode node : cluster.confirmedNodes()) {
             if (node.id().equals(leader)) {
                 return response.header("Tallyhouse-Leader", node.url().toString());
             }

@@ -85,7 +85,7 @@ public record StorageAccess(
 
     /** An engine uses only the first. Every node has a front, and this one's is the only one that is surely up. */
     private List<String> endpoints() {
-        return cluster.map().nodes().stream()
+        return cluster.confirmedNodes().stream()
                 .filter(node -> node.roles().contains(Role.STORE) || node.id().equals(nodeId))
                 .sorted(Comparator.<ClusterNode, Boolean>comparing(node -> !isReachable.test(node.id()))
                         .thenComparing(node -> !node.isActive())

@@ -132,7 +132,7 @@ public final class Node implements AutoCloseable {
         directory.cluster().ifPresent(transport::setCluster);
         directory.becomeLatest(config.secret());
         Roster atStart = Roster.read(directory.mapFile());
-        transport.setPeers(addressBook(atStart, new Roster(List.of(), atStart.removed())));
+        transport.setPeers(addressBook(atStart, new Roster(List.of(), atStart.removed(), Set.of())));
         own(new ClockSync(clock, transport, transport::peers));
         ReplicationService replication =
                 own(ReplicationService.start(directory.replicas(), transport, settings, metrics, scheduler));
@@ -395,7 +395,8 @@ public final class Node implements AutoCloseable {
                 peerAddresses(config.members(), now.removed().keySet()),
                 peerAddresses(now.nodes(), Set.of()),
                 peerAddresses(atStart.nodes(), Set.of()),
-                Maps.filterValues(now.removed(), address -> !address.isEmpty()));
+                Maps.filterValues(now.removed(), address -> !address.isEmpty()),
+                now.unconfirmed());
     }
 
     private static Map<String, String> peerAddresses(List<ClusterNode> nodes, Set<String> gone) {

@@ -3,6 +3,7 @@ package io.tallyhouse.transport;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -11,12 +12,22 @@ import java.util.stream.Stream;
  *
  * @param mapAtStart the addresses in the map that the node's disk had when it started
  * @param removed the last addresses of the nodes that have left the cluster
+ * @param unconfirmed the nodes that have not confirmed their addresses in the map since another node moved
  */
 public record AddressBook(
         Map<String, String> configured,
         Map<String, String> mapped,
         Map<String, String> mapAtStart,
-        Map<String, String> removed) {
+        Map<String, String> removed,
+        Set<String> unconfirmed) {
+    AddressBook(
+            Map<String, String> configured,
+            Map<String, String> mapped,
+            Map<String, String> mapAtStart,
+            Map<String, String> removed) {
+        this(configured, mapped, mapAtStart, removed, Set.of());
+    }
+
     static AddressBook of(Map<String, String> configured) {
         return new AddressBook(Map.copyOf(configured), Map.of(), Map.of(), Map.of());
     }
@@ -32,14 +43,21 @@ public record AddressBook(
         return !configured.containsKey(peer) && !movedAlone(self);
     }
 
-    /** Whether the node is or was a member, but not at this address. A book that is still empty vouches for nobody. */
-    boolean contradicts(String node, String address) {
+    /**
+     * Whether the node is or was a member, but not at this address. A book that is still empty vouches for nobody.
+     *
+     * @param mustBeKnown a node of which the book has no address is contradicted too
+     */
+    boolean contradicts(String node, String address, boolean mustBeKnown) {
         String onMap = Stream.of(mapped, removed, mapAtStart)
                 .map(addresses -> addresses.get(node))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-        return ((configured.isEmpty() && !address.isEmpty()) || configured.containsKey(node) || onMap != null)
+        return (mustBeKnown
+                        || (configured.isEmpty() && !address.isEmpty())
+                        || configured.containsKey(node)
+                        || onMap != null)
                 && !address.equals(configured.get(node))
                 && !address.equals(onMap);
     }

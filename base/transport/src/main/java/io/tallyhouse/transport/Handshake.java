@@ -68,6 +68,7 @@ final class Handshake {
                 .setFromNode(own.node)
                 .setFromAddress(addresses.dialled().getOrDefault(own.node, ""))
                 .setMayBeACopy(addresses.mayLeadToOriginal(own.node, peer))
+                .setToUnconfirmedAddress(addresses.unconfirmed().contains(peer))
                 .setCluster(own.cluster)
                 .setToNode(peer)
                 .setService(service.wireId())
@@ -91,9 +92,11 @@ final class Handshake {
         if (!parsed.getToNode().equals(own.node)) {
             throw new ProtocolException("this address belongs to %s, not %s".formatted(own.node, parsed.getToNode()));
         }
-        if (parsed.getMayBeACopy() && own.addresses.contradicts(parsed.getFromNode(), parsed.getFromAddress())) {
+        if (parsed.getMayBeACopy()
+                && own.addresses.contradicts(
+                        parsed.getFromNode(), parsed.getFromAddress(), parsed.getToUnconfirmedAddress())) {
             throw new ProtocolException(
-                    "%s knows %s at another address or has removed it, and takes it for a copy; if it is none, name %1$s in its configuration"
+                    "%s has no member %s at that address, and takes it for a copy; if it is none, name %1$s in its configuration"
                             .formatted(own.node, parsed.getFromNode()));
         }
         peerRun = parsed.getRun();

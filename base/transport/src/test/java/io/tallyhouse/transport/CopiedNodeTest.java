@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,11 +94,19 @@ class CopiedNodeTest {
     @Test
     void aCopyIsNotHeardByAnOriginalThatNeverKnewItsId() {
         b.setPeers(Map.of("b", address(b)));
-        a.setPeers(new AddressBook(Map.of("a", address(a)), before, before, Map.of()));
+        a.setPeers(new AddressBook(Map.of("a", address(a)), before, before, Map.of(), Set.of("b", "c")));
 
-        KnownBug.stillFails(
-                "the copy is heard",
-                () -> assertThat(isHeard()).as("the copy is heard").isFalse());
+        assertThat(isHeard()).isFalse();
+    }
+
+    /** That is how a node with an empty disk gets its map. */
+    @Test
+    void anUnknownMemberOfAnyClusterIsHeardAtAConfirmedAddress() {
+        b.setPeers(Map.of("b", address(b)));
+        a.setCluster("any");
+        a.setPeers(new AddressBook(Map.of("a", address(a)), before, before, Map.of(), Set.of("c")));
+
+        assertThat(isHeard()).isTrue();
     }
 
     private boolean isHeard() {

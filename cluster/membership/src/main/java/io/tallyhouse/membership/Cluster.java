@@ -1,5 +1,6 @@
 package io.tallyhouse.membership;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -9,6 +10,11 @@ public interface Cluster {
 
     /** Calls {@code listener} with the present map, then with each newer one. */
     void watch(Consumer<ClusterMap> listener);
+
+    /** The nodes to which clients may be sent. In a copy of a cluster, the others' addresses lead to the original. */
+    default List<ClusterNode> confirmedNodes() {
+        return map().nodes();
+    }
 
     /** A cluster that an earlier release founded has none for its first moments. */
     default ClusterIdentity identity() {

@@ -35,7 +35,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +57,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
     private final Conditions conditions;
     private final Survey survey;
     private final Slowness slowness;
+    private volatile Roster roster = Roster.of(Topology.NONE);
     private volatile Optional<LocalParts> parts = Optional.empty();
 
     private ClusterService(
@@ -154,8 +154,14 @@ public final class ClusterService implements Cluster, AutoCloseable {
         return keeper.topology().removed().containsKey(node);
     }
 
+    /** It counts this node's own move at once, though the root group may not have heard of it yet. */
     public Roster roster() {
-        return Roster.of(keeper.topology());
+        return roster;
+    }
+
+    @Override
+    public List<ClusterNode> confirmedNodes() {
+        return roster.confirmed();
     }
 
     public ClusterAdmin admin() {
@@ -210,6 +216,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
         if (!roles.equals(configured.roles())) {
             throw new IllegalArgumentException("node %s cannot change its roles, which are %s".formatted(self, roles));
         }
+        watch(_ -> roster = Roster.of(announced(keeper.topology(), configured)));
         watch(_ -> reconciler.follow(
                 keeper.topology().groups(),
                 keeper.topology().openShards(),
@@ -265,15 +272,18 @@ public final class ClusterService implements Cluster, AutoCloseable {
         }
     }
 
-    /** Tells the root group this node's addresses and zone, if it has them wrong. */
+    /** Tells the root group this node's addresses and zone, if it has them wrong or unconfirmed. */
     private void announce(ClusterNode configured) {
-        UnaryOperator<Topology> corrected = topology -> topology.node(self)
-                .map(known -> topology.with(configured.in(known.state())))
-                .orElse(topology);
         Topology known = keeper.topology();
-        if (!corrected.apply(known).equals(known)) {
-            root.change(corrected);
+        if (!announced(known, configured).equals(known)) {
+            root.change(latest -> announced(latest, configured));
         }
+    }
+
+    private Topology announced(Topology topology, ClusterNode configured) {
+        return topology.node(self)
+                .map(known -> topology.announcedBy(configured.in(known.state())))
+                .orElse(topology);
     }
 
     private void repeat(Duration pause, Runnable round) {

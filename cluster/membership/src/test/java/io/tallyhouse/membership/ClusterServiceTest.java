@@ -16,7 +16,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.membership.wire.ClusterCall;
 import io.tallyhouse.membership.wire.StoredMap;
 import io.tallyhouse.model.Futures;
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.replication.ReplicationService;
 import io.tallyhouse.runtime.DiskMark;
@@ -302,18 +301,18 @@ class ClusterServiceTest {
     void aCopySendsNoClientToTheOriginalOfANodeThatWasNotStarted() throws Exception {
         start("n1", "n2", "n3");
         awaitLeaders("n1", "n2", "n3", "n1", "n2", "n3");
-        ClusterNode original = configured.getLast();
         List.of("n1", "n2", "n3").forEach(this::stop);
         configured = TestMembers.numbered(3, 9000);
 
         start("n1", "n2");
 
-        await().atMost(PATIENCE).until(() -> clusters.get("n1").map().nodes().containsAll(configured.subList(0, 2)));
-        KnownBug.stillFails(
-                "the copy's nodes",
-                () -> assertThat(clusters.get("n1").map().nodes())
-                        .as("the copy's nodes")
-                        .doesNotContain(original));
+        assertThat(clusters.get("n1").confirmedNodes()).isNotEmpty().isSubsetOf(configured);
+        await().atMost(PATIENCE).until(clusters.get("n1")::confirmedNodes, configured.subList(0, 2)::equals);
+        stop("n1");
+        start("n1");
+        assertThat(clusters.get("n1").roster().unconfirmed()).containsExactly("n3");
+        start("n3");
+        await().atMost(PATIENCE).until(clusters.get("n1")::confirmedNodes, configured::equals);
     }
 
     @Test

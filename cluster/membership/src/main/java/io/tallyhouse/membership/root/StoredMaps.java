@@ -46,7 +46,8 @@ public final class StoredMaps {
                 Lists.transform(map.getGroupsList(), StoredMaps::toAssignment),
                 map.getOpenShards(),
                 Lists.transform(map.getPlacementGroupsList(), StoredMaps::toAssignment),
-                removed(map));
+                removed(map),
+                ImmutableSet.copyOf(map.getUnconfirmedNodesList()));
     }
 
     private static Map<String, String> removed(StoredMap map) {
@@ -80,6 +81,7 @@ public final class StoredMaps {
                 .addAllPlacementGroups(Lists.transform(topology.placementGroups(), StoredMaps::toStored))
                 .addAllRemovedNodes(topology.removed().keySet())
                 .addAllRemovedAddresses(topology.removed().values())
+                .addAllUnconfirmedNodes(topology.unconfirmed())
                 .build();
     }
 

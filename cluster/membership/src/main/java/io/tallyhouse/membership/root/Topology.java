@@ -1,6 +1,8 @@
 package io.tallyhouse.membership.root;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import io.tallyhouse.membership.Assignment;
 import io.tallyhouse.membership.ClusterIdentity;
 import io.tallyhouse.membership.ClusterMap;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +25,7 @@ import java.util.stream.Stream;
  * @param groups the root group, then each shard
  * @param openShards how many shards may be used; later ones are still being founded
  * @param removed ids that are never used again, so that a removed node cannot come back as another. Each has its last peer address, which is empty if an earlier release removed it
+ * @param unconfirmed the nodes that have not confirmed their addresses since another node changed its own. If that was because the cluster is a copy, theirs lead to the original
  */
 public record Topology(
         ClusterIdentity identity,
@@ -32,16 +36,18 @@ public record Topology(
         List<Assignment> groups,
         int openShards,
         List<Assignment> placementGroups,
-        Map<String, String> removed) {
+        Map<String, String> removed,
+        Set<String> unconfirmed) {
     /** What a node knows before it has heard from any other. */
     public static final Topology NONE =
-            new Topology(ClusterIdentity.NONE, false, false, 0, List.of(), List.of(), 0, List.of(), Map.of());
+            new Topology(ClusterIdentity.NONE, false, false, 0, List.of(), List.of(), 0, List.of(), Map.of(), Set.of());
 
     public Topology {
         nodes = List.copyOf(nodes);
         groups = List.copyOf(groups);
         placementGroups = List.copyOf(placementGroups);
         removed = ImmutableMap.copyOf(removed);
+        unconfirmed = ImmutableSet.copyOf(unconfirmed);
     }
 
     public ClusterMap toMap() {
@@ -86,7 +92,16 @@ public record Topology(
 
     public Topology asNextVersion() {
         return new Topology(
-                identity, established, storeHasRun, nextVersion(), nodes, groups, openShards, placementGroups, removed);
+                identity,
+                established,
+                storeHasRun,
+                nextVersion(),
+                nodes,
+                groups,
+                openShards,
+                placementGroups,
+                removed,
+                unconfirmed);
     }
 
     /** Adds the node, or replaces the one with its id. */
@@ -95,20 +110,61 @@ public record Topology(
                 .sorted(Comparator.comparing(ClusterNode::id))
                 .toList();
         return new Topology(
-                identity, established, storeHasRun, version, changed, groups, openShards, placementGroups, removed);
+                identity,
+                established,
+                storeHasRun,
+                version,
+                changed,
+                groups,
+                openShards,
+                placementGroups,
+                removed,
+                unconfirmed);
+    }
+
+    /** Takes a member's own word for its addresses and zone. */
+    public Topology announcedBy(ClusterNode node) {
+        boolean moved = !node(node.id()).orElseThrow().peerAddress().equals(node.peerAddress());
+        Set<String> others = othersThan(node.id()).stream()
+                .map(ClusterNode::id)
+                .filter(other -> moved || unconfirmed.contains(other))
+                .collect(ImmutableSet.toImmutableSet());
+        return new Topology(
+                        identity,
+                        established,
+                        storeHasRun,
+                        version,
+                        nodes,
+                        groups,
+                        openShards,
+                        placementGroups,
+                        removed,
+                        others)
+                .with(node);
     }
 
     public Topology withIdentity(ClusterIdentity drawn) {
         return new Topology(
-                drawn, established, storeHasRun, version, nodes, groups, openShards, placementGroups, removed);
+                drawn,
+                established,
+                storeHasRun,
+                version,
+                nodes,
+                groups,
+                openShards,
+                placementGroups,
+                removed,
+                unconfirmed);
     }
 
     public Topology asEstablished() {
-        return new Topology(identity, true, storeHasRun, version, nodes, groups, openShards, placementGroups, removed);
+        return new Topology(
+                identity, true, storeHasRun, version, nodes, groups, openShards, placementGroups, removed, unconfirmed);
     }
 
     public Topology withStoreHavingRun() {
-        return new Topology(identity, established, true, version, nodes, groups, openShards, placementGroups, removed);
+        return new Topology(
+                identity, established, true, version, nodes, groups, openShards, placementGroups, removed, unconfirmed);
     }
 
     public Topology without(String node) {
@@ -123,16 +179,27 @@ public record Topology(
                 groups,
                 openShards,
                 placementGroups,
-                gone);
+                gone,
+                Sets.difference(unconfirmed, Set.of(node)));
     }
 
     public Topology withGroups(List<Assignment> changed, int open) {
         return new Topology(
-                identity, established, storeHasRun, version, nodes, changed, open, placementGroups, removed);
+                identity,
+                established,
+                storeHasRun,
+                version,
+                nodes,
+                changed,
+                open,
+                placementGroups,
+                removed,
+                unconfirmed);
     }
 
     public Topology withPlacementGroups(List<Assignment> changed) {
-        return new Topology(identity, established, storeHasRun, version, nodes, groups, openShards, changed, removed);
+        return new Topology(
+                identity, established, storeHasRun, version, nodes, groups, openShards, changed, removed, unconfirmed);
     }
 
     private List<ClusterNode> othersThan(String id) {
