@@ -835,7 +835,11 @@ def test_usage_counts_open_queries_and_says_which_refusals_it_counts(console: Br
 
 @pytest.mark.parametrize(
     ("sql", "reason"),
-    [("BEGIN", "commits by itself"), ("SELECT 'éééééé'\nWHERE 2 3\nLIMIT 1", "in the line: WHERE 2 3")],
+    [
+        ("BEGIN", "commits by itself"),
+        ("/* a\ntrial */ BEGIN", "commits by itself"),
+        ("SELECT 'éééééé'\nWHERE 2 3\nLIMIT 1", "in the line: WHERE 2 3"),
+    ],
 )
 def test_a_refused_statement_says_why_and_where(console: Browser, sql: str, reason: str) -> None:
     console.press("SQL")

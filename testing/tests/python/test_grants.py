@@ -168,6 +168,10 @@ def test_and_is_in_the_order_of_any_other(tenant: Tenant) -> None:
         ("DELETE FROM {}", "seen"),
         ("DROP TABLE IF EXISTS {}", "hidden"),
         ("DROP TABLE IF EXISTS {}", "absent"),
+        ("ALTER TABLE IF EXISTS {} RENAME TO renamed", "hidden"),
+        ("ALTER TABLE IF EXISTS {} ADD COLUMN more INT", "absent"),
+        ("ALTER VIEW IF EXISTS {} RENAME TO renamed", "absent"),
+        ("DROP SCHEMA IF EXISTS {}", "absent"),
     ],
 )
 def test_a_refused_statement_names_the_grant_that_it_needs(tenant: Tenant, sql: str, name: str) -> None:

@@ -8,7 +8,7 @@ import { queryView } from "./query.js";
 import { button, card, column, empty, heading, problem } from "./widgets.js";
 
 const DOUBLE_PRESS_MS = 500;
-const BEGINS = /^(\s|--.*\n)*(BEGIN|START\s+TRANSACTION)\b/i;
+const BEGINS = /^(\s|--.*\n|\/\*([^*]|\*(?!\/))*\*\/)*(BEGIN|START\s+TRANSACTION)\b/i;
 
 const routeOf = (id) => tenantPath(path`/queries/${id}`);
 /** Where the tab keeps the id of a statement until it has seen it end. */

@@ -58,7 +58,6 @@ final class DdlStatements {
             });
         }
         TableIdentifier spelled = session.spelling(name, isView);
-        session.statement().audience().refuseIfHidden(spelled);
         RoutePath route = isView ? ViewStatements.route(tenant, spelled) : tenant.route(spelled);
         StatementPlan.Write drop = new StatementPlan.Write(() -> {
             RoutePath bound = session.bound(route, spelled, isView);

@@ -193,6 +193,7 @@ public final class StatementContext {
     /** What DDL changes: the spelling under which a table or view exists, or else the one for a new one. */
     TableIdentifier spelling(Name name, boolean isView) {
         TableIdentifier spelled = existingOrNew(name, isView);
+        statement.audience().refuseIfHidden(spelled);
         transaction().redefines(spelled);
         return spelled;
     }
