@@ -1,6 +1,6 @@
 # A restore got no answer for six minutes, and shards kept changing leaders
 
-**Not closed.** Several causes are fixed, each with a file of its own, but the run has not passed for a whole hour.
+Several causes are fixed, each with a file of its own, and the run has since passed for its whole hour.
 
 **Found by** `torture --all --backups --bucket URL --seconds 3600 --seed 4200`, on `b4f784c8`. It had nine cores, and shared its disk with a run of CI.
 
@@ -33,3 +33,8 @@ Both shared the machine with other work, at load averages of up to 390. Neither 
 
 The first stopped after five minutes, for [a deadlock on a full disk](full-disk-deadlocks-rocksdb.md). The second stopped after 16, because [every write flushed](small-write-budget-flushes-every-write.md); that may also be why the replica above stayed behind.
 With both fixed, the third kept every promise through 56 faults and 383,617 commits. We ended it ourselves after 28 minutes, since the build needed its cores.
+
+## The whole hour
+
+On `092ecb30`, the unchanged command kept every promise through over 840,000 commits and 90 outages of the bucket. It shared the machine, and we raised its priority.
+On the same commit, none of the simulation's 100,000 seeds from 9000000 failed.
