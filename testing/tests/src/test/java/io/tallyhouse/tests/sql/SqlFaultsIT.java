@@ -167,10 +167,8 @@ class SqlFaultsIT extends SqlTest {
             0     @ SELECT count(*) FROM (SELECT s.x FROM t WHERE id = 1 EXCEPT SELECT s.x FROM t WHERE id = 2) WHERE 1 / x > 0
             false @ SELECT isfinite(median(m)) FROM (VALUES ('infinity'::TIMESTAMP), ('-infinity')) r(m)
             false @ SELECT ('é' || chr(0) || 'z') COLLATE NOACCENT = 'e'
-            0     @ SELECT count(*) FROM t JOIN (SELECT '1.6' AS id) b USING (id)
-            false @ SELECT COLUMNS('v') = 2 FROM (VALUES ('1.6')) r(v)
-            0.5   @ SELECT (lag([1], 1, [0.5]) OVER ())[1]
-            1.5   @ WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT DISTINCT 1.5 FROM r) SELECT max(n) FROM r
+            false @ SELECT 19.99 = v FROM (VALUES ('19.994')) r(v)
+            0.5   @ SELECT lag(1, 1, 0.5) OVER ()
             """)
     void isStillAnsweredWrongly(String right, String sql) {
         List<String> answer = rows(sql);

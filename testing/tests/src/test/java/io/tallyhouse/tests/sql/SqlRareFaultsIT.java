@@ -99,49 +99,6 @@ class SqlRareFaultsIT extends SqlTest {
     }
 
     @Test
-    void aTextIsNotRoundedToTheNumberThatItIsComparedWith() {
-        run("CREATE TABLE w AS FROM (VALUES (2, '1.6'), (2, '02'), (0, '0E-8')) r(n, v)");
-        run("CREATE VIEW equal AS FROM w WHERE v = n");
-        forEachLine("""
-                false       @ SELECT 19.99 = v FROM (VALUES ('19.994')) r(v)
-                1|1         @ SELECT count_if(v IN (2, 3)), count_if(n NOT IN (v, 7)) FROM w
-                3           @ SELECT count(*) FROM w a JOIN w b ON a.n = b.v
-                false       @ SELECT v = 2 FROM w GROUP BY v = 2 HAVING count(*) = 2
-                2           @ SELECT count(*) FROM equal
-                true|false  @ SELECT v::JSON < 2, (to_json({a: v}) ->> 'a') = 2 FROM w WHERE v = '1.6'
-                false|false @ SELECT v || '' || '' = 2, 2 = (SELECT v) FROM w WHERE v = '1.6'
-                false|true  @ SELECT v::VARCHAR = 2, v::INTEGER = 2 FROM w WHERE v = '1.6'
-                4           @ SELECT count(*) FROM (VALUES ('100e-1'), ('0xA'), (' 10 '), ('10.0'), ('9.5')) r(v) WHERE v = 10
-                """, (right, sql) -> assertRows(sql, right));
-        assertRefused(INVALID, "1.6 would be rounded", "SELECT nullif(v, 2) FROM w");
-        run("DELETE FROM w WHERE n = v");
-        assertRows("FROM w", "2|1.6");
-    }
-
-    @Test
-    void aDefaultOfLagKeepsItsDecimals() {
-        forEachLine("""
-                0.5       @ SELECT lag(1, 1, 0.5) OVER ()
-                0.25|1    @ SELECT lead(id, 1, id / 4) OVER (), lag(id, 1, 0.5::INTEGER) OVER () FROM t
-                0.5|0.125 @ SELECT lag(sum(id), 1, 0.5) OVER (), lag(sum(id * 0.5), 1, 0.125) OVER () FROM t
-                """, (right, sql) -> assertRows(sql, right));
-    }
-
-    @Test
-    void aRecursiveQueryRoundsOnlyIfAsked() {
-        String halves = "WITH RECURSIVE r(n) AS (SELECT %d UNION ALL SELECT %s FROM r WHERE n > 2) FROM r";
-        assertRows(halves.formatted(4, "n / 2"), "4", "2");
-        assertRows(halves.formatted(3, "(n / 2)::INTEGER"), "3", "2");
-        assertRefused(INVALID, "1.5 would be rounded", halves.formatted(3, "n / 2"));
-    }
-
-    @Test
-    void aQueryOverWideDecimalsIsDescribedAsItRuns() {
-        assertRows(
-                "SELECT column_type FROM (DESCRIBE SELECT coalesce(0.25, id::DECIMAL(38, 0)) FROM t)", "DECIMAL(38,2)");
-    }
-
-    @Test
     void aDecimalOf38DigitsRoundsNoNeighbour() {
         run("CREATE TABLE w AS SELECT 19.99::DECIMAL(12, 2) AS p, 20::DECIMAL(38, 0) AS n");
         run("CREATE TABLE whole AS SELECT n FROM w");

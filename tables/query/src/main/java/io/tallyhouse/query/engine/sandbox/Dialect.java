@@ -3,7 +3,6 @@ package io.tallyhouse.query.engine.sandbox;
 import com.google.common.collect.Streams;
 import io.tallyhouse.query.engine.child.DrawNumbers;
 import io.tallyhouse.query.engine.child.StrayFields;
-import io.tallyhouse.query.engine.syntax.ExactOperands;
 import io.tallyhouse.query.engine.syntax.FaultyCalls;
 import io.tallyhouse.query.engine.syntax.FaultyForms;
 import io.tallyhouse.query.engine.syntax.ListTests;
@@ -87,7 +86,6 @@ final class Dialect {
                     TextCasts.MACROS.stream(),
                     FaultyCalls.MACROS.stream(),
                     Numerics.MACROS.stream(),
-                    ExactOperands.MACROS.stream(),
                     MendedFunctions.MACROS.stream(),
                     Stream.of("list_select", "array_select", "list_where", "array_where")
                             .map(SELECTION::formatted),

@@ -60,7 +60,6 @@ public final class Scans implements AutoCloseable {
     private final TypedForms forms;
     private final NumericScale numerics;
     private final QuotedFractions fractions;
-    private final RoundingCasts casts;
     private final ListedFiles listedFiles = new ListedFiles();
     private final boolean prunes;
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
@@ -74,7 +73,6 @@ public final class Scans implements AutoCloseable {
         this.forms = new TypedForms(sandbox);
         this.numerics = new NumericScale(sandbox);
         this.fractions = new QuotedFractions(sandbox::run, this::planAsBound);
-        this.casts = new RoundingCasts(sandbox::run, this::planAsBound);
         this.prunes = prunes;
         this.ranges = new MissingRanges(sandbox, inputs);
     }
@@ -98,7 +96,6 @@ public final class Scans implements AutoCloseable {
         forms.notice(tree);
         numerics.notice(tree);
         fractions.notice(tree);
-        casts.notice(tree);
     }
 
     /**
@@ -108,10 +105,10 @@ public final class Scans implements AutoCloseable {
      */
     public String withFittedNumbers(String query, int mostDecimals, Function<String, Optional<String>> exact) {
         Optional<String> fitted = numerics.whileTyping(() -> {
-            String mended = fractions.mended(query);
+            String mended = withWholeFractions(query);
             numerics.settle(
                     mostDecimals, this::readsDecimals, () -> exact.apply(mended).flatMap(this::planAsBound));
-            return exact.apply(casts.mended(mended));
+            return exact.apply(mended);
         });
         RefusedForms.refuseIf(
                 fitted.isEmpty(),
@@ -119,9 +116,9 @@ public final class Scans implements AutoCloseable {
         return fitted.orElseThrow();
     }
 
-    /** A view's query in a form that rounds no value to its neighbour's type. */
+    /** The query in a form that rounds none of its strings. */
     public String withWholeFractions(String query) {
-        return numerics.whileTyping(() -> casts.mendedView(fractions.mended(query)));
+        return fractions.mended(query);
     }
 
     public boolean readsDecimals(Predicate<Types.DecimalType> test) {

@@ -73,15 +73,7 @@ final class WideDecimals {
         if (hasMendedViews) {
             views.forEach(this::define);
         }
-        if (!isSuspect) {
-            return Optional.of(query);
-        }
-        return withViewsMended(SharedTypes.withDescribedMended(
-                query, described -> withViewsMended(described).orElse(described)));
-    }
-
-    private Optional<String> withViewsMended(String query) {
-        if (losses(query).orElse(List.of()).isEmpty()) {
+        if (!isSuspect || losses(query).orElse(List.of()).isEmpty()) {
             return Optional.of(query);
         }
         sandbox.post("CREATE MACRO cast_to_type(value, other) AS system.main.cast_to_type(value::VARCHAR, other)");

@@ -74,10 +74,6 @@ public final class SharedTypes {
         return text.append(query, copied, query.length()).toString();
     }
 
-    List<JsonNode> nodes() {
-        return nodes;
-    }
-
     public int count() {
         return groups.size();
     }
@@ -202,11 +198,11 @@ public final class SharedTypes {
                 : spelling(one, text).equals(spelling(other, text));
     }
 
-    static String spelling(List<JsonNode> group, Respelling text) {
+    private static String spelling(List<JsonNode> group, Respelling text) {
         return Ascii.toLowerCase(Sql.list(group, text::operand)).replaceAll("\\s|\"|\\b[a-z_]\\w*\"?[.]", "");
     }
 
-    String respelled(IdentityHashMap<JsonNode, String> forms) {
+    private String respelled(IdentityHashMap<JsonNode, String> forms) {
         Respelling text = new Respelling(query);
         // The tree repeats parts such as the operand of a CASE.
         Set<Respelling.Span> done = new HashSet<>();
