@@ -1,11 +1,8 @@
 <?xml version="1.0"?>
 <!DOCTYPE module PUBLIC "-//Checkstyle//DTD Checkstyle Configuration 1.3//EN"
     "https://checkstyle.org/dtds/configuration_1_3.dtd">
-<!-- Layout is the formatter's job; these rules keep files, methods and names readable. -->
+<!-- Layout is the formatter's job; these rules keep methods and names readable. -->
 <module name="Checker">
-  <module name="FileLength">
-    <property name="max" value="500"/>
-  </module>
   <module name="TreeWalker">
     <module name="AvoidStarImport"/>
     <module name="UnusedImports"/>

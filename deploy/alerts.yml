@@ -145,3 +145,49 @@ groups:
         annotations:
           summary: The p99 of commits is over 100 ms.
           runbook: guides/runbook.md#a-disk-is-damaged-or-slow
+
+      - alert: TallyhouseDiskFilling
+        expr: >-
+          disk_free_bytes{job="tallyhouse"} / disk_size_bytes{job="tallyhouse"} < 0.15
+          or predict_linear(disk_free_bytes{job="tallyhouse"}[1h], 4 * 3600) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its disk free, or will fill it within four hours."
+          runbook: guides/runbook.md#a-disk-is-full
+
+      - alert: TallyhouseQueriesQueued
+        expr: sum(tallyhouse_queries_queued{job="tallyhouse"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Queries have been waiting for workers for 15 minutes."
+          runbook: guides/queries.md#sharing-the-workers
+
+      - alert: TallyhouseEventsRejected
+        expr: >-
+          sum(rate(tallyhouse_ingest_rejected_events_total{job="tallyhouse"}[5m]))
+          > 0.01 * sum(rate(tallyhouse_ingest_events_total{job="tallyhouse"}[5m]))
+          or sum(rate(tallyhouse_http_requests_seconds_count{job="tallyhouse", route=~"POST .*/events", status="400"}[5m]))
+          > 0.01 * sum(rate(tallyhouse_http_requests_seconds_count{job="tallyhouse", route=~"POST .*/events"}[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of events are skipped as bad, or over 1% of their posts are refused."
+          runbook: guides/tenants.md#explaining-a-refusal
+
+      - alert: TallyhouseWritersSlowed
+        expr: max(tallyhouse_slowed_tables{job="tallyhouse"} + tallyhouse_slowed_tenants{job="tallyhouse"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writers are being slowed until maintenance catches up."
+          runbook: guides/runbook.md#maintenance-is-behind
+
+      - alert: TallyhouseCertificateExpiring
+        expr: tls_certificate_left_seconds{job="tallyhouse"} < 14 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks."
+          runbook: guides/security.md#tls

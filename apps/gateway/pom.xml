@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.tallyhouse</groupId>
     <artifactId>tallyhouse</artifactId>
-    <version>0.4.0</version>
+    <version>0.6.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
@@ -47,6 +47,13 @@
     <dependency>
       <groupId>io.tallyhouse</groupId>
       <artifactId>tallyhouse-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tallyhouse</groupId>
+      <artifactId>tallyhouse-transport</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

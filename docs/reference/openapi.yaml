@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tallyhouse
-  version: 0.4.0
+  version: 0.6.0
   license: {name: Apache 2.0, identifier: Apache-2.0}
   description: >-
     Every route of every node. Those tagged "iceberg" follow Apache Iceberg's REST catalog specification, which defines
@@ -157,6 +157,7 @@ paths:
       tags: [iceberg]
       summary: Load a table, and hold its current snapshot
       parameters:
+        - {name: snapshots, in: query, schema: {enum: [all, refs]}}
         - $ref: '#/components/parameters/Tallyhouse-Spark-Guards'
         - $ref: '#/components/parameters/expected-uuid'
       responses:
@@ -191,8 +192,9 @@ paths:
       tags: [iceberg]
       summary: Drop a table
       description: >-
-        Its files are deleted once no pin or hold needs them, whatever purgeRequested says.
+        Its files are deleted once no pin or hold needs them. Without purgeRequested, the drop itself holds them for a day.
       parameters:
+        - {name: purgeRequested, in: query, schema: {type: boolean}}
         - name: unchanged-since
           in: query
           description: A snapshot's id. The drop gets 409 if the table has a later snapshot.
@@ -448,6 +450,8 @@ paths:
         - {name: "null", in: query, description: "Words that mean no value, with commas between", schema: {type: string}}
         - {name: quote, in: query, description: Whether quotes enclose the cells of CSV, schema: {type: string, enum: [double, none]}}
         - {name: skip-lines, in: query, description: Lines before the header, schema: {type: integer, minimum: 0, maximum: 1000}}
+        - {name: thousands, in: query, description: The mark that groups the digits of numbers, schema: {type: string, enum: [comma, point, space, apostrophe]}}
+        - {name: unit, in: query, description: "Units to leave off numbers, such as $ or kg, with commas between", schema: {type: string}}
         - {name: leading-zeros, in: query, description: Whether a column of numbers takes padded ones such as 00125, schema: {type: string, enum: [refuse, drop]}}
         - {name: total-row, in: query, description: For a last line of CSV that looks like totals, schema: {type: string, enum: [skip, keep]}}
         - {name: on-error, in: query, description: Whether a bad event refuses the request or is left out and named in the reply, schema: {type: string, enum: [refuse, skip], default: refuse}}
@@ -540,6 +544,9 @@ paths:
       parameters:
         - $ref: '#/components/parameters/expected-uuid'
         - {name: after, in: query, description: Start after the snapshot with this id, schema: {type: integer}}
+        - $ref: '#/components/parameters/search-actor'
+        - $ref: '#/components/parameters/search-since'
+        - $ref: '#/components/parameters/search-until'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -556,6 +563,7 @@ paths:
       tags: [history]
       summary: List the imports on which the table builds, even if their snapshots have expired
       parameters:
+        - {name: through, in: query, description: "A snapshot to start from in place of the head, even if it has expired", schema: {type: integer}}
         - $ref: '#/components/parameters/expected-uuid'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
@@ -578,6 +586,8 @@ paths:
         - $ref: '#/components/parameters/timestamp-ms'
         - $ref: '#/components/parameters/tag-name'
         - $ref: '#/components/parameters/filter'
+        - $ref: '#/components/parameters/filter-schema-id'
+        - $ref: '#/components/parameters/rows-after'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
         - $ref: '#/components/parameters/statistics'
@@ -619,6 +629,7 @@ paths:
         - $ref: '#/components/parameters/expected-uuid'
         - {name: after, in: query, required: true, schema: {type: integer}, description: The snapshot that was read}
         - $ref: '#/components/parameters/filter'
+        - $ref: '#/components/parameters/filter-schema-id'
       responses:
         '200':
           description: If they do not overlap, commit with this snapshot-id as unedited-since
@@ -631,6 +642,35 @@ paths:
                 properties:
                   overlaps: {type: boolean}
                   snapshot-id: {type: integer, description: 'The last edit, or the given snapshot if none followed it'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/namespaces/{namespace}/tables/{table}/remove-partitions:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/namespace'
+      - $ref: '#/components/parameters/table'
+    post:
+      tags: [history]
+      summary: Delete whole partitions, or all rows, however many files they have
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/expected-uuid'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [table-uuid, read-snapshot-id, filter]
+              properties:
+                table-uuid: {type: string}
+                read-snapshot-id: {type: integer}
+                filter: {description: 'An Iceberg expression, or true for every file'}
+                filter-schema-id: {type: integer, description: 'The schema whose names the expression has'}
+                unedited-since: {type: integer}
+                summary: {type: object, additionalProperties: {type: string}}
+      responses:
+        '200':
+          description: The new snapshot
+          content: {application/json: {schema: {$ref: '#/components/schemas/Committed'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/{prefix}/namespaces/{namespace}/tables/{table}/restore:
     parameters:
@@ -773,11 +813,9 @@ paths:
       tags: [pins]
       summary: List the pinned snapshot's files
       parameters:
-        - name: filter-schema-id
-          in: query
-          description: The schema that the filter was written for. It is ignored if a column that it names has changed
-          schema: {type: integer}
         - $ref: '#/components/parameters/filter'
+        - $ref: '#/components/parameters/filter-schema-id'
+        - $ref: '#/components/parameters/rows-after'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
         - $ref: '#/components/parameters/statistics'
@@ -892,6 +930,40 @@ paths:
       responses:
         '204': {description: Its tokens and storage credentials end within a minute}
         default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [admin]
+      summary: Change a credential's role, grants or expiry
+      x-role: admin
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/CredentialTerms'}
+      responses:
+        '200':
+          description: The credential as it is now
+          content: {application/json: {schema: {$ref: '#/components/schemas/TenantCredential'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/credentials/{credential}/trust:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+      - $ref: '#/components/parameters/credential'
+    put:
+      tags: [admin]
+      summary: Let an identity provider's users sign in, or change on what terms
+      x-role: admin
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Trust'}
+      responses:
+        '200':
+          description: The credential as it is now
+          content: {application/json: {schema: {$ref: '#/components/schemas/TenantCredential'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/{prefix}/credentials/{credential}/rotate:
     parameters:
       - $ref: '#/components/parameters/prefix'
@@ -920,6 +992,9 @@ paths:
       x-role: admin
       parameters:
         - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/search-actor'
+        - $ref: '#/components/parameters/search-since'
+        - $ref: '#/components/parameters/search-until'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -936,6 +1011,9 @@ paths:
       x-role: admin
       parameters:
         - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/search-actor'
+        - $ref: '#/components/parameters/search-since'
+        - $ref: '#/components/parameters/search-until'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -983,6 +1061,40 @@ paths:
       responses:
         '204': {description: Its tokens and storage credentials end within a minute}
         default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [admin]
+      summary: Change a credential's role, grants or expiry
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/CredentialTerms'}
+      responses:
+        '200':
+          description: The credential as it is now
+          content: {application/json: {schema: {$ref: '#/components/schemas/TenantCredential'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/credentials/{credential}/trust:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+      - $ref: '#/components/parameters/credential'
+    put:
+      tags: [admin]
+      summary: Let an identity provider's users sign in, or change on what terms
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Trust'}
+      responses:
+        '200':
+          description: The credential as it is now
+          content: {application/json: {schema: {$ref: '#/components/schemas/TenantCredential'}}}
+        default: {$ref: '#/components/responses/Error'}
   /admin/v1/tenants/{tenant}/credentials/{credential}/rotate:
     parameters:
       - $ref: '#/components/parameters/tenant'
@@ -1011,6 +1123,9 @@ paths:
       security: [{operator: []}]
       parameters:
         - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/search-actor'
+        - $ref: '#/components/parameters/search-since'
+        - $ref: '#/components/parameters/search-until'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -1027,6 +1142,9 @@ paths:
       security: [{operator: []}]
       parameters:
         - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/search-actor'
+        - $ref: '#/components/parameters/search-since'
+        - $ref: '#/components/parameters/search-until'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -1041,6 +1159,9 @@ paths:
       security: [{operator: []}]
       parameters:
         - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/search-actor'
+        - $ref: '#/components/parameters/search-since'
+        - $ref: '#/components/parameters/search-until'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -1124,7 +1245,11 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {$ref: '#/components/schemas/ByLimit'}
+            schema:
+              type: object
+              properties:
+                pool: {type: string, description: Whose workers run its queries; empty for the shared ones}
+              additionalProperties: {type: integer, minimum: 0}
       responses:
         '200':
           description: The limits
@@ -1162,6 +1287,66 @@ paths:
                 properties:
                   tenants: {type: array, items: {type: object, required: [name, used, refused, slowdown]}}
                   next-page-token: {type: string}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/metering:
+    get:
+      tags: [admin]
+      summary: List what every tenant has used, for billing
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/metering-from'
+        - $ref: '#/components/parameters/metering-to'
+        - $ref: '#/components/parameters/metering-by'
+        - $ref: '#/components/parameters/metering-format'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Up to 10,000 lines. With CSV, the next page's token is in the header Next-Page-Token
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Metering'}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/tenants/{tenant}/metering:
+    parameters:
+      - $ref: '#/components/parameters/tenant'
+    get:
+      tags: [admin]
+      summary: List what one tenant has used
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/metering-from'
+        - $ref: '#/components/parameters/metering-to'
+        - $ref: '#/components/parameters/metering-by'
+        - $ref: '#/components/parameters/metering-format'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Up to 10,000 lines. With CSV, the next page's token is in the header Next-Page-Token
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Metering'}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/{prefix}/metering:
+    parameters:
+      - $ref: '#/components/parameters/prefix'
+    get:
+      tags: [admin]
+      summary: List what this tenant has used
+      parameters:
+        - $ref: '#/components/parameters/metering-from'
+        - $ref: '#/components/parameters/metering-to'
+        - $ref: '#/components/parameters/metering-by'
+        - $ref: '#/components/parameters/metering-format'
+        - $ref: '#/components/parameters/pageToken'
+        - $ref: '#/components/parameters/pageSize'
+      responses:
+        '200':
+          description: Up to 10,000 lines. With CSV, the next page's token is in the header Next-Page-Token
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Metering'}}
+            text/csv: {schema: {type: string}}
         default: {$ref: '#/components/responses/Error'}
   /v1/{prefix}/usage:
     parameters:
@@ -1204,14 +1389,19 @@ paths:
                 timeout-ms: {type: integer, minimum: 1, description: The query fails with 410 unless it has finished or begun to commit this long after its submission}
       responses:
         '200':
-          description: The query
-          content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}
+          description: The query. If `Accept` names Arrow, a short read may get its whole result instead.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Query'}}
+            application/vnd.apache.arrow.stream: {}
         default: {$ref: '#/components/responses/Error'}
     get:
       tags: [queries]
       summary: List one's queries, newest first
       parameters:
         - $ref: '#/components/parameters/open'
+        - $ref: '#/components/parameters/search-actor'
+        - $ref: '#/components/parameters/search-since'
+        - $ref: '#/components/parameters/search-until'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -1280,6 +1470,10 @@ paths:
       summary: List every tenant's queued and running queries
       security: [{operator: []}]
       parameters:
+        - $ref: '#/components/parameters/open'
+        - $ref: '#/components/parameters/search-actor'
+        - $ref: '#/components/parameters/search-since'
+        - $ref: '#/components/parameters/search-until'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -1296,6 +1490,9 @@ paths:
       security: [{operator: []}]
       parameters:
         - $ref: '#/components/parameters/open'
+        - $ref: '#/components/parameters/search-actor'
+        - $ref: '#/components/parameters/search-since'
+        - $ref: '#/components/parameters/search-until'
         - $ref: '#/components/parameters/pageToken'
         - $ref: '#/components/parameters/pageSize'
       responses:
@@ -1392,6 +1589,27 @@ paths:
       responses:
         '204': {description: It is held}
         default: {$ref: '#/components/responses/Error'}
+  /admin/v1/nodes/{node}/pool:
+    parameters:
+      - $ref: '#/components/parameters/node'
+    put:
+      tags: [admin]
+      summary: Keep a node's worker for the tenants that have this pool
+      security: [{operator: []}]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [pool], additionalProperties: false, properties: {pool: {type: string}}}
+      responses:
+        '204': {description: It takes no other tenant's query from now on}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      tags: [admin]
+      summary: Share a node's worker again
+      security: [{operator: []}]
+      responses:
+        '204': {description: It is in no pool}
+        default: {$ref: '#/components/responses/Error'}
   /admin/v1/nodes/{node}/resume:
     parameters:
       - $ref: '#/components/parameters/node'
@@ -1457,6 +1675,19 @@ paths:
       responses:
         '204': {description: They are being founded}
         default: {$ref: '#/components/responses/Error'}
+  /admin/v1/shards/{shard}/split:
+    post:
+      tags: [admin]
+      summary: Begin to divide a shard's tables between it and a new shard, unless that is under way. It needs level 6
+      security: [{operator: []}]
+      parameters: [{name: shard, in: path, required: true, schema: {type: integer}}]
+      responses:
+        '200':
+          description: Both serve once the cluster lists the new shard, and it is no longer `filling`
+          content:
+            application/json:
+              schema: {type: object, required: [new-shard], properties: {new-shard: {type: integer}}}
+        default: {$ref: '#/components/responses/Error'}
   /admin/v1/backup-steps:
     post:
       tags: [admin]
@@ -1481,6 +1712,40 @@ paths:
         '200':
           description: The findings
           content: {application/json: {schema: {$ref: '#/components/schemas/Audit'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/groups/{group}/digests:
+    parameters:
+      - {name: group, in: path, required: true, description: "A shard's id, or 0 for the root group", schema: {type: integer}}
+    get:
+      tags: [admin]
+      summary: Compare the next range of a group's rows across its replicas, at one log index. The pages end at a difference
+      security: [{operator: []}]
+      parameters:
+        - $ref: '#/components/parameters/pageToken'
+      responses:
+        '200':
+          description: The digests
+          content: {application/json: {schema: {$ref: '#/components/schemas/Digests'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/upgrade:
+    get:
+      tags: [admin]
+      summary: Read each node's release, the active level, and what blocks finalizing
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: How far the upgrade has come
+          content: {application/json: {schema: {$ref: '#/components/schemas/Upgrade'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /admin/v1/upgrade/finalize:
+    post:
+      tags: [admin]
+      summary: Make the newest level active, for good. The answer is 409 while anything blocks that
+      security: [{operator: []}]
+      responses:
+        '200':
+          description: The newest level is active
+          content: {application/json: {schema: {$ref: '#/components/schemas/Upgrade'}}}
         default: {$ref: '#/components/responses/Error'}
   /admin/v1/leaks/{table-uuid}:
     parameters:
@@ -1548,6 +1813,13 @@ components:
       headers: {Retry-After: {description: Seconds to wait after a 429, schema: {type: integer}}}
       content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
   parameters:
+    search-actor: {name: actor, in: query, description: 'Only this credential''s or person''s. A page may then be empty although more follow', schema: {type: string}}
+    search-since: {name: since, in: query, description: 'A time such as 2027-01-09T14:30:00Z', schema: {type: string}}
+    search-until: {name: until, in: query, description: The first time to leave out, schema: {type: string}}
+    metering-from: {name: from, in: query, description: 'A month, day or whole hour of UTC; by default this month', schema: {type: string}}
+    metering-to: {name: to, in: query, description: The first to leave out, schema: {type: string}}
+    metering-by: {name: by, in: query, description: What one line sums, schema: {type: string, enum: [hour, day, period], default: hour}}
+    metering-format: {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
     node: {name: node, in: path, required: true, schema: {type: string}}
     Tallyhouse-Spark-Guards:
       name: Tallyhouse-Spark-Guards
@@ -1601,6 +1873,16 @@ components:
       in: query
       description: The id of the query's stream, to read it while it runs. It then fails if it loses its worker
       schema: {type: string}
+    rows-after:
+      name: rows-after
+      in: query
+      description: Leaves out the data files whose rows were all written by this snapshot. It gets 400 if a later one restored the table, or copied rows without their numbers
+      schema: {type: integer, format: int64}
+    filter-schema-id:
+      name: filter-schema-id
+      in: query
+      description: The schema that the filter was written for. It is ignored if a column that it names has changed
+      schema: {type: integer}
     open:
       name: open
       in: query
@@ -1699,6 +1981,8 @@ components:
         state: {enum: [queued, running, finished, failed, cancelled]}
         progress: {type: number, description: From 0 to 1; a rerun starts again}
         attempts: {type: integer, description: How many times a worker has taken it}
+        cpu-seconds: {type: number, description: Of all its attempts so far}
+        actor: {type: string, description: The credential or person that sent it}
         sql: {type: string, description: Only for its sender and admins; absent once expired; cut after 1000 characters in a listing}
         worker: {type: string, description: A node's id}
         submitted-at-ms: {type: integer}
@@ -1888,6 +2172,7 @@ components:
         base-snapshot-id: {type: integer}
         read-snapshot-id: {type: integer}
         unedited-since: {type: integer, description: It lands only if nothing but blind appends and replaces followed this snapshot}
+        keeps-row-numbers: {type: boolean, description: Each row that it copies stores its _last_updated_sequence_number}
         unimported-since: {type: integer, description: It lands only if no commit that had this field followed this snapshot}
         schema-id: {type: integer, description: 'If given, it must be the current one'}
         summary: {type: object, additionalProperties: {type: string}}
@@ -1939,6 +2224,7 @@ components:
       properties:
         snapshot-id: {type: integer, format: int64}
         rows: {type: integer, format: int64}
+        duplicates: {type: integer, format: int64, description: 'Events that were dropped because their ids had landed, if the table has dedupe.key'}
         truncated-times: {type: integer, format: int64, description: "Events' times that were cut to the microsecond, if any"}
         replaced-texts: {type: integer, format: int64, description: "Events' texts in which half a character became U+FFFD, if any"}
         rejected:
@@ -1964,6 +2250,7 @@ components:
         total-files-size: {type: integer}
         total-data-files: {type: integer}
         total-delete-files: {type: integer}
+        offsets: {type: string, description: 'How far it has consumed other tables, as UUID=SNAPSHOT with commas between'}
         skipped-snapshot-ids:
           description: Present once the catalog has been rebuilt from an older copy. The first and last of each run of ids that no snapshot has
           type: array
@@ -2000,6 +2287,7 @@ components:
       properties:
         snapshot-id: {type: integer}
         timestamp-ms: {type: integer}
+        actor: {type: string, description: The credential or person that made it}
         operation: {type: string}
         schema-id: {type: integer}
         summary: {type: object, additionalProperties: {type: string}}
@@ -2057,6 +2345,7 @@ components:
         snapshot-id: {type: integer}
         timestamp-ms: {type: integer}
         tag: {type: string}
+        dropped: {type: boolean, description: 'Pins the last table that was dropped under this name, or the one with table-uuid. It needs the right to write'}
         pause-writers-ms: {type: integer, minimum: 0, maximum: 30000, description: 'With reserve, how long commits other than a replacement or a restore wait'}
         reserve: {type: boolean, description: 'Refuse any replace of the head''s files until the pin ends'}
         with-layout: {type: boolean, description: 'Also give the schema, spec, location and properties'}
@@ -2072,6 +2361,8 @@ components:
         expires-at-ms: {type: integer}
         max-lease-seconds: {type: integer}
         schema: {type: object, description: 'The table''s when its head was pinned, or else the snapshot''s own'}
+        offsets: {type: string, description: "The snapshot's, as in a head"}
+        total-records: {type: integer, format: int64}
         name-history: {type: string, description: 'The names that its columns have had, in a form that only Tallyhouse reads'}
         partition-spec: {type: object}
         location: {type: string}
@@ -2106,6 +2397,24 @@ components:
         credential: {type: string, description: 'Its name: up to 63 letters, digits, dots, dashes and underscores'}
         role: {enum: [read, write, admin]}
         grants: {type: array, minItems: 1, items: {type: string}, description: 'Narrows the role, as in `read:marts`, `append:app.events` or `write:staging`'}
+        expires-at-ms: {type: integer}
+    CredentialTerms:
+      type: object
+      description: What is left out stays. A new role or grants end its tokens within a minute
+      additionalProperties: false
+      properties:
+        role: {enum: [read, write, admin]}
+        grants: {type: array, minItems: 1, items: {type: string}}
+        whole-tenant: {type: boolean, description: Removes its grants}
+        expires-at-ms: {type: integer, description: Zero for never}
+    Trust:
+      type: object
+      required: [issuer, audience, groups]
+      additionalProperties: false
+      properties:
+        issuer: {type: string}
+        audience: {type: string}
+        groups: {type: object, description: 'For each, one role or some grants', additionalProperties: {type: array, items: {type: string}}}
     Rotation:
       type: object
       additionalProperties: false
@@ -2121,6 +2430,8 @@ components:
         client-id: {type: string}
         secret-made-at-ms: {type: integer}
         previous-secret-ends-at-ms: {type: integer}
+        expires-at-ms: {type: integer}
+        trust: {$ref: '#/components/schemas/Trust'}
     CredentialList:
       type: object
       required: [credentials]
@@ -2171,8 +2482,33 @@ components:
         max-snapshots-to-keep: {type: integer}
     ByLimit:
       type: object
-      propertyNames: {enum: [commits, large-commits, ddl, reads, pins, tokens, bytes, connections, tables, queries, open-queries, pins-per-shard]}
+      propertyNames: {enum: [commits, large-commits, ddl, reads, pins, tokens, bytes, connections, tables, queries, open-queries, pins-per-shard, stored-bytes, cpu-seconds-per-day]}
       additionalProperties: {type: integer, minimum: 0}
+    Metering:
+      type: object
+      required: [usage]
+      additionalProperties: false
+      properties:
+        usage:
+          type: array
+          description: Each tenant's lines are together and in order of time. One with nothing used or stored is left out
+          items:
+            type: object
+            required: [tenant, tenant-id, hour, stored-bytes, stored-byte-hours, events, ingested-bytes, commits, queries, cpu-seconds, bytes-read]
+            additionalProperties: false
+            properties:
+              tenant: {type: string}
+              tenant-id: {type: integer, description: Tells a deleted tenant from a later one of its name}
+              hour: {type: string, description: The first that the line covers}
+              stored-bytes: {type: integer, description: The size of the live files at the end of the last hour}
+              stored-byte-hours: {type: integer, description: The sum of that size over the hours}
+              events: {type: integer, description: The rows that appends added}
+              ingested-bytes: {type: integer, description: The size of their files}
+              commits: {type: integer}
+              queries: {type: integer}
+              cpu-seconds: {type: number}
+              bytes-read: {type: integer}
+        next-page-token: {type: string}
     Limits:
       type: object
       required: [limits, set]
@@ -2180,6 +2516,7 @@ components:
       properties:
         limits: {$ref: '#/components/schemas/ByLimit', description: Those in force}
         set: {$ref: '#/components/schemas/ByLimit', description: Those that an operator has set}
+        pool: {type: string}
     Usage:
       type: object
       required: [limits, used, refused, slowdown, recent-refusals]
@@ -2225,6 +2562,7 @@ components:
         url: {type: string}
         s3-url: {type: string}
         zone: {type: [string, 'null']}
+        pool: {type: [string, 'null']}
         state: {enum: [active, held, draining, drained, leaving]}
         roles: {type: array, items: {type: string}}
         reachable: {type: boolean}
@@ -2280,7 +2618,37 @@ components:
           type: object
           additionalProperties: {type: integer}
         commands-per-second: {type: integer, description: Averaged over about two minutes}
+        split-from: {type: integer, description: The shard from which a split has made this one}
+        filling: {type: boolean, description: It is still copying its tables from that shard}
         healthy: {type: boolean}
+    Digests:
+      type: object
+      required: [group, index, agree, digests, unheard]
+      properties:
+        group: {type: integer}
+        index: {type: integer, format: int64}
+        agree: {type: boolean}
+        digests: {type: object, description: By node, additionalProperties: {type: string}}
+        unheard: {type: object, description: 'By node, why its replica was not compared', additionalProperties: {type: string}}
+        next-page-token: {type: string}
+    Upgrade:
+      type: object
+      required: [level, newest-level, nodes, blockers]
+      properties:
+        level: {type: integer, description: The active level}
+        newest-level: {type: integer, description: The level that finalizing makes active}
+        nodes:
+          type: array
+          items:
+            type: object
+            description: A node that does not answer has only its id
+            required: [id]
+            properties:
+              id: {type: string}
+              release: {type: string}
+              highest-level: {type: integer}
+              directory-level: {type: integer, description: The node can go back only to a release that can follow this level}
+        blockers: {type: array, items: {type: string}}
     Audit:
       type: object
       required: [tables, snapshots, objects, unswept-objects, problem-count, problems, next-page-token]

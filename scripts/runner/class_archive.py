@@ -18,20 +18,35 @@ TRAINING_TEST = "MainPathIT#committedRows*"
 TRAINING_LIMIT_SECONDS = 300
 # An archive fits only JVMs that lay their objects out alike, and this is how a node does.
 OBJECT_LAYOUT = ["-XX:+UseCompactObjectHeaders", "-XX:-UseCompressedOops"]
+QUIET = "-Xlog:cds*=off,aot*=off"
+# For the children that decode Parquet, of which every node starts two.
+READER_OPTION = "-Dtallyhouse.reader-option="
 
 
 def create(training: Suite, scratch: Path) -> list[str]:
     """Returns the options that make a JVM use the archive. Without one the tests are only slower."""
     began = time.monotonic()
-    listing = ["-XX:TieredStopAtLevel=1", f"-XX:DumpLoadedClassList={scratch}/%p.loaded"]
+    listing = [
+        "-XX:TieredStopAtLevel=1",
+        f"-XX:DumpLoadedClassList={scratch}/%p.node",
+        f"{READER_OPTION}-XX:DumpLoadedClassList={scratch}/%p.reader",
+    ]
     list(jobs.run([training], Costs(), Commands([], {training.directory: listing}), scratch, TRAINING_LIMIT_SECONDS))
-    (scratch / "classes").write_text(_merge(list(scratch.glob("*.loaded"))))
-    options = [*OBJECT_LAYOUT, f"-XX:SharedArchiveFile={scratch}/classes.jsa", "-Xlog:cds*=off,aot*=off"]
-    dump = ["-Xshare:dump", "-XX:+UseZGC", f"-XX:SharedClassListFile={scratch}/classes"]
-    if subprocess.run([JAVA, *options, *dump, "--class-path", libraries(training.directory)]).returncode:
-        return []
+    class_path = libraries(training.directory)
+    for_nodes = _dump(scratch, "node", [*OBJECT_LAYOUT, "-XX:+UseZGC"], class_path)
+    for_readers = _dump(scratch, "reader", ["-Xmx512m"], class_path)
     print(f"Archived the nodes' classes in {time.monotonic() - began:.0f} s.")
-    return options
+    options = [*OBJECT_LAYOUT, for_nodes, QUIET] if for_nodes else []
+    return [*options, READER_OPTION + for_readers] if for_readers else options
+
+
+def _dump(scratch: Path, kind: str, options: list[str], class_path: str) -> str | None:
+    """Returns the option that names the archive."""
+    classes = scratch / f"{kind}-classes"
+    classes.write_text(_merge(list(scratch.glob(f"*.{kind}"))))
+    archive = f"-XX:SharedArchiveFile={scratch}/{kind}.jsa"
+    dump = ["-Xshare:dump", f"-XX:SharedClassListFile={classes}", archive, QUIET]
+    return None if subprocess.run([JAVA, *options, *dump, "--class-path", class_path]).returncode else archive
 
 
 def _merge(lists: list[Path]) -> str:

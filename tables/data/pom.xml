@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.tallyhouse</groupId>
     <artifactId>tallyhouse</artifactId>
-    <version>0.4.0</version>
+    <version>0.6.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
@@ -67,6 +67,11 @@
           <artifactId>protobuf-java</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>commons-codec</groupId>
+      <artifactId>commons-codec</artifactId>
+      <version>1.19.0</version>
     </dependency>
     <dependency>
       <groupId>org.roaringbitmap</groupId>

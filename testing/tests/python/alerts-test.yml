@@ -5,6 +5,14 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="tallyhouse"}', values: 1x30}
+      - {series: 'disk_free_bytes{job="tallyhouse"}', values: 900-1x30}
+      - {series: 'disk_size_bytes{job="tallyhouse"}', values: 1000x30}
+      - {series: 'tallyhouse_queries_queued{job="tallyhouse"}', values: 0x10 5x5 0x14}
+      - {series: 'tallyhouse_ingest_events_total{job="tallyhouse"}', values: 0+1000x30}
+      - {series: 'tallyhouse_ingest_rejected_events_total{job="tallyhouse"}', values: 0+1x30}
+      - {series: 'tallyhouse_slowed_tables{job="tallyhouse"}', values: 0x30}
+      - {series: 'tallyhouse_slowed_tenants{job="tallyhouse"}', values: 0x30}
+      - {series: 'tls_certificate_left_seconds{job="tallyhouse"}', values: 9000000x30}
       - {series: 'tallyhouse_backup_age_seconds{job="tallyhouse"}', values: 86400+60x30}
       - {series: 'replication_groups_waiting{job="tallyhouse"}', values: 25 25 0x28}
       - {series: 'tallyhouse_parts_stopped{job="tallyhouse"}', values: 25 0x29}
@@ -34,6 +42,14 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="tallyhouse"}', values: 0x30}
+      - {series: 'disk_free_bytes{job="tallyhouse"}', values: 100x30}
+      - {series: 'disk_size_bytes{job="tallyhouse"}', values: 1000x30}
+      - {series: 'tallyhouse_queries_queued{job="tallyhouse"}', values: 5x30}
+      - {series: 'tallyhouse_ingest_events_total{job="tallyhouse"}', values: 0+1000x30}
+      - {series: 'tallyhouse_ingest_rejected_events_total{job="tallyhouse"}', values: 0+50x30}
+      - {series: 'tallyhouse_slowed_tables{job="tallyhouse"}', values: 1x30}
+      - {series: 'tallyhouse_slowed_tenants{job="tallyhouse"}', values: 0x30}
+      - {series: 'tls_certificate_left_seconds{job="tallyhouse"}', values: 90000x30}
       - {series: 'tallyhouse_backup_age_seconds{job="tallyhouse"}', values: 172800+60x30}
       - {series: 'replication_groups_waiting{job="tallyhouse"}', values: 1x30}
       - {series: 'tallyhouse_parts_stopped{job="tallyhouse"}', values: 1x30}
@@ -56,7 +72,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{value: 16}]
+        exp_samples: [{value: 21}]
       - expr: count(ALERTS{alertname="TallyhouseBackupOld", alertstate="firing"})
         eval_time: 30m
         exp_samples: [{value: 1}]

@@ -55,13 +55,13 @@ def submitted(tenant: Tenant) -> list[str]:
 
 
 def lose_replies(console: Browser, route: str) -> None:
-    """Until the page is reloaded or `window.losing` is cleared, POSTs arrive and their replies do not."""
+    """Until the page is reloaded or `window.losing` is cleared, changes arrive and their replies do not."""
     console.script(
         """const [route] = arguments, real = window.fetch;
            window.losing = true;
            window.fetch = async (url, request) => {
              const reply = await real(url, request);
-             if (window.losing && request.method === "POST" && url.includes(route)) throw new TypeError("lost");
+             if (window.losing && request.method !== "GET" && url.includes(route)) throw new TypeError("lost");
              return reply;
            };""",
         route,
@@ -298,6 +298,13 @@ def test_usage_shows_a_refusal_with_its_id_and_its_cause_as_text(console: Browse
     console.sees(refusal.headers["X-Request-Id"], "td")
     console.sees("<img src=x>", "td")
     assert console.texts("td img") == []
+
+
+def test_usage_plots_what_the_tenant_is_billed_for(console: Browser) -> None:
+    console.press("Usage")
+
+    console.sees("This month", "h2")
+    console.sees("Events, by the hour", "figcaption")
 
 
 def test_a_secret_stays_on_screen_even_if_the_session_ends(console: Browser) -> None:
@@ -786,6 +793,19 @@ def test_back_shows_nothing_of_the_same_tenants_last_credential(console: Browser
     console.until(lambda: name not in console.driver.current_url + console.texts("main")[0])
 
 
+def test_the_form_sets_grants_and_the_page_says_who_is_signed_in(console: Browser) -> None:
+    console.sees("as default", ".who")
+    console.press("Credentials")
+    console.press("New credential")
+    console.type("[name=credential]", "analyst")
+    console.type("[name=grants]", "read:marts\nread:web.views")
+    console.press("Create")
+    console.sees("The secret of analyst", "dialog")
+    console.press("Done")
+
+    assert "read:marts, read:web.views" in console.sees_row("analyst")
+
+
 def test_a_credential_is_shown_with_its_grants(console: Browser, tenant: Tenant) -> None:
     tenant.narrowed("read:marts", "append:web.views", name="narrow")
     console.press("Credentials")
@@ -873,3 +893,108 @@ def test_a_limit_that_is_too_large_is_refused_with_its_maximum(browser: Browser,
     browser.press("Save")
 
     browser.until(lambda: not browser.texts("dialog[open]"))
+
+
+def press_in_vain(console: Browser, label: str) -> None:
+    console.script("window.losing = true")
+    console.press(label)
+    console.sees("may or may not have been made", "dialog")
+    console.script("window.losing = false")
+
+
+def credential_names(tenant: Tenant) -> list[str]:
+    return [each["credential"] for each in tenant.call("GET", "credentials")["credentials"]]
+
+
+def create_credential(console: Browser, name: str) -> None:
+    console.press("New credential")
+    console.type("[name=credential]", name)
+
+
+def test_a_lost_revocation_does_not_answer_for_a_later_one(console: Browser, tenant: Tenant) -> None:
+    tenant.call("POST", "credentials", json={"credential": "bi", "role": "read"})
+    console.press("Credentials")
+    lose_replies(console, "/credentials")
+    console.press("Revoke")
+    press_in_vain(console, "Revoke it")
+    console.press("Cancel")
+    tenant.call("POST", "credentials", json={"credential": "bi", "role": "read"})
+
+    console.press("Revoke")
+    console.press("Revoke it")
+
+    console.until(lambda: not console.texts("dialog"))
+    assert credential_names(tenant) == ["default"]
+
+
+def test_a_lost_creation_is_resent_only_by_its_own_dialog(console: Browser, tenant: Tenant) -> None:
+    console.press("Credentials")
+    lose_replies(console, "/credentials")
+    create_credential(console, "bi")
+    press_in_vain(console, "Create")
+    console.press("Cancel")
+    tenant.call("DELETE", "credentials/bi")
+
+    create_credential(console, "bi")
+    press_in_vain(console, "Create")
+    console.press("Create")
+
+    console.sees("The secret of bi", "dialog")
+    assert credential_names(tenant) == ["bi", "default"]
+
+
+@pytest.mark.parametrize("last", ["7000", ""])
+def test_save_leaves_the_limits_as_the_dialog_shows_them_after_lost_replies(
+    browser: Browser, tenant: Tenant, last: str
+) -> None:
+    as_operator(browser, tenant.cluster)
+    browser.sees("Operator", ".who")
+    browser.driver.get(f"{tenant.cluster.nodes[0].url}/#tenants?tenant={tenant.name}")
+    lose_replies(browser, "/limits")
+    browser.press("Edit limits")
+    for lost in ("7000", "8000"):
+        browser.type("[name=reads]", lost)
+        press_in_vain(browser, "Save")
+
+    browser.type("[name=reads]", last)
+    browser.press("Save")
+
+    browser.until(lambda: not browser.texts("dialog"))
+    browser.press("Edit limits")
+    browser.sees("Limits of", "dialog")
+    assert browser.script("return document.querySelector('[name=reads]').value") == last
+
+
+def test_a_credential_made_again_under_its_name_gets_no_draft(browser: Browser, tenant: Tenant) -> None:
+    first = tenant.call("POST", "credentials", json={"credential": "bi", "role": "read"})
+    browser.sign_in(tenant.url, "Tenant", client_id=first["client-id"], client_secret=first["client-secret"])
+    browser.press("SQL")
+    browser.sees("No queries yet")
+    tenant.call("DELETE", "credentials/bi")
+    second = tenant.call("POST", "credentials", json={"credential": "bi", "role": "read"})
+    run(browser, "SELECT 'private'")
+    browser.sees("Client secret", ".sign-in")
+
+    browser.type("[name=client_id]", second["client-id"])
+    browser.type("[name=client_secret]", second["client-secret"])
+    browser.press("Sign in")
+    browser.sees(tenant.name, ".who")
+    browser.press("SQL")
+
+    browser.sees("Recent queries")
+    assert editor_text(browser) == ""
+
+
+def test_a_query_whose_text_is_gone_leaves_the_editor_alone(browser: Browser, tenant: Tenant) -> None:
+    query = tenant.call("POST", "queries?wait-ms=30000", json={"sql": "SELECT 1"})["query-id"]
+    reader = tenant.call("POST", "credentials", json={"credential": "reader", "role": "read"})
+    browser.sign_in(tenant.url, "Tenant", client_id=reader["client-id"], client_secret=reader["client-secret"])
+    browser.press("SQL")
+    run(browser, "SELECT 2")
+    browser.sees("1 row", "[role=status]")
+
+    browser.script("history.replaceState(history.state, '', arguments[0])", f"#sql?query={query}")
+    browser.driver.refresh()
+
+    browser.sees("(private or expired)", ".outcome")
+    assert editor_text(browser) == "SELECT 2"

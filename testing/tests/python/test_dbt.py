@@ -32,14 +32,15 @@ class Project:
         self.sql("CREATE SCHEMA app")
         self.sql("CREATE TABLE app.events (user_id BIGINT, name VARCHAR, happened TIMESTAMPTZ)")
 
-    def dbt(self, *arguments: str, succeeds: bool = True) -> str:
-        process = self.start(*arguments)
+    def dbt(self, *arguments: str, succeeds: bool = True, **variables: str) -> str:
+        process = self.start(*arguments, **variables)
         output = process.communicate()[0]
         assert (process.returncode == 0) == succeeds, output
         return output
 
-    def start(self, *arguments: str) -> subprocess.Popen[str]:
+    def start(self, *arguments: str, **variables: str) -> subprocess.Popen[str]:
         environment = os.environ | {
+            **variables,
             "PYTHONPATH": str(ADAPTER),
             "TALLYHOUSE_URLS": ",".join(self.urls),
             "TALLYHOUSE_TENANT": self.tenant.name,
@@ -106,7 +107,7 @@ def test_the_example_builds_while_events_stream_and_while_its_node_dies(project:
         project.post(1, late=35)
 
         building = threads.submit(project.dbt, "build")
-        while not (building.done() or is_running(project.tenant, "delete from")):
+        while not (building.done() or is_running(project.tenant, "merge into")):
             time.sleep(0.02)
         assert not building.done(), building.result()
         os.kill(project.tenant.cluster.nodes[-1].pid, signal.SIGKILL)
@@ -178,25 +179,176 @@ def test_a_retry_of_a_full_refresh_keeps_the_batches_that_had_finished(project: 
 
 def test_a_retry_never_appends_what_the_failed_run_had_landed(project: Project) -> None:
     failing = "materialized='incremental', post_hook='from app.gate'"
-    project.model("blind", failing + ", pre_hook='select 1 -- {{ this }}'", "select 1 as id")
-    project.model("careful", failing, "select 1 as id {% if is_incremental() %} except from {{ this }} {% endif %}")
+    one = "select 1 as id"
     clearing = "{% if is_incremental() %} delete from {{ this }} {% endif %}"
     project.write("macros/clear.sql", "{% macro clear() %}" + clearing + "{% endmacro %}")
-    project.model("cleared", failing + ", pre_hook='{{ clear() }}'", "select 1 as id")
-    project.model("keyed", failing + ", unique_key='id'", "select 1 as id")
-    project.model("unlanded", "materialized='incremental'", "from app.gate")
-    names = ("blind", "careful", "cleared", "keyed", "unlanded")
+    doubtful = {
+        "blind": (failing + ", pre_hook='select 1 -- {{ this }}'", one + " /* {{ this }} */"),
+        "careful": (failing, one + " {% if is_incremental() %} except from {{ this }} {% endif %}"),
+        "cleared": (failing + ", pre_hook='{{ clear() }}'", one),
+        "null_key": (failing + ", unique_key='key'", one + ", null::int as key"),
+        "hidden": (failing + ", unique_key='id', incremental_predicates=['DBT_INTERNAL_DEST.id > 1']", one),
+    }
+    safe = {"keyed": (failing + ", unique_key='id'", one), "unlanded": ("materialized='incremental'", "from app.gate")}
+    for name, (config, query) in (doubtful | safe).items():
+        project.model(name, config, query)
+    names = [*doubtful, *safe]
     project.dbt("run", "--select", *names, "--target-path", "out", succeeds=False)
     project.sql("CREATE TABLE app.gate AS SELECT 1 AS id")
 
     for options in (["--state", "out"], []):
         output = project.dbt("retry", *options, succeeds=False)
         assert "a retry would append them again" in output
-        assert "ERROR=1 " in output
+        assert f"ERROR={len(doubtful)} " in output
+        assert [project.sql(f"SELECT id FROM marts.{name}") for name in names] == [[[1]]] * len(names)
 
-    assert [project.sql(f"FROM marts.{name}") for name in names] == [[[1]]] * len(names)
+    project.sql("DELETE FROM marts.blind")
+    blind, *others = (f"model.product_analytics.{name}" for name in doubtful)
+    project.dbt("retry", TALLYHOUSE_ROWS_MISSING=blind, TALLYHOUSE_ROWS_PRESENT=",".join(others))
+    assert [project.sql(f"SELECT id FROM marts.{name}") for name in names] == [[[1]]] * len(names)
     project.dbt("run", "--select", "blind")
     assert project.sql("FROM marts.blind") == [[1], [1]]
+
+
+def test_a_retry_repeats_only_the_writes_that_it_knows_to_have_failed(project: Project) -> None:
+    strategies = {"rolled_back": "begin; %s; from app.gate; commit", "committed": "%s; from app.gate"}
+    names = ["refused", *strategies]
+    for name, script in strategies.items():
+        body = script % "{{ get_incremental_append_sql(args) }}"
+        project.write(f"macros/{name}.sql", f"{{% macro get_incremental_{name}_sql(args) %}}{body}{{% endmacro %}}")
+        project.model(name, f"materialized='incremental', incremental_strategy='{name}'", "select 1 as id")
+    project.model("refused", "materialized='incremental'", "select max(user_id) as id from app.events")
+    project.sql("CREATE SCHEMA marts")
+    for name in names:
+        project.sql(f"CREATE TABLE marts.{name} (id INTEGER NOT NULL)")
+    project.dbt("run", "--select", *names, succeeds=False)
+    (project.directory / "results").mkdir()
+    shutil.copy(project.directory / "target/run_results.json", project.directory / "results")
+    project.post(1, visit=0)
+    project.sql("CREATE TABLE app.gate (id INTEGER)")
+
+    assert "ERROR=1 " in project.dbt("retry", succeeds=False)
+    assert "ERROR=3 " in project.dbt("retry", "--state", "results", succeeds=False)
+    shutil.rmtree(project.directory / "target")
+    assert "ERROR=3 " in project.dbt("retry", "--state", "results", succeeds=False)
+
+    assert [project.sql(f"FROM marts.{name}") for name in names] == [[[1]]] * len(names)
+
+
+def test_a_retry_knows_what_a_killed_run_landed_after_the_failed_one(project: Project) -> None:
+    project.model("added", "materialized='incremental'", "select max(user_id) as id from app.events")
+    slow = "select max(md5(i::varchar)) as digest from range({{ env_var('ROWS', '1') }}) t(i), {{ ref('added') }}"
+    project.model("after", "materialized='table'", slow)
+    project.sql("CREATE SCHEMA marts")
+    project.sql("CREATE TABLE marts.added (id INTEGER NOT NULL)")
+    project.dbt("run", "--select", "added+", succeeds=False)
+    project.post(1, visit=0)
+
+    with project.start("run", "--select", "added+", ROWS="1000000000000") as run:
+        assert run.stdout
+        assert any("START" in line and "marts.after" in line for line in run.stdout)
+        run.kill()
+    for query in project.tenant.call("GET", "queries")["queries"]:
+        if query["state"] in ("queued", "running"):
+            project.tenant.call("DELETE", f"queries/{query['query-id']}")
+
+    assert "a retry would append them again" in project.dbt("retry", succeeds=False)
+    assert project.sql("FROM marts.added") == [[1]]
+
+
+def test_a_snapshot_takes_a_deleted_row_back_and_follows_its_later_changes(project: Project) -> None:
+    strategies = [
+        {"strategy": "timestamp", "updated_at": "changed", "unique_key": "id"},
+        {"strategy": "timestamp", "updated_at": "day", "unique_key": ["id"], "dbt_valid_to_current": "date '9999-1-1'"},
+        {"strategy": "check", "check_cols": ["plan"], "updated_at": "changed", "unique_key": "id"},
+        {"strategy": "check", "check_cols": "all", "unique_key": "id"},
+    ]
+    configs = [each | {"hard_deletes": mode} for each in strategies for mode in ("ignore", "invalidate", "new_record")]
+    snapshots = [{"name": f"s{at}", "relation": "ref('plans')", "config": each} for at, each in enumerate(configs)]
+    project.write("snapshots/all.yml", json.dumps({"snapshots": snapshots}))
+    project.model("plans", "materialized='ephemeral'", "select *, changed::date as day from app.plans")
+    project.sql("CREATE TABLE app.plans AS SELECT 1 AS id, 'free' AS plan, TIMESTAMP '2020-01-01' AS changed")
+    for change in (
+        "INSERT INTO app.plans VALUES (2, 'free', '2020-01-01'), (3, 'free', '2020-01-01')",
+        "DELETE FROM app.plans WHERE id > 1",
+        "INSERT INTO app.plans VALUES (2, 'free', '2020-01-01'), (3, 'free', '2020-01-01')",
+        "UPDATE app.plans SET plan = 'pro', changed = '2020-02-01' WHERE id = 3",
+    ):
+        project.sql(change)
+        project.dbt("snapshot")
+
+    for at, config in enumerate(configs):
+        versions = f"""(SELECT *, nullif(dbt_valid_to, DATE '9999-1-1') AS ends,
+            lag(dbt_valid_to) OVER (PARTITION BY id ORDER BY dbt_valid_from, dbt_valid_to) AS before
+            FROM marts.s{at})"""
+        current = project.sql(f"SELECT id, plan FROM {versions} WHERE ends IS NULL ORDER BY id")
+        assert current == [[1, "free"], [2, "free"], [3, "pro"]], config
+        overlaps = "count(*) FILTER (ends < dbt_valid_from OR before > dbt_valid_from)"
+        count = {"ignore": 4, "invalidate": 6, "new_record": 8}[str(config["hard_deletes"])]
+        counted = project.sql(f"SELECT count(*), count(DISTINCT dbt_scd_id), {overlaps} FROM {versions}")
+        assert counted == [[count, count, 0]], config
+
+
+def test_a_float_has_eight_bytes_in_models_contracts_and_seeds(project: Project) -> None:
+    query = "select cast(amount as {{ dbt.type_float() }}) as amount from {{ ref('sums') }}"
+    project.model("revenue", "materialized='table', contract={'enforced': true}", query)
+    project.write("models/revenue.yml", "models: [{name: revenue, columns: [{name: amount, data_type: float}]}]")
+    project.write("seeds/sums.csv", "amount\n1234567.89\n")
+    project.write("seeds/sums.yml", "seeds: [{name: sums, config: {column_types: {amount: float}}}]")
+
+    project.dbt("build", "--select", "sums+")
+
+    assert project.sql("SELECT amount::DOUBLE FROM marts.revenue") == [[1234567.89]]
+
+
+def test_a_bare_numeric_in_a_contract_is_any_decimal(project: Project) -> None:
+    values = {"constant": "1.23456::numeric", "scaled": "1.5::decimal(18, 3)", "inexact": "1.5::double"}
+    for name, value in values.items():
+        project.model(name, "materialized='table', contract={'enforced': true}", f"select {value} as amount")
+        project.write(
+            f"models/{name}.yml", f"models: [{{name: {name}, columns: [{{name: amount, data_type: numeric}}]}}]"
+        )
+
+    assert "ERROR=1 " in project.dbt("run", "--select", *values, succeeds=False)
+
+    assert project.sql("FROM marts.constant, marts.scaled") == [["1.234560000", "1.500"]]
+
+
+def test_later_rows_are_not_rounded_to_the_types_of_the_first_run(project: Project) -> None:
+    rounded = [("null", "1.5"), ("0", "'1.5'"), ("1.5", "1.25"), ("[1]", "[0.5]"), ("1e0", "9007199254740993")]
+    kept = [("0", "2.0"), ("1.5", "null"), ("1e0", "0.1"), ("1.25", "0.1::double"), ("0", "'007'")]
+    rounded += [("{a: 0}", "{a: 1.5}"), ("map {1: [0.5]}", "map {1: [0.25]}"), ("today()", "today() + interval 1 hour")]
+    kept += [("{a: 0, b: 1e0}", "{b: 0.1, a: 2.0}"), ("today()", "today()::timestamptz"), ("today()", "'2027-1-5'")]
+    names = [f"m{at}" for at in range(len(rounded + kept))]
+    for name, (first, later) in zip(names, rounded + kept, strict=True):
+        value = f"{{% if is_incremental() %}} {later} {{% else %}} {first} {{% endif %}}"
+        project.model(name, "materialized='incremental'", f"select {value} as amount")
+    project.dbt("run", "--select", *names)
+
+    assert "which would round 1.25" in project.dbt("run", "--select", *names, succeeds=False)
+
+    counts = [project.sql(f"SELECT count(*) FROM marts.{name}") for name in names]
+    assert counts == [[[1]]] * len(rounded) + [[[2]]] * len(kept)
+
+
+def test_a_model_of_new_rows_takes_each_once_and_rounds_none(project: Project) -> None:
+    config = "materialized='incremental', incremental_strategy='new_rows', on_schema_change='append_new_columns'"
+    source = "from {{ source('app', 'events') }} where {{ new_rows(source('app', 'events')) }} -- the end"
+    for name, later in {"whole": "2.0 as amount, 1 as more", "fraction": "1.5 as amount"}.items():
+        amount = f"{{% if is_incremental() %}} {later} {{% else %}} 0 as amount {{% endif %}}"
+        project.model(name, config, f"select user_id, {amount} {source}")
+    project.model("appended", "materialized='incremental'", f"select user_id {source}")
+    project.post(1, visit=10)
+    project.dbt("run", "--select", "whole", "fraction")
+    project.post(2, visit=0)
+    project.dbt("run", "--select", "whole", "--empty")
+
+    output = project.dbt("run", "--select", "whole", "fraction", "appended", succeeds=False)
+
+    assert "which would round 1.5" in output
+    assert "needs incremental_strategy='new_rows'" in output
+    assert project.sql("FROM marts.whole ORDER BY ALL") == [[1, 0, None], [2, 2, 1]]
+    assert project.sql("FROM marts.fraction") == [[1, 0]]
 
 
 def test_a_table_is_found_under_any_database_and_any_case_of_an_unquoted_name(project: Project) -> None:

@@ -47,6 +47,17 @@ def test_a_refusal_does_not_describe_a_hidden_table(tenant: Tenant, table: Nativ
     refused(404, writer, "POST", f"{TABLES}/{table.name}/{route}", **body[route])
 
 
+def test_a_dropped_tables_rows_are_only_for_writers_of_its_last_name(tenant: Tenant, table: NativeTable) -> None:
+    table.append(1)
+    hidden = hide(table)
+    tenant.call("DELETE", hidden)
+    pin = {"dropped": True, "table-uuid": table.uuid}
+
+    refused(404, tenant.narrowed(f"write:{NAMESPACE}"), "POST", f"{TABLES}/{table.name}/pins", json=pin)
+    refused(403, tenant.narrowed("read:payroll"), "POST", f"{hidden}/pins", json=pin)
+    assert tenant.narrowed("write:payroll").call("POST", f"{hidden}/pins", json=pin)["snapshot-id"] == 1
+
+
 def test_a_dropped_table_keeps_the_grants_of_its_last_name(tenant: Tenant) -> None:
     writer = tenant.narrowed(f"write:{NAMESPACE}")
     creation: dict[str, Any] = {"json": {"name": "t", "schema": SCHEMA}, "headers": {"Idempotency-Key": "k"}}
@@ -71,6 +82,18 @@ def test_no_grant_names_both_a_table_and_a_namespace(tenant: Tenant, table: Nati
     tenant.call("POST", TABLES, json={"name": "both", "schema": SCHEMA})
     with pytest.raises(AssertionError, match="both a namespace and a table"):
         tenant.narrowed(f"read:{NAMESPACE}.both")
+
+
+def test_a_grant_in_a_namespace_lists_no_table_of_that_name(tenant: Tenant, table: NativeTable) -> None:
+    tenant.call("POST", "namespaces", json={"namespace": [NAMESPACE, "pay"]})
+    tenant.call("POST", TABLES, json={"name": "pay", "schema": SCHEMA})
+    below = f"read:{NAMESPACE}.pay.rates"
+    analyst = tenant.narrowed(below)
+
+    assert analyst.call("GET", TABLES)["identifiers"] == []
+    assert analyst.call("GET", "namespaces", params={"parent": NAMESPACE})["namespaces"] == [[NAMESPACE, "pay"]]
+    listed = tenant.narrowed(below, f"read:{table.identifier}").call("GET", TABLES)["identifiers"]
+    assert [each["name"] for each in listed] == [table.name]
 
 
 def test_a_credential_that_only_appends_runs_no_sql(tenant: Tenant) -> None:
@@ -168,6 +191,7 @@ def test_and_is_in_the_order_of_any_other(tenant: Tenant) -> None:
         ("DELETE FROM {}", "seen"),
         ("DROP TABLE IF EXISTS {}", "hidden"),
         ("DROP TABLE IF EXISTS {}", "absent"),
+        ("DROP TABLE IF EXISTS {}", "namesake"),
         ("ALTER TABLE IF EXISTS {} RENAME TO renamed", "hidden"),
         ("ALTER TABLE IF EXISTS {} ADD COLUMN more INT", "absent"),
         ("ALTER VIEW IF EXISTS {} RENAME TO renamed", "absent"),
@@ -175,9 +199,9 @@ def test_and_is_in_the_order_of_any_other(tenant: Tenant) -> None:
     ],
 )
 def test_a_refused_statement_names_the_grant_that_it_needs(tenant: Tenant, sql: str, name: str) -> None:
-    for each in ["seen", "hidden"]:
+    for each in ["seen", "hidden", "namesake"]:
         tenant.call("POST", TABLES, json={"name": each, "schema": SCHEMA})
-    reader = tenant.narrowed(f"read:{NAMESPACE}.seen", "write:other")
+    reader = tenant.narrowed(f"read:{NAMESPACE}.seen", f"read:{NAMESPACE}.namesake.rates", "write:other")
 
     query = reader.call("POST", "queries", json={"sql": sql.format(f"{NAMESPACE}.{name}")})
     while query["state"] in ("queued", "running"):

@@ -46,10 +46,11 @@ def example_as_one_local_node(unpacked: Path, port: int, token: str) -> Path:
     return config
 
 
-def test_the_archive_serves_sql_and_the_console_logs_json_and_stops_cleanly(unpacked: Path) -> None:
+def test_the_archive_trains_serves_sql_and_the_console_logs_json_and_stops_cleanly(unpacked: Path) -> None:
     port, token, launcher, log = free_ports(), secrets.token_hex(32), unpacked / "tallyhouse", unpacked / "node.log"
     url = f"http://127.0.0.1:{port}"
     environment = os.environ | {"TALLYHOUSE_URL": url, "TALLYHOUSE_ADMIN_TOKEN": token}
+    cache = run(launcher, "train", "--seconds=1", f"--scratch={unpacked}").removeprefix("Saved ").strip()
     with log.open("w") as output:
         node = subprocess.Popen(
             [launcher, "node", "--config", example_as_one_local_node(unpacked, port, token)],
@@ -70,6 +71,7 @@ def test_the_archive_serves_sql_and_the_console_logs_json_and_stops_cleanly(unpa
         assert "<title>Tallyhouse" in requests.get(url, timeout=60).text
         process = Path(f"/proc/{node.pid}")
         assert b"GLIBC_TUNABLES=" in (process / "environ").read_bytes()
+        assert cache in (process / "maps").read_text()
         jars = {file.resolve() for file in (process / "fd").iterdir() if file.resolve().suffix == ".jar"}
         assert jars
         assert all(jar.is_relative_to(unpacked) for jar in jars)

@@ -2,15 +2,18 @@
 
 import datetime as dt
 import math
+import os
+import re
 import select
 import subprocess
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from decimal import Decimal
 
 import pandas as pd
 import psycopg
 import pytest
+import requests
 import sqlalchemy as sa
 
 from tenants import NAMESPACE, NativeTable, Tenant, ids_in, parquet, rows
@@ -491,3 +494,221 @@ def test_an_insert_can_take_over_two_mebibytes(url: str) -> None:
     with psycopg.connect(url, autocommit=True) as db:
         db.execute("CREATE TABLE t (s text)")
         db.execute(("INSERT INTO t VALUES (%s)" + ", (%s)" * 29).encode(), ["x" * 100_000] * 30)
+
+
+EVERY_TYPE = """(b BOOLEAN, i INTEGER, l BIGINT, f REAL, d DOUBLE PRECISION, m DECIMAL(20, 4), s TEXT, raw BYTEA,
+    day DATE, t TIME, naive TIMESTAMP, aware TIMESTAMPTZ, u UUID, j JSON)"""
+EVERY_VALUE = [
+    (True, -5, 2**62, 0.5, 0.1, Decimal("-0.0123"), "tab\t \"it's\", \\N \\ \r\n 🚀", b"\x00\\\xff", dt.date(1, 1, 1),
+     dt.time(23, 59, 59, 1), dt.datetime.fromisoformat("1969-12-31 23:59:59.5"),
+     dt.datetime(2027, 1, 5, 12, tzinfo=dt.UTC), "00000000-0000-0000-0000-0000000000ff", '{"a":[1]}'),
+    (False, 70000, 1, -math.inf, 1e300, Decimal(10**15), "", b"", dt.date(9999, 12, 31), *[None] * 5),
+    (*[None] * 6, "\\.", *[None] * 7),
+]  # fmt: skip
+
+
+def snapshots(tenant: Tenant, table: str) -> int:
+    return int(tenant.call("GET", f"namespaces/{NAMESPACE}/tables/{table}/head")["snapshot-id"])
+
+
+def test_copy_gives_back_what_it_takes_in_every_format(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("SET TIME ZONE 'America/St_Johns'")
+        db.execute(f"CREATE TABLE first {EVERY_TYPE[:-1]}, words TEXT[], blobs BYTEA[], nested STRUCT(a INTEGER[]))")
+        lists = [(["a,b", None, '"\\', ""], [b"\x01"], '{"a": [1, null]}'), ([], [], None), (None, None, None)]
+        with db.cursor().copy("COPY first FROM STDIN") as copy:
+            for row, more in zip(EVERY_VALUE, lists, strict=True):
+                copy.write_row(row + more)
+        loaded = db.execute("FROM first ORDER BY i").fetchall()
+        assert [row[:-3] for row in loaded] == EVERY_VALUE
+        assert loaded[0][-3:] == (*lists[0][:2], {"a": [1, None]})
+
+        db.execute("CREATE TABLE second AS FROM first LIMIT 0")
+        for options in [
+            "",
+            "(FORMAT binary)",
+            "(FORMAT csv, HEADER)",
+            r"WITH CSV DELIMITER AS E'\t' QUOTE '''' ESCAPE E'\\' NULL 'none'",
+        ]:
+            cursor = db.cursor()
+            with cursor.copy(f"COPY (FROM first) TO STDOUT {options}") as copy:
+                data = b"".join(copy)
+            with cursor.copy(f"COPY second FROM STDIN {options}") as copy:
+                for start in range(0, len(data), 7):
+                    copy.write(data[start : start + 7])
+            assert cursor.rowcount == 3
+            assert db.execute("FROM second ORDER BY i").fetchall() == loaded, options
+            db.execute("TRUNCATE second")
+
+    script = 'COPY Second (s, i) FROM STDIN CSV;\n"a,\n""b",1\n,2\n"",\n\\.\n'
+    assert psql(url, script + r"\copy (SELECT i, s FROM second ORDER BY i) TO STDOUT") == [
+        "COPY 3",
+        '1\ta,\\n"b',
+        "2\t\\N",
+        "\\N\t",
+    ]
+
+
+def test_a_copy_lands_whole_or_not_at_all(url: str, tenant: Tenant) -> None:
+    def load(connection: psycopg.Connection, data: bytes, options: str = "") -> None:
+        with connection.cursor().copy(f"COPY t FROM STDIN {options}") as copy:
+            copy.write(data)
+
+    several_files = b"".join(b"%d\t%s\n" % (n, os.urandom(500).hex().encode()) for n in range(20_000))
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("CREATE TABLE t (n INTEGER NOT NULL, s TEXT) WITH ('compaction.enabled' = 'false')")
+        for data, options, message in [
+            (several_files + b"x\ty\n", "", "Could not convert"),
+            (b"1\ta\n2\n" + several_files, "", "1 of its 2 values, at row 2"),
+            (b"1\ta\tb\n", "", "more than 2 values"),
+            (b"\\N\ta\n", "", "(?i)null|required"),
+            (b"1\t\xff\n", "", "UTF-8"),
+            (b"1\ta\n\\.\n2\tb\n", "", "after its end"),
+            (b"1\t" + b"x" * (9 << 20), "", "8 MiB"),
+            (b'1,"a\n', "CSV", "never closed"),
+            (b"1\ta\n", "BINARY", "malformed"),
+            (b"", "(FORCE_NULL (s))", "no option"),
+            (b"", "WHERE n > 1", "no option"),
+        ]:
+            with pytest.raises(psycopg.Error, match=message):
+                load(db, data, options)
+        with suppress(InterruptedError), db.cursor().copy("COPY t FROM STDIN") as copy:
+            copy.write(b"1\ta\n")
+            raise InterruptedError
+        for statement in ("COPY t FROM 'file'", "COPY t TO PROGRAM 'true'", "COPY (DELETE FROM t) TO STDOUT"):
+            with pytest.raises(psycopg.errors.FeatureNotSupported):
+                db.execute(statement)
+        with db.transaction(force_rollback=True):
+            load(db, b"1\ta\n")
+            assert db.execute("FROM t").fetchall() == [(1, "a")]
+        load(db, b"")
+        readers_url = url_of(tenant.narrowed(f"read:{NAMESPACE}"))
+        with psycopg.connect(readers_url) as reader, pytest.raises(psycopg.errors.InsufficientPrivilege):
+            load(reader, b"1\ta\n")
+        assert snapshots(tenant, "t") == 0
+
+        load(db, several_files)
+        assert snapshots(tenant, "t") == 1
+        with db.cursor().copy("COPY (FROM t ORDER BY n) TO STDOUT") as copy:
+            assert b"".join(copy) == several_files
+
+
+def test_a_batch_is_one_commit_with_the_values_that_single_inserts_give(url: str, tenant: Tenant) -> None:
+    mixed = [
+        ("yes", 2.5, Decimal("9007199254740993.4"), 1, "1e3", "1.23e1", 1.5, "a", "2027-01-05 +02", *[None] * 5),
+        (1, "7", 9007199254740993, Decimal("0.1"), 3, 0.5, "é".encode(), None, dt.datetime(2027, 1, 5, 23), "10:11",
+         dt.date(2027, 1, 5), "2027-01-05 01:02:03", None, "[1]"),
+        (*[None] * 6, Decimal("1.50"), *[None] * 7),
+    ]  # fmt: skip
+    rows = EVERY_VALUE + mixed
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("SET TIME ZONE 'America/St_Johns'")
+        for table in ("single", "batch", "constants"):
+            db.execute(f"CREATE TABLE {table} {EVERY_TYPE} WITH ('compaction.enabled' = 'false')")
+        places = ", ".join(["%s"] * len(rows[0]))
+        for row in rows:
+            db.execute(f"INSERT INTO single VALUES ({places})", row)
+        cursor = db.cursor()
+        cursor.executemany(f"INSERT INTO batch VALUES ({places})", rows)
+
+        assert (cursor.rowcount, snapshots(tenant, "batch")) == (len(rows), 1)
+        assert db.execute("FROM batch ORDER BY ALL").fetchall() == db.execute("FROM single ORDER BY ALL").fetchall()
+
+        values = """(1.5, 9007199254740993, 1.50, '2027-01-05'::date), (-2, 0.5, 'it''s', NULL),
+            (DEFAULT, '7', true, '2027-01-06')"""
+        db.execute(f"INSERT INTO constants (i, l, s, day) VALUES {values}")
+        db.execute(f"INSERT INTO constants (i, l, s, day) VALUES {', '.join([values] * 2000)}")
+        assert db.execute("SELECT count(*) FROM constants GROUP BY i, l, s, day").fetchall() == [(2001,)] * 3
+
+
+def test_a_batch_fails_at_its_first_bad_row(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("CREATE TABLE t (n INTEGER)")
+        batch = [["1"], ["2"], ["3"], ["x"], [5], ["y"]]
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation, match=r"(?s)'x'.*3 write\(s\)"):
+            db.cursor().executemany("INSERT INTO t VALUES (%s)", batch)
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation), db.transaction():
+            db.cursor().executemany("INSERT INTO t VALUES (%s)", batch)
+        db.cursor().executemany("INSERT INTO t VALUES (%s)", [[4], [5]])
+    assert psql(url, r"INSERT INTO t VALUES (6) \; INSERT INTO t VALUES (7) \; SELECT sum(n) FROM t")[-1] == "28"
+
+
+def test_pyiceberg_reads_a_table_that_sql_has_edited_with_delete_files(url: str, tenant: Tenant) -> None:
+    psql(
+        url,
+        """CREATE TABLE t PARTITIONED BY (odd) AS SELECT range AS id, range % 2 AS odd FROM range(6);
+        ALTER TABLE t SET ('compaction.enabled' = 'false', 'write.delete.mode' = 'merge-on-read');
+        DELETE FROM t WHERE id IN (0, 3); BEGIN; DELETE FROM t WHERE id = 4; COMMIT""",
+    )
+    table = tenant.pyiceberg().load_table(f"{NAMESPACE}.t")
+    assert sorted(len(task.delete_files) for task in table.scan().plan_files()) == [1, 2]
+    assert ids_in(table) == [1, 2, 5]
+
+
+def test_a_driver_that_asks_is_told_the_types_of_parameters(url: str) -> None:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("CREATE TABLE t (id BIGINT, day DATE, s TEXT); INSERT INTO t VALUES (7, '2027-01-05', 'a')")
+        for statement, oids in [
+            ("INSERT INTO t VALUES ($1, $2, $3)", [20, 1082, 25]),
+            ("INSERT INTO t (day, id) VALUES ($1, $2), ($3, length($4))", [1082, 20, 1082, 25]),
+            ("UPDATE t SET day = $1, s = $2 WHERE id = ANY($3)", [1082, 25, 1016]),
+            ("FROM (SELECT s AS id FROM t) WHERE id = $1", [25]),
+            ("FROM t WHERE length(s) - id = $1 AND id = $2 + 1", [25, 25]),
+            ("FROM t AS x WHERE x.id IN ($1, $2) AND day BETWEEN $3 AND $4 LIMIT $5", [20, 20, 1082, 1082, 20]),
+        ]:
+            db.pgconn.prepare(b"", statement.encode())
+            described = db.pgconn.describe_prepared(b"")
+            assert [described.param_type(index) for index in range(described.nparams)] == oids, statement
+        seven = (7).to_bytes(8)
+        found = db.pgconn.exec_prepared(b"", [seven, b"8", b"2027-01-01", b"2027-02-01", seven], [1, 0, 0, 0, 1])
+        assert found.get_value(0, 2) == b"a"
+        assert db.execute("SELECT s FROM t WHERE day = ANY(%s)", [["2027-01-05"]]).fetchall() == [("a",)]
+        db.execute("SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;")
+
+
+def test_a_tool_finds_tables_by_the_search_path(url: str) -> None:
+    path = "string_to_array(current_setting('search_path'),',')"
+    places = f"generate_series(array_lower({path}, 1), array_upper({path}, 1)) AS i"
+    script = f"""
+        CREATE TABLE t (id BIGINT); CREATE SCHEMA other; CREATE TABLE other.u (id BIGINT);
+        SELECT table_name FROM information_schema.tables WHERE table_schema IN (SELECT s[i] FROM {places}, {path} s);
+        SELECT parse_ident('A."b"".C"'), current_setting('server_version_num')::int / 100, pg_backend_pid();
+        SELECT quote_literal('it''s')"""
+    assert psql(url, script)[3:] == ["t", r'{a,"b\".C"}|1500|0', "'it''s'"]
+
+
+def table_reads(tenant: Tenant) -> float:
+    operator = {"Authorization": f"Bearer {tenant.cluster.admin_token}"}
+    pages = (requests.get(f"{node.url}/metrics", headers=operator, timeout=60).text for node in tenant.cluster.nodes)
+    counts = re.findall(r'_count\{route="GET [^"]*/(?:head|properties)".* (\S+)', "".join(pages))
+    return sum(map(float, counts))
+
+
+def test_describing_one_table_reads_no_other(url: str, tenant: Tenant) -> None:
+    psql(
+        url, "CREATE TABLE one_t (id BIGINT); COMMENT ON TABLE one_t IS 'the one'; COMMENT ON COLUMN one_t.id IS 'key'"
+    )
+    for _ in range(100):
+        tenant.create_table()
+    engine = sa.create_engine(url.replace("postgresql:", "postgresql+psycopg:"))
+
+    before = table_reads(tenant)
+    reflected = sa.Table("one_t", sa.MetaData(), autoload_with=engine)
+    assert psql(url, r"\d+ one_t") == ["id|bigint||||plain|||key"]
+    assert 0 < table_reads(tenant) - before < 100
+    assert (reflected.comment, [(each.name, each.comment) for each in reflected.c]) == ("the one", [("id", "key")])
+    engine.dispose()
+
+    both = "pg_class c {} JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = 1"
+    for count, query in [
+        (1, f"{both.format('')} WHERE c.relname LIKE 'one_t'"),
+        (100, f"{both.format('')} WHERE c.relname LIKE 'ev_nts%'"),
+        (1, "pg_attribute WHERE attrelid = 'one_t'::regclass"),
+        (101, f"{both.format('LEFT')} AND c.relname = 'one_t'"),
+        (101, f"{both.format('RIGHT')} AND c.relname = 'one_t' WHERE a.attnum = 1"),
+        (101, f"{both.format('')} WHERE c.relname = 'one_t' OR true"),
+        (101, "pg_class c, pg_class d WHERE c.relname = 'one_t'"),
+        (100, "pg_class c WHERE NOT EXISTS (FROM pg_class d WHERE d.oid = c.oid AND c.relname = 'one_t')"),
+        (1, "(SELECT relname, count(*) OVER () AS n FROM pg_class) WHERE relname = 'one_t' AND n = 101"),
+    ]:
+        assert psql(url, f"SELECT count(*) FROM {query}") == [str(count)], query

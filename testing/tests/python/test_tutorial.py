@@ -1,4 +1,4 @@
-"""Runs the commands of docs/start/tutorial.md, and compares their output with what the page shows."""
+"""Runs the commands of the manual's walkthroughs, and compares their output with what each page shows."""
 
 import os
 import re
@@ -6,9 +6,10 @@ import shlex
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from cluster import LAUNCHER, free_ports
 
-PAGE = LAUNCHER.parent / "docs/start/tutorial.md"
 STEP = re.compile(r"```sh\n(.*?)```\n(?:\n```text\n(.*?)```)?", re.DOTALL)
 
 
@@ -16,8 +17,9 @@ def lines(text: str) -> list[str]:
     return [line.rstrip() for line in text.rstrip().splitlines()]
 
 
-def test_the_commands_succeed_and_print_what_the_page_shows(tmp_path: Path) -> None:
-    page = PAGE.read_text()
+@pytest.mark.parametrize("name", ["start/tutorial.md", "guides/pipelines.md"])
+def test_the_commands_succeed_and_print_what_the_page_shows(tmp_path: Path, name: str) -> None:
+    page = (LAUNCHER.parent / "docs" / name).read_text()
     steps = STEP.findall(page)
     # Left to itself, `up` could take the same ports as a test beside this one.
     launcher = tmp_path / "tallyhouse"
@@ -25,6 +27,7 @@ def test_the_commands_succeed_and_print_what_the_page_shows(tmp_path: Path) -> N
         f'#!/bin/sh\n[ "$1" != up ] || set -- "$@" --port {free_ports()}\nexec {shlex.quote(str(LAUNCHER))} "$@"\n'
     )
     launcher.chmod(0o755)
+    (tmp_path / "apps").symlink_to(LAUNCHER.parent / "apps")
     script = "".join(f"{{\n{commands}}} >{number}.out\n" for number, (commands, _) in enumerate(steps))
     environment = os.environ | {
         "TMPDIR": str(tmp_path),

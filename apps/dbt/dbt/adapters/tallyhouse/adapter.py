@@ -1,10 +1,12 @@
 """What dbt needs to know about Tallyhouse beyond the macros."""
 
+import os
 from dataclasses import dataclass, field
 from decimal import Decimal
+from functools import partial
 from multiprocessing.context import SpawnContext
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 import agate
 from dbt.adapters.base import BaseRelation, Column, available
@@ -34,6 +36,11 @@ class TallyhouseRelation(BaseRelation):
         return name if self.quote_policy.get_part(ComponentName(part)) else name.lower()
 
 
+class TallyhouseColumn(Column):
+    # To dbt and its packages a float has eight bytes, and to DuckDB four.
+    TYPE_LABELS: ClassVar[dict[str, str]] = {**Column.TYPE_LABELS, "FLOAT": "DOUBLE"}
+
+
 def _is_printed_double(number: Decimal) -> bool:
     """Programs print a double with as many digits as they are told to."""
     return Decimal(f"{float(number):.{len(number.normalize().as_tuple().digits)}g}") == number
@@ -42,6 +49,7 @@ def _is_printed_double(number: Decimal) -> bool:
 class TallyhouseAdapter(SQLAdapter):
     ConnectionManager = TallyhouseConnections
     Relation = TallyhouseRelation
+    Column = TallyhouseColumn
 
     def __init__(self, config: Any, mp_context: SpawnContext) -> None:
         super().__init__(config, mp_context)
@@ -71,7 +79,7 @@ class TallyhouseAdapter(SQLAdapter):
         return "timestamptz" if has_offset else "timestamp"
 
     def valid_incremental_strategies(self) -> list[str]:
-        return ["append", "merge", "delete+insert", "microbatch"]
+        return ["append", "merge", "delete+insert", "microbatch", "new_rows"]
 
     def expand_column_types(self, goal: BaseRelation, current: BaseRelation) -> None:
         """Text has no length to expand."""
@@ -94,7 +102,7 @@ class TallyhouseAdapter(SQLAdapter):
             session.cursor().execute(sql)
 
     @available
-    def drop_unused_columns(self, table: BaseRelation, columns: list[Column]) -> None:
+    def drop_unused_columns(self, table: BaseRelation, columns: list[TallyhouseColumn]) -> None:
         """The model's rows have landed, so it must not fail now: its retry would add them again."""
         for column in columns:
             try:
@@ -103,14 +111,20 @@ class TallyhouseAdapter(SQLAdapter):
                 AdapterLogger("Tallyhouse").warning(f"{table} keeps its column {column.name}: {refusal.msg}")
 
     @available
-    def has_landed(self, model: str) -> bool:
+    def may_have_landed(self, model: str) -> bool:
         return model in self._landings
 
     @available
-    def note_landing(self, model: str) -> None:
-        """Rows in a transaction that a hook began have not landed yet."""
-        if not self.connections.get_thread_connection().handle.in_transaction:
-            self._landings.add(model)
+    def is_named_in(self, variable: str, model: str) -> bool:
+        """Unlike env_var, this does not make dbt parse the project again when the variable changes."""
+        return model in os.environ.get(variable, "").replace(",", " ").split()
+
+    @available
+    def note_landing(self, model: str, can_be_undone: bool) -> None:
+        """Comes before the write, since dbt may never hear how that ended."""
+        if can_be_undone and model not in self._landings:
+            self.connections.get_thread_connection().handle.if_undone = partial(self._landings.remove, model)
+        self._landings.add(model)
 
     @available
     def seed_batches(self, seed: agate.Table) -> list[list[Any]]:

@@ -12,6 +12,7 @@ from dateutil.parser import isoparse
 
 from .nodes import Nodes, TallyhouseError
 
+OUTCOME_UNKNOWN = 500
 WAIT = {"wait-ms": 10_000}
 TOKEN = re.compile(
     r"""--[^\n]* | /\* | [eE]'(?:\\.|''|[^'\\])*' | '[^']*' | "[^"]*" | (\$\w*\$).*?\1 | \w[\w$]* | \S""",
@@ -28,6 +29,10 @@ PARSERS: dict[str, Callable[[Any], Any]] = {
 }
 
 
+class NothingChangedError(TallyhouseError):
+    pass
+
+
 class Session:
     """It keeps the settings and the transaction itself, so any node can take its next statement."""
 
@@ -38,6 +43,8 @@ class Session:
         self._cancelled = False
         # A cancellation waits for whoever holds this.
         self.uninterrupted = threading.RLock()
+        # Called if the next statement, or the transaction that it is part of, surely changes nothing.
+        self.if_undone: Callable[[], None] | None = None
 
     @property
     def in_transaction(self) -> bool:
@@ -48,6 +55,20 @@ class Session:
 
     def run(self, verb: str, sql: str, parameters: Sequence[Any] | None) -> dict[str, Any]:
         """Returns the finished query, or nothing for a BEGIN."""
+        if_undone, self.if_undone = self.if_undone, None
+        try:
+            query = self._run(verb, sql, parameters)
+        except NothingChangedError:
+            if if_undone:
+                if_undone()
+            raise
+        if self.in_transaction:
+            self.if_undone = if_undone
+        elif if_undone and verb == "ROLLBACK":
+            if_undone()
+        return query
+
+    def _run(self, verb: str, sql: str, parameters: Sequence[Any] | None) -> dict[str, Any]:
         if verb in ("BEGIN", "START"):
             if any(token[0].upper() == "ONLY" for token in _tokens(sql)):
                 raise TallyhouseError("this adapter cannot make a transaction READ ONLY")
@@ -91,7 +112,7 @@ class Session:
         """It does not wait for the statement, because cancelling needs the id that the reply brings."""
         with self.uninterrupted:
             if self._cancelled and verb != "ROLLBACK":
-                raise TallyhouseError("the statement was cancelled")
+                raise NothingChangedError("the statement was cancelled")
             query: dict[str, Any] = self.nodes.call("POST", "queries", {"wait-ms": 0}, body)
             self._latest_query = query["query-id"]
             return query
@@ -100,7 +121,9 @@ class Session:
         while query["state"] in ("queued", "running"):
             query = self.nodes.call("GET", f"queries/{self._latest_query}", WAIT)
         if query["state"] != "finished":
-            raise TallyhouseError(query.get("error", {}).get("message", "the statement was cancelled"))
+            error = query.get("error", {})
+            kind = TallyhouseError if error.get("code") == OUTCOME_UNKNOWN else NothingChangedError
+            raise kind(error.get("message", "the statement was cancelled"))
         return query
 
 

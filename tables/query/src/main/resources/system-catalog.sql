@@ -21,6 +21,10 @@ CREATE TEMP MACRO "session_user"() AS current_database();
 CREATE TEMP MACRO "current_schema"() AS (SELECT nullif(home, '') FROM listed_session);
 CREATE TEMP MACRO current_schemas(implicit) AS
     (SELECT list_filter([if(implicit, 'pg_catalog', ''), home], lambda each: each <> '') FROM listed_session);
+-- Grafana uses it where no subquery may stand, so SystemCatalog fills in the text.
+CREATE TEMP MACRO pg_search_path() AS quote_ident('$home');
+-- Superset asks before each statement, in case it should want to end it.
+CREATE TEMP MACRO pg_backend_pid() AS 0;
 CREATE TEMP MACRO pg_version() AS 'PostgreSQL 15.0 (Tallyhouse, with the SQL of DuckDB ' || version() || ')';
 
 -- information_schema, with the names of types that DESCRIBE gives.
@@ -219,6 +223,10 @@ CREATE TEMP MACRO pg_get_viewdef(wanted) AS (SELECT sql_text FROM listed_definit
 CREATE TEMP MACRO pg_get_userbyid(wanted) AS current_database();
 CREATE TEMP MACRO pg_encoding_to_char(number) AS 'UTF8';
 CREATE TEMP MACRO array_upper(items, dimension) AS nullif(len(items), 0);
+CREATE TEMP MACRO array_lower(items, dimension) AS if(len(items) > 0, 1, NULL);
+CREATE TEMP MACRO parse_ident(dotted) AS list_transform(regexp_extract_all(dotted, '"([^"]|"")*"|[^".\s]+'),
+    lambda part: if(part[1] = '"', replace(part[2:-2], '""', '"'), lower(part)));
+CREATE TEMP MACRO quote_literal(given) AS '''' || replace(given::VARCHAR, '''', '''''') || '''';
 CREATE TEMP MACRO quote_ident(word) AS
     if(regexp_full_match(word, '[a-z_][a-z0-9_]*'), word, '"' || replace(word, '"', '""') || '"');
 

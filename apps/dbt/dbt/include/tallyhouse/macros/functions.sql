@@ -23,3 +23,8 @@
     (list({{ measure }} {{ order_by_clause or '' }}) filter ({{ measure }} is not null))[:{{ limit_num or '' }}],
     {{ delimiter_text }})
 {%- endmacro %}
+
+{# dbt's own null-safe form is a CASE, which DuckDB would try for every pair of rows in a merge. #}
+{% macro tallyhouse__equals(expr1, expr2) -%}
+  ({{ expr1 }} {{ 'is not distinct from' if adapter.behavior.enable_truthy_nulls_equals_macro.no_warn else '=' }} {{ expr2 }})
+{%- endmacro %}

@@ -14,23 +14,26 @@
 
 {% materialization incremental, adapter='tallyhouse' %}
   {% set strategy = adapter.get_incremental_strategy_macro(context, config.get('incremental_strategy') or 'default') %}
+  {# That strategy runs the query itself, and needs only its columns. A staging table would consume every row in each run. #}
+  {% set stages_rows = config.get('incremental_strategy') != 'new_rows' %}
+  {% if stages_rows and modules.re.search("(?i)(?<![\\w.])consumed\\s*[(]\\s*'", sql) %}
+    {% do exceptions.raise_compiler_error("A model that uses new_rows() or consumed() needs incremental_strategy='new_rows'") %}
+  {% endif %}
   {% set existing = load_cached_relation(this) %}
   {# A retry asks for a full refresh with the first batch that had failed, though earlier ones have landed. #}
   {% set refreshes = should_full_refresh() and not config.model.previous_batch_results %}
   {% set replaces = existing is none or not existing.is_table or refreshes %}
-  {% set landed_rows = tallyhouse_count_rows() if not replaces and tallyhouse_would_append_again() else 0 %}
-  {% set target = tallyhouse_start_build('table') %}
-  {# A pre-hook may have removed them. #}
-  {% if landed_rows and tallyhouse_count_rows() >= landed_rows %}
-    {% do exceptions.raise_compiler_error("The rows of " ~ this ~ " landed in the run that failed, and a retry would"
-      ~ " append them again. To go on, use dbt run --select " ~ model.name ~ "+ --exclude " ~ model.name) %}
+  {% if not replaces and tallyhouse_retry_skips_write() %}
+    {% call noop_statement('main', 'OK 0') %}{{ sql }}{% endcall %}
+    {{ return(tallyhouse_finish_build(existing)) }}
   {% endif %}
+  {% set target = tallyhouse_start_build('table') %}
   {% if replaces %}
+    {% do adapter.note_landing(model.unique_id, can_be_undone=false) %}
     {% do tallyhouse_replace(target) %}
-    {% do adapter.note_landing(model.unique_id) %}
   {% else %}
     {% set increment = make_temp_relation(target) %}
-    {% do run_query(get_create_table_as_sql(true, increment, sql)) %}
+    {% do run_query(get_create_table_as_sql(true, increment, sql if stages_rows else 'select * from (\n' ~ sql ~ '\n) limit 0')) %}
     {% set on_change = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
     {% set changes = check_for_schema_changes(increment, target) if on_change == 'sync_all_columns' %}
     {% if changes %}
@@ -41,12 +44,14 @@
     {% set change = strategy({
       'target_relation': target,
       'temp_relation': increment,
+      'sql': sql,
       'unique_key': config.get('unique_key'),
       'dest_columns': columns or adapter.get_columns_in_relation(target),
       'incremental_predicates': config.get('predicates') or config.get('incremental_predicates'),
     }) %}
+    {% do tallyhouse_refuse_rounding(increment, target) if stages_rows %}
+    {% do adapter.note_landing(model.unique_id, can_be_undone=true) %}
     {% call statement('main') %}{{ change }}{% endcall %}
-    {% do adapter.note_landing(model.unique_id) %}
     {% if changes %}
       {% do adapter.drop_unused_columns(target, changes['target_not_in_source']) %}
     {% endif %}
@@ -54,18 +59,6 @@
   {% endif %}
   {{ return(tallyhouse_finish_build(target)) }}
 {% endmaterialization %}
-
-{# A model is safe to repeat if it has a key, batches or a strategy of its own, or if it reads its own table. #}
-{% macro tallyhouse_would_append_again() %}
-  {% set strategy = config.get('incremental_strategy') or 'default' %}
-  {% set lacks_key = strategy in ('default', 'merge', 'delete+insert') and not config.get('unique_key') %}
-  {% set reads_itself = modules.re.search('(?<!\\w)' ~ modules.re.escape(this.render()) ~ '(?!\\w)', sql) %}
-  {{ return(adapter.has_landed(model.unique_id) and (strategy == 'append' or lacks_key) and not reads_itself) }}
-{% endmacro %}
-
-{% macro tallyhouse_count_rows() %}
-  {{ return(run_query('select count(*) from ' ~ this)[0][0]) }}
-{% endmacro %}
 
 {% macro tallyhouse_start_build(type) %}
   {% if config.get('grants') %}

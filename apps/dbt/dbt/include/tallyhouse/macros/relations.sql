@@ -16,6 +16,23 @@
   )
 {% endmacro %}
 
+{# A contract's bare numeric is any decimal. A cast to it has a scale that depends on the value. #}
+{% macro tallyhouse__get_assert_columns_equivalent(sql) %}
+  {% set header = config.get('sql_header') %}
+  {% set bare = [] %}
+  {% for column in model['columns'].values() if column.data_type | lower in ('numeric', 'decimal') %}
+    {% do bare.append(column.name | lower) %}
+  {% endfor %}
+  {% set casts = [] %}
+  {% for column in (get_column_schema_from_query(sql, header) if bare else []) %}
+    {% if column.name | lower in bare and modules.re.fullmatch('(?i)decimal[(][0-9, ]+[)]', column.dtype) %}
+      {% do casts.append('cast(null as numeric) as ' ~ column.quoted) %}
+    {% endif %}
+  {% endfor %}
+  {% set checked = 'select * replace (%s) from (\n%s\n)' % (casts | join(', '), sql) if casts else sql %}
+  {{ return(assert_columns_equivalent(checked)) }}
+{% endmacro %}
+
 {# Runs may overlap, and under one name each could take the other's rows. What failed runs have left is dropped. #}
 {% macro tallyhouse__make_temp_relation(base_relation, suffix) %}
   {% if model is defined and model.resource_type == 'unit_test' %}
@@ -62,4 +79,9 @@
   {% for name, column in column_dict.items() if name | lower in present and column.description %}
     comment on column {{ relation.render() }}.{{ adapter.quote(name) }} is {{ tallyhouse_string(column.description) }};
   {% endfor %}
+{% endmacro %}
+
+{# Nobody would want a staging table back, and keeping one would delay the erasure of its rows. #}
+{% macro tallyhouse__drop_table(relation) %}
+  drop table if exists {{ relation.render() }} {{ 'purge' if '__dbt_' in relation.identifier }}
 {% endmacro %}

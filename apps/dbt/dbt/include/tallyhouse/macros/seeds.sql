@@ -10,7 +10,8 @@
     create or replace table {{ loaded.render() }} (
     {% for name in names %}
       {{ adapter.quote_seed_column(name, config.get('quote_columns')) }}
-      {{ config.get('column_types', {}).get(name) or adapter.convert_type(agate_table, loop.index0) }}
+      {% set type = config.get('column_types', {}).get(name) or adapter.convert_type(agate_table, loop.index0) %}
+      {{ api.Column.translate_type(type) }}
       {{ ',' if not loop.last }}
     {% endfor %}
     )

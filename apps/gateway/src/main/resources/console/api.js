@@ -20,26 +20,42 @@ export const get = (route, query) => call("GET", route, { query });
 
 const unsettledKey = (method, route, body) => `${method} ${route} ${JSON.stringify(body)}`;
 
-/** Whether calling this would resend a change whose outcome the tab never learned. */
-export const isUnsettled = (method, route, { body }) =>
-  sessionStorage.getItem(unsettledKey(method, route, body)) !== null;
+/** Whether calling this would resend a change whose outcome is still unknown. */
+export const isUnsettled = (method, route, { body, keys }) => keys.getItem(unsettledKey(method, route, body)) !== null;
 
 /**
- * Resends what was refused for now or has an unknown outcome. The request key makes that safe. A change keeps its key
- * until an answer settles it, so asking for it again, even after a reload, is a resend too.
+ * The `keys` of one dialog: pressing its button again resends its last change. The same words at any other time are a
+ * new change, which the old answer would only seem to make.
  */
-export async function call(method, route, { query = {}, body, token = session().token } = {}) {
+export function lastChange() {
+  let last;
+  return {
+    getItem: (request) => (last?.request === request ? last.key : null),
+    setItem(request, key) {
+      last = { request, key };
+    },
+    removeItem() {
+      last = undefined;
+    },
+  };
+}
+
+/**
+ * Resends what was refused for now or has an unknown outcome. The request key makes that safe. A change's key stays
+ * in `keys` until an answer settles it, so asking for it again with those is a resend too.
+ */
+export async function call(method, route, { query = {}, body, token = session().token, keys = lastChange() } = {}) {
   const request = { method, headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(body) };
   const unsettled = unsettledKey(method, route, body);
-  let mayHaveApplied = isUnsettled(method, route, { body });
+  let mayHaveApplied = isUnsettled(method, route, { body, keys });
   if (method !== "GET") {
-    request.headers["Idempotency-Key"] = sessionStorage.getItem(unsettled) ?? newKey();
-    sessionStorage.setItem(unsettled, request.headers["Idempotency-Key"]);
+    request.headers["Idempotency-Key"] = keys.getItem(unsettled) ?? newKey();
+    keys.setItem(unsettled, request.headers["Idempotency-Key"]);
   }
   for (let attempt = 1; ; attempt++) {
     const reply = await send(`${route}?${queryOf(query)}`, request);
     if (reply.status >= 200 && reply.status < 300) {
-      sessionStorage.removeItem(unsettled);
+      keys.removeItem(unsettled);
       return parse(reply.text);
     }
     if (reply.status === 401) {
@@ -49,7 +65,7 @@ export async function call(method, route, { query = {}, body, token = session().
     mayHaveApplied ||= method !== "GET" && reply.status >= 500;
     if ((reply.status !== 429 && reply.status < 500) || attempt === ATTEMPTS) {
       if (!mayHaveApplied || SETTLING_REFUSALS.includes(reply.status)) {
-        sessionStorage.removeItem(unsettled);
+        keys.removeItem(unsettled);
       }
       throw refusal(reply, mayHaveApplied);
     }
@@ -69,14 +85,18 @@ async function newToken(form) {
     throw refusal(reply, false);
   }
   const { access_token: token, expires_in: seconds } = parse(reply.text);
-  const clockOffsetMs = issuedAtMs(token, seconds) - Date.now();
-  return { token, renewAtMs: Date.now() + (seconds * 1000) / 2, clockOffsetMs };
-}
-
-/** By the cluster's clock, and up to a second early, since a token's expiry is rounded up. */
-function issuedAtMs(token, lifetimeSeconds) {
-  const claims = JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/")));
-  return (claims.exp - lifetimeSeconds - 1) * 1000;
+  const encoded = atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"));
+  const claims = JSON.parse(new TextDecoder().decode(Uint8Array.from(encoded, (byte) => byte.charCodeAt(0))));
+  // By the cluster's clock, and up to a second early, since a token's expiry is rounded up.
+  const issuedAtMs = (claims.exp - seconds - 1) * 1000;
+  return {
+    token,
+    // A credential that is made again under its name has the same client id, but another first secret.
+    actor: claims.credential,
+    owner: `${claims.tenant} ${claims.credential} ${claims.first}`,
+    renewAtMs: Date.now() + (seconds * 1000) / 2,
+    clockOffsetMs: issuedAtMs - Date.now(),
+  };
 }
 
 export async function renewTokenIfDue() {

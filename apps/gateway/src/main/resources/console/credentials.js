@@ -1,4 +1,4 @@
-import { call, get, grantFor, path, tenantPath } from "./api.js";
+import { call, get, grantFor, lastChange, path, tenantPath } from "./api.js";
 import { ask, tell } from "./dialogs.js";
 import { h, show } from "./dom.js";
 import { time } from "./format.js";
@@ -11,8 +11,8 @@ export function credentialsPage() {
   const offer = h("div");
   let shown = [];
   const all = async () => (await get(tenantPath("/credentials"))).credentials;
-  const change = async (method, route, body) => {
-    const reply = await call(method, tenantPath(`/credentials${route}`), { body });
+  const change = async (keys, method, route, body) => {
+    const reply = await call(method, tenantPath(`/credentials${route}`), { body, keys });
     if (reply) {
       showSecret(reply);
     }
@@ -29,17 +29,31 @@ export function credentialsPage() {
     const name = h("input", { name: "credential", required: true, autocomplete: "off" });
     const roles = ["read", "write", "admin"].map((role) => h("option", role));
     const fields = [field("Name", name), field("Role", h("select", { name: "role" }, roles))];
-    ask("New credential", fields, "Create", (values) => change("POST", "", values));
+    const terms = [
+      field("Grants, one a line; none covers the whole tenant", h("textarea", { name: "grants", spellcheck: "false" })),
+      field("Expires at the start of this day (UTC)", h("input", { name: "expires", type: "date" })),
+    ];
+    const keys = lastChange();
+    ask("New credential", [...fields, ...terms], "Create", ({ credential, role, grants, expires }) =>
+      change(keys, "POST", "", {
+        credential,
+        role,
+        grants: grants === "" ? undefined : grants.split(/\r?\n/).filter((line) => line.trim() !== ""),
+        "expires-at-ms": expires === "" ? undefined : Date.parse(expires),
+      }),
+    );
   };
   const rotate = ({ credential }) => {
     const minutes = h("input", { name: "minutes", type: "number", min: 0, value: 60, required: true });
+    const keys = lastChange();
     ask(`Rotate ${credential}`, field("Minutes for which the old secret still works", minutes), "Rotate it", (values) =>
-      change("POST", path`/${credential}/rotate`, { "overlap-seconds": values.minutes * 60 }),
+      change(keys, "POST", path`/${credential}/rotate`, { "overlap-seconds": values.minutes * 60 }),
     );
   };
   const revoke = (revoked) => {
     const { credential } = revoked;
-    const remove = () => change("DELETE", path`/${credential}`);
+    const keys = lastChange();
+    const remove = () => change(keys, "DELETE", path`/${credential}`);
     // Another admin may have been revoked since the list was drawn.
     const present = slot(async () => warnings(revoked, await all()));
     ask(`Revoke ${credential}?`, show(present, warnings(revoked, shown)), "Revoke it", remove);
@@ -48,7 +62,8 @@ export function credentialsPage() {
     column("Name", (each) => each.credential),
     column("Role", (each) => badge(each.role)),
     column("Client id", (each) => code(each["client-id"])),
-    column("Covers", (each) => each.grants?.join(", ") ?? "The whole tenant"),
+    column("Covers", (each) => each.trust?.issuer ?? each.grants?.join(", ") ?? "The whole tenant"),
+    column("Expires", (each) => time(each["expires-at-ms"])),
     column("Secret made", (each) => time(each["secret-made-at-ms"])),
     column("Old secret ends", (each) => time(each["previous-secret-ends-at-ms"])),
     numeric("", (each) => [button("Rotate", () => rotate(each)), button("Revoke", () => revoke(each), "danger")]),
@@ -64,7 +79,7 @@ export function credentialsPage() {
     });
   refresh();
   return [
-    heading("Credentials", "One that is made here has no grants to narrow it.", offer),
+    heading("Credentials", "A grant is a privilege and a name, such as read:marts or append:app.events.", offer),
     card("All credentials", list),
   ];
 }

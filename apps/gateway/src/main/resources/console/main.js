@@ -48,7 +48,7 @@ function render() {
 
 /** An address holds names, so one that somebody else visited in this tab is dropped. */
 function claimHistoryEntry() {
-  const owner = session().clientId ?? "";
+  const owner = session().owner ?? "";
   const isAnothers = (history.state?.owner ?? owner) !== owner;
   history.replaceState({ owner }, "", isAnothers ? location.pathname : location.href);
 }
@@ -61,7 +61,7 @@ function leave() {
 function sidebar(titles, current) {
   const entry = (title) =>
     h("a", { href: address(title.toLowerCase()), "aria-current": title === current && "page" }, title);
-  const { tenant } = session();
+  const { tenant, actor } = session();
   return h(
     "aside",
     h("div.brand", h("img", { src: "/console/icon.svg", alt: "" }), "Tallyhouse"),
@@ -70,6 +70,7 @@ function sidebar(titles, current) {
       "div.who",
       h("small", tenant ? "Tenant" : "Operator"),
       h("strong", tenant ?? location.host),
+      actor && h("small", `as ${actor}`),
       button("Sign out", leave),
     ),
   );

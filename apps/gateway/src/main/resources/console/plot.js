@@ -5,14 +5,14 @@ const SHORTEST_SPAN_MS = 30_000;
 const LONGEST_GAP_MS = 10_000;
 
 /** Plots one field of points that have an `atMs`. The line breaks where nothing was measured. */
-export function plot(title, points, name, format) {
+export function plot(title, points, name, format, longestGapMs = LONGEST_GAP_MS) {
   const known = points.filter((point) => point[name] !== undefined);
   const endMs = Date.now();
   const spanMs = Math.max(SHORTEST_SPAN_MS, endMs - (points[0]?.atMs ?? endMs));
   const top = roundedUp(Math.max(1, ...known.map((point) => point[name])));
   const x = (point) => 100 - (100 * (endMs - point.atMs)) / spanMs;
   const y = (point) => 100 - (100 * point[name]) / top;
-  const shapes = runs(points, name).map((run) => {
+  const shapes = runs(points, name, longestGapMs).map((run) => {
     const line = run.map((point) => `${x(point)},${y(point)}`).join(" ");
     return [
       svg("polygon", { points: `${x(run[0])},100 ${line} ${x(run.at(-1))},100` }),
@@ -37,10 +37,10 @@ export function plot(title, points, name, format) {
   );
 }
 
-function runs(points, name) {
+function runs(points, name, longestGapMs) {
   const all = [[]];
   for (const point of points) {
-    if (point[name] === undefined || point.atMs - all.at(-1).at(-1)?.atMs > LONGEST_GAP_MS) {
+    if (point[name] === undefined || point.atMs - all.at(-1).at(-1)?.atMs > longestGapMs) {
       all.push([]);
     }
     if (point[name] !== undefined) {

@@ -16,6 +16,7 @@ export const elapsed = (query) =>
 export const queryColumns = [
   column("State", stateBadge),
   column("Statement", (query) => h("code.one-line", { title: query.sql }, query.sql ?? "(private or expired)")),
+  column("By", ({ actor }) => actor),
   column("Submitted", (query) => time(query["submitted-at-ms"])),
   numeric("Time", elapsed),
 ];

@@ -65,7 +65,9 @@ export function sqlPage({ namespace, table, query }, signal) {
     if (latest !== id || signal.aborted) {
       return null;
     }
-    editor.offer(opened.sql ?? "");
+    if (opened.sql) {
+      editor.offer(opened.sql);
+    }
     return follow(opened);
   };
   const listRecent = () => {
@@ -80,7 +82,8 @@ export function sqlPage({ namespace, table, query }, signal) {
       return h("div.failed", problem({ message }));
     }
     const onScreen = editor.text();
-    const request = ["POST", tenantPath("/queries"), { body: { sql } }];
+    // The key outlasts a reload, since running an INSERT twice does harm, and the page says when it shows the earlier run.
+    const request = ["POST", tenantPath("/queries"), { body: { sql }, keys: sessionStorage }];
     try {
       const running = await stillRunning(sql);
       const isEarlier = running !== undefined || isUnsettled(...request);

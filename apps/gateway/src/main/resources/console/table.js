@@ -67,6 +67,7 @@ function snapshots({ head, read, snapshotLink }) {
     summary("Files added", "added-data-files"),
     summary("Files removed", "deleted-data-files"),
     summary("Total rows", "total-records"),
+    column("By", ({ actor }) => actor),
   ];
   const page = async (newest = head["snapshot-id"]) => {
     const start = Math.max(0, newest - PAGE_SIZE);

@@ -1,9 +1,10 @@
-import { call, get, path } from "./api.js";
+import { call, get, lastChange, path } from "./api.js";
 import { ask } from "./dialogs.js";
 import { h, show } from "./dom.js";
 import { count, literal, rate } from "./format.js";
 import { listing, live, slot } from "./loading.js";
-import { amount, Readings, unitOf, usageView } from "./usage.js";
+import { meteringView } from "./metering.js";
+import { amount, QUOTAS, Readings, unitOf, usageView } from "./usage.js";
 import { badge, button, card, column, field, grid, heading, link, numeric, searchBox } from "./widgets.js";
 
 const RANKED = 10;
@@ -72,7 +73,12 @@ export function tenantPage({ tenant }, signal) {
   const route = path`/admin/v1/tenants/${tenant}`;
   const failure = slot();
   const edit = button("Edit limits", () => failure.load(() => editLimits(tenant, `${route}/limits`)), "primary");
-  return [heading(tenant, link("All tenants", "tenants"), edit), failure, usageView(route, signal)];
+  return [
+    heading(tenant, link("All tenants", "tenants"), edit),
+    failure,
+    usageView(route, signal),
+    meteringView(route, signal),
+  ];
 }
 
 async function editLimits(tenant, route) {
@@ -84,17 +90,25 @@ async function editLimits(tenant, route) {
       inputmode: "numeric",
       pattern: "0|[1-9][0-9]*",
       value: before(name),
-      placeholder: name in set ? "default" : literal(limits[name]),
+      placeholder: name in set ? "default" : literal(limits[name] ?? "none"),
     });
-  const fields = Object.keys(limits).map((name) => field(name + unitOf(name), input(name)));
+  const names = [...new Set([...Object.keys(limits), ...QUOTAS])];
+  const fields = names.map((name) => field(name + unitOf(name), input(name)));
+  const keys = lastChange();
+  const sent = new Set();
   ask(
     `Limits of ${tenant}`,
     [h("p", "A field that is empty or 0 follows the default."), h("div.halves", fields)],
     "Save",
     (values) => {
       // Only what was edited is sent, so another operator's change to the rest stays.
-      const edited = Object.entries(values).filter(([name, text]) => text !== before(name));
-      return call("POST", route, { body: Object.fromEntries(edited.map(([name, text]) => [name, exactNumber(text)])) });
+      // A field that was put back counts too, since an earlier attempt may have changed it.
+      const edited = Object.entries(values).filter(([name, text]) => text !== before(name) || sent.has(name));
+      for (const [name] of edited) {
+        sent.add(name);
+      }
+      const body = Object.fromEntries(edited.map(([name, text]) => [name, exactNumber(text)]));
+      return call("POST", route, { body, keys });
     },
   );
 }

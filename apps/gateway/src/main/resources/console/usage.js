@@ -2,10 +2,14 @@ import { get, tenantPath } from "./api.js";
 import { h } from "./dom.js";
 import { bytes, count, literal, rate, time } from "./format.js";
 import { live } from "./loading.js";
+import { meteringView } from "./metering.js";
 import { card, code, column, figures, grid, heading, numeric } from "./widgets.js";
 
+/** They have no default, so a tenant's limits name them only once they are set. */
+export const QUOTAS = ["stored-bytes", "cpu-seconds-per-day"];
+
 /** The limits on what a tenant has at once. All others are on what it spends in a second. */
-const LEVELS = new Set(["tables", "connections", "open-queries", "pins-per-shard"]);
+const LEVELS = new Set(["tables", "connections", "open-queries", "pins-per-shard", ...QUOTAS]);
 
 const REFUSAL_COLUMNS = [
   column("Latest", (refusal) => time(refusal["at-ms"])),
@@ -18,7 +22,7 @@ const REFUSAL_COLUMNS = [
 
 export const unitOf = (limit) => (LEVELS.has(limit) ? "" : "/s");
 export const amount = (limit, value) =>
-  (limit === "bytes" ? bytes : rate)(value) + (value === undefined ? "" : unitOf(limit));
+  (limit.endsWith("bytes") ? bytes : rate)(value) + (value === undefined ? "" : unitOf(limit));
 
 /** Each node counts from its own start, so behind a load balancer only two readings of one node give a rate. */
 export class Readings {
@@ -37,6 +41,7 @@ export function usagePage(_, signal) {
   return [
     heading("Usage", "Over the whole cluster. Only the operator can change a limit."),
     usageView(tenantPath(""), signal),
+    meteringView(tenantPath(""), signal),
   ];
 }
 

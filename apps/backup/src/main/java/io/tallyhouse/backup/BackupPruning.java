@@ -1,6 +1,7 @@
 package io.tallyhouse.backup;
 
 import io.tallyhouse.backup.repository.Backup;
+import io.tallyhouse.backup.repository.DamagedBackupException;
 import io.tallyhouse.backup.repository.ObjectPack;
 import io.tallyhouse.backup.repository.Repository;
 import io.tallyhouse.backup.repository.RepositoryLock;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -58,11 +60,18 @@ public final class BackupPruning {
             };
             List<Backup> all = repository.backups();
             Map<Backup, BackupManifest> kept = choose(all, count, keptSince);
+            Optional<Backup> lastAccess = unfinishedWithLastAccess(all).filter(_ -> !kept.isEmpty());
             List<Backup> removed =
                     all.stream().filter(backup -> !kept.containsKey(backup)).toList();
             for (Backup backup : removed) {
                 requireLock.run();
-                backup.delete();
+                if (lastAccess.equals(Optional.of(backup))) {
+                    backup.deleteAllButAccess();
+                    progress.say("Unfinished backup %s keeps its record of revocations, which is the newest"
+                            .formatted(backup.name()));
+                } else {
+                    backup.delete();
+                }
             }
             List<Integer> shards = repository.shardsWithPacks();
             progress.begin("Pruning", shards.size(), "shards");
@@ -77,6 +86,23 @@ public final class BackupPruning {
             }
             partlyNeeded.forEach(shard -> rewrite(shard, kept, requireLock));
             return new Result(names(kept.keySet()), names(removed), freedBytes.sum());
+        }
+    }
+
+    /** A restore of any earlier backup takes its revocations from that one. */
+    private static Optional<Backup> unfinishedWithLastAccess(List<Backup> all) {
+        return all.reversed().stream()
+                .takeWhile(backup -> !backup.isFinished())
+                .filter(BackupPruning::hasSoundAccess)
+                .findFirst();
+    }
+
+    private static boolean hasSoundAccess(Backup backup) {
+        try {
+            backup.access();
+            return true;
+        } catch (DamagedBackupException _) {
+            return false;
         }
     }
 
@@ -147,7 +173,7 @@ public final class BackupPruning {
         Set<ObjectVersion> needed = new HashSet<>();
         kept.forEach((backup, manifest) -> backup.refusingDamage(() -> {
             manifest.getShardsList().stream()
-                    .filter(saved -> saved.getNumber() == shard)
+                    .filter(saved -> Repository.familyOf(saved) == shard)
                     .flatMap(saved -> backup.copiedObjects(manifest, saved))
                     .forEach(version -> needed.add(
                             ObjectParts.version(packs.require(version).object())));

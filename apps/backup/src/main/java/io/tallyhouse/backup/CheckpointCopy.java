@@ -7,7 +7,7 @@ import io.tallyhouse.backup.wire.SavedShard;
 import io.tallyhouse.backup.wire.SavedShardOrBuilder;
 import io.tallyhouse.backup.wire.StepReply;
 import io.tallyhouse.backup.wire.StepRequest;
-import io.tallyhouse.catalog.home.proto.TenantAccess;
+import io.tallyhouse.catalog.protocol.home.TenantAccess;
 import io.tallyhouse.replication.wire.ExportedRow;
 import io.tallyhouse.replication.wire.ExportedRows;
 import java.time.Instant;

@@ -1,6 +1,7 @@
 package io.tallyhouse.backup;
 
 import io.tallyhouse.backup.repository.Backup;
+import io.tallyhouse.backup.repository.BucketStorage;
 import io.tallyhouse.backup.repository.FileStorage;
 import io.tallyhouse.backup.repository.Repository;
 import io.tallyhouse.backup.repository.RepositoryLock;
@@ -33,6 +34,7 @@ public final class ClusterBackup {
     private final int rules;
     private final Duration lease;
     private final CopyProgress progress;
+    private final NodeCopy byNodes;
     private final ObjectCopy objects;
 
     /** If a later checkpoint still needs one of these, the collector did not take it: the cluster has lost it. */
@@ -40,6 +42,8 @@ public final class ClusterBackup {
 
     /**
      * @param moment everything that was acknowledged before it is in the backup
+     * @param bytesByNodes those of the copied bytes that nodes wrote to the place themselves
+     * @param bytesByBucket those that the bucket copied within itself
      * @param lostObjects the keys of objects that tables need, but of which the cluster has no sound copy
      */
     public record Result(
@@ -49,6 +53,8 @@ public final class ClusterBackup {
             long bytes,
             long copiedObjects,
             long copiedBytes,
+            long bytesByNodes,
+            long bytesByBucket,
             List<String> lostObjects) {}
 
     /** @param lease how long the cluster keeps garbage for a backup that has gone silent */
@@ -59,7 +65,12 @@ public final class ClusterBackup {
         this.rules = described.getRules();
         this.lease = lease;
         this.progress = progress;
-        this.objects = new ObjectCopy(cluster, repository, progress);
+        this.byNodes = new NodeCopy(
+                cluster,
+                storage.location(),
+                storage instanceof BucketStorage ? described.getWritingNodes() : 0,
+                progress);
+        this.objects = new ObjectCopy(cluster, repository, byNodes, progress);
     }
 
     public Result run() {
@@ -78,18 +89,20 @@ public final class ClusterBackup {
     private Result underHold(long id) {
         long finishedMs = 0;
         try (RenewedLock lock = new RenewedLock(repository, RepositoryLock.Purpose.BACKUP, progress);
-                Renewal _ = new Renewal(lease, () -> cluster.once(step(id).setKeepHoldMs(lease.toMillis())))) {
+                Hold hold = new Hold(cluster, id, lease)) {
             List<Backup> earlier = repository.backups();
             long askedMs = System.currentTimeMillis();
-            List<SavedShard> checkpoints =
-                    cluster.take(step(id).setBeginBackupMs(lease.toMillis())).getShardsList();
+            StepReply begun = cluster.take(step(id).setBeginBackupMs(lease.toMillis()));
+            List<SavedShard> checkpoints = begun.getShardsList();
             // The first was taken before any other.
             long shardMs = checkpoints.getFirst().getCheckpoint().getWallTimeMs();
             // A shard's time never goes back, so it stays ahead after a fast clock has been corrected.
             Instant moment = Instant.ofEpochMilli(shardMs > System.currentTimeMillis() ? askedMs : shardMs);
             Backup backup = repository.newBackup(moment, earlier);
             try {
-                BackupManifest manifest = copy(id, backup, checkpoints, moment).build();
+                BackupManifest manifest = copy(id, hold, backup, checkpoints, moment)
+                        .setRules(Math.max(rules, begun.getRules()))
+                        .build();
                 requireHeld(lock);
                 backup.finish(manifest);
                 requireHeld(lock);
@@ -113,9 +126,10 @@ public final class ClusterBackup {
         }
     }
 
-    private BackupManifest.Builder copy(long id, Backup backup, List<SavedShard> checkpoints, Instant moment) {
+    private BackupManifest.Builder copy(
+            long id, Hold hold, Backup backup, List<SavedShard> checkpoints, Instant moment) {
         BackupManifest.Builder manifest =
-                BackupManifest.newBuilder().setRules(rules).setHoldId(id).setMomentMs(moment.toEpochMilli());
+                BackupManifest.newBuilder().setHoldId(id).setMomentMs(moment.toEpochMilli());
         progress.say("Making backup " + backup.name());
         progress.begin("Saving", checkpoints.size(), "shards");
         try (Renewal _ = new Renewal(lease, () -> cluster.once(step(id).setKeepCheckpointsMs(lease.toMillis())))) {
@@ -125,9 +139,10 @@ public final class ClusterBackup {
                             .count())
                     .addAllShards(rows.saveShards(checkpoints));
         }
+        hold.objectsAreListed();
         cluster.take(step(id).setKeepCheckpointsMs(0));
 
-        ObjectCopy.Outcome copied = objects.copy(backup, manifest.getShardsList());
+        ObjectCopy.Outcome copied = objects.copy(backup, manifest.getShardsList(), hold::letGoOf);
         if (missedBefore.addAll(copied.missing())) {
             throw Failure.EXPIRED.because("%d of the objects that the last ones named are gone"
                     .formatted(copied.missing().size()));
@@ -152,6 +167,8 @@ public final class ClusterBackup {
                 manifest.getObjectBytes(),
                 objects.copiedObjects(),
                 objects.copiedBytes(),
+                byNodes.bytesByNodes(),
+                byNodes.bytesByBucket(),
                 manifest.getLostList().stream()
                         .map(SavedObject::getKey)
                         .sorted()

@@ -11,7 +11,7 @@ import io.tallyhouse.backup.wire.BackupManifest;
 import io.tallyhouse.backup.wire.SavedShard;
 import io.tallyhouse.backup.wire.StepReply;
 import io.tallyhouse.backup.wire.StepRequest;
-import io.tallyhouse.catalog.home.proto.TenantAccess;
+import io.tallyhouse.catalog.protocol.home.TenantAccess;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.wire.ExportedRow;
@@ -120,8 +120,13 @@ public final class ClusterRestore {
         List<TenantAccess> tenants = latestAccess(newest);
 
         StepReply begun = cluster.take(step(ClusterSteps.newId())
-                .setBeginRestore(
-                        StepRequest.BeginRestore.newBuilder().setSource(source).setShards(manifest.getShardsCount())));
+                .setBeginRestore(StepRequest.BeginRestore.newBuilder()
+                        .setSource(source)
+                        .setShards(manifest.getShardsCount())
+                        .addAllSplits(manifest.getShardsList().stream()
+                                .filter(SavedShard::hasOrigin)
+                                .map(SavedShard::getOrigin)
+                                .toList())));
         long id = begun.getRestoreId();
         Map<Integer, SavedShard> saved = Maps.uniqueIndex(manifest.getShardsList(), SavedShard::getNumber);
         fill(
@@ -151,9 +156,9 @@ public final class ClusterRestore {
         ObjectReturn objects = new ObjectReturn(cluster, progress);
         SideBySide.forEach(
                 shards.stream()
-                        .flatMap(
-                                shard -> repository
-                                        .packs(shard.getNumber())
+                        .flatMap(shard ->
+                                repository
+                                        .packsFor(shard)
                                         .locate(backup.copiedObjects(manifest, shard))
                                         .entrySet()
                                         .stream()),

@@ -1,5 +1,6 @@
 package io.tallyhouse.backup;
 
+import com.google.common.primitives.Ints;
 import io.tallyhouse.runtime.Pacer;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -41,8 +42,13 @@ public final class CopyProgress {
 
     /** Waits until the rate allows this many bytes, which are at most a part. */
     void awaitTurn(long partBytes) {
-        pace.await(Math.toIntExact(partBytes));
-        add(0, partBytes);
+        awaitTurn(partBytes, partBytes);
+    }
+
+    /** For bytes of which only a share counts against the rate. */
+    void awaitTurn(long moreBytes, long pacedBytes) {
+        pace.await(Ints.saturatedCast(pacedBytes));
+        add(0, moreBytes);
     }
 
     void finished(long count) {

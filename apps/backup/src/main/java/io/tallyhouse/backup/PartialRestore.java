@@ -4,12 +4,14 @@ import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.repository.Repository;
 import io.tallyhouse.backup.repository.ShardPacks;
 import io.tallyhouse.backup.wire.NewTableStep;
-import io.tallyhouse.catalog.CommandRules;
-import io.tallyhouse.catalog.home.proto.CredentialRow;
-import io.tallyhouse.catalog.names.NameRepairs;
-import io.tallyhouse.catalog.names.NameRules;
-import io.tallyhouse.catalog.tenants.Client;
-import io.tallyhouse.catalog.tenants.KeyringRows;
+import io.tallyhouse.catalog.client.names.NameRepairs;
+import io.tallyhouse.catalog.machine.home.KeyringRows;
+import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.CommandRules;
+import io.tallyhouse.catalog.protocol.Keyrings;
+import io.tallyhouse.catalog.protocol.NameRules;
+import io.tallyhouse.catalog.protocol.home.CredentialRow;
+import io.tallyhouse.catalog.protocol.home.ProviderTrust;
 import io.tallyhouse.client.Access;
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.TenantCredentials;
@@ -37,6 +39,7 @@ import java.util.stream.Stream;
 /** Brings one tenant or one table of a backup into a serving cluster, as a new tenant or table beside what is there. */
 public record PartialRestore(ClusterSteps cluster, Repository repository, Backup backup, CopyProgress progress) {
     private static final int TABLES_AT_ONCE = 4;
+    private static final Set<Failure> REFUSED_CREDENTIAL = Set.of(Failure.CONFLICT, Failure.INVALID, Failure.TOO_LARGE);
 
     public sealed interface Result {
         /** The keys of the files that were left out, since the cluster had lost them or their deletes before the backup. */
@@ -106,7 +109,7 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
 
     /** An earlier node would pass over the batches of a commit, and leave the table empty. */
     private void requireThisRelease() {
-        if (cluster.describe().getRules() < CommandRules.CURRENT) {
+        if (cluster.describe().getRules() < CommandRules.RELEASE_0_5) {
             throw Failure.INVALID.because("the cluster runs an earlier release; use that release's command line");
         }
     }
@@ -169,15 +172,28 @@ public record PartialRestore(ClusterSteps cluster, Repository repository, Backup
         return made;
     }
 
-    /** A grant that names both a namespace and a table is refused, and that must not cost the tenant its data. */
+    /** A name or a grant that an earlier release accepted may be refused now, and that must not cost the tenant its data. */
     private Optional<TenantCredentials> copy(CredentialRow credential, Access access) {
         try {
+            if (credential.hasTrust()) {
+                ProviderTrust trust = credential.getTrust();
+                var _ = access.trust(
+                        credential.getName(),
+                        new Access.Provider(
+                                trust.getIssuer(),
+                                trust.getAudience(),
+                                trust.getGroupsList().stream()
+                                        .collect(
+                                                Collectors.toMap(ProviderTrust.Group::getName, Keyrings::privileges))));
+                return Optional.empty();
+            }
             return Optional.of(access.create(
                     credential.getName(),
                     TenantRole.named(credential.getRole()),
+                    credential.getExpiresAtMs(),
                     credential.getGrantsList().toArray(String[]::new)));
         } catch (RequestException refusal) {
-            if (refusal.failure() != Failure.CONFLICT) {
+            if (!REFUSED_CREDENTIAL.contains(refusal.failure())) {
                 throw refusal;
             }
             progress.say("The credential %s was left out: %s".formatted(credential.getName(), refusal.getMessage()));

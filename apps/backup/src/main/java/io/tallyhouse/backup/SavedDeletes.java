@@ -2,7 +2,7 @@ package io.tallyhouse.backup;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.client.ListedFile;
-import io.tallyhouse.client.rows.OtherFormat;
+import io.tallyhouse.client.OtherFormat;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.deletes.DeletedPositions;
 import io.tallyhouse.data.deletes.RowSource;

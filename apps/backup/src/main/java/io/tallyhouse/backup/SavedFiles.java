@@ -6,7 +6,7 @@ import com.google.common.cache.LoadingCache;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.repository.ObjectPack;
 import io.tallyhouse.backup.repository.ShardPacks;
-import io.tallyhouse.catalog.buffer.AttachedReader;
+import io.tallyhouse.catalog.client.buffer.AttachedReader;
 import io.tallyhouse.model.catalog.AttachedName;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.store.ObjectVersion;

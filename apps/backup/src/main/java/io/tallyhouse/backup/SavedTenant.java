@@ -4,20 +4,20 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.repository.Backup;
 import io.tallyhouse.backup.wire.BackupManifest;
 import io.tallyhouse.backup.wire.SavedShard;
-import io.tallyhouse.catalog.CommandRules;
-import io.tallyhouse.catalog.ShardMachine;
-import io.tallyhouse.catalog.backups.HomeBackups;
-import io.tallyhouse.catalog.home.HomeMachine;
-import io.tallyhouse.catalog.home.proto.TenantAccess;
-import io.tallyhouse.catalog.table.TableMachine;
-import io.tallyhouse.catalog.table.TableShards;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.client.HomeBackups;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.machine.ShardMachine;
+import io.tallyhouse.catalog.machine.dispatch.TableMachine;
+import io.tallyhouse.catalog.machine.home.HomeMachine;
+import io.tallyhouse.catalog.protocol.TenantAccount;
+import io.tallyhouse.catalog.protocol.home.TenantAccess;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.Inventory;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
@@ -38,7 +38,7 @@ record SavedTenant(TenantAccess access, TableShards.Readers catalog, HomeBackups
     record Named(TableId id, Head head) {}
 
     static SavedTenant find(Backup backup, String name) {
-        backup.requireReadableBy(CommandRules.CURRENT);
+        backup.requireReadableBy(Level.NEWEST.rules());
         TenantAccess access = backup.access().stream()
                 .filter(tenant -> !tenant.getDeleted() && tenant.getName().equals(name))
                 .findAny()

@@ -47,7 +47,7 @@ public final class Verification {
     }
 
     private Stream<Runnable> reads(Backup backup, BackupManifest manifest, SavedShard shard) {
-        return repository.packs(shard.getNumber()).locate(backup.copiedObjects(manifest, shard)).entrySet().stream()
+        return repository.packsFor(shard).locate(backup.copiedObjects(manifest, shard)).entrySet().stream()
                 .map(needed -> () -> read(needed.getKey(), needed.getValue().size()));
     }
 

@@ -66,6 +66,26 @@ class BackupPruningTest {
     }
 
     @Test
+    void theNewestRecordOfRevocationsStaysThoughItsBackupIsUnfinished() {
+        String finished = backUp(1);
+        List<Backup> unfinished = IntStream.rangeClosed(2, 5)
+                .mapToObj(second -> repository.newBackup(Instant.ofEpochSecond(second), List.of()))
+                .toList();
+        unfinished.forEach(backup -> backup.writeRows(1, 0, List.of()));
+        unfinished.subList(0, 2).forEach(backup -> backup.writeAccess(List.of(), Instant.EPOCH));
+        storage.put("backups/" + unfinished.get(2).name() + "/access", new byte[1]);
+
+        assertThat(prune()).containsExactly(finished);
+        assertThat(storage.list("backups/").keySet())
+                .filteredOn(file -> !file.contains(finished))
+                .containsExactly("backups/" + unfinished.get(1).name() + "/access");
+
+        String next = backUp(6);
+        prune();
+        assertThat(repository.backups()).map(Backup::name).containsExactly(next);
+    }
+
+    @Test
     void oneBackupFromAFastClockDoesNotKeepThoseThatFollowIt() {
         String ahead = backUp(1000);
         backUp(1);

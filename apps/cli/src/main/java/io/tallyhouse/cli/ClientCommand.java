@@ -24,18 +24,23 @@ public abstract class ClientCommand implements Subcommand {
         throw new ParameterException(spec.commandLine(), "Missing a subcommand");
     }
 
-    /** Fails once nobody reads the output, so that {@code read | head} does not go through a whole table. */
     public final void print(Object value) {
-        PrintWriter out = spec.commandLine().getOut();
         try {
-            out.println(RestJson.MAPPER
+            printLine(RestJson.MAPPER
                     .writer()
                     .with(JsonWriteFeature.ESCAPE_NON_ASCII)
                     .writeValueAsString(value));
-            if (out.checkError()) {
-                throw new IOException("cannot write to standard output");
-            }
         } catch (IOException failed) {
+            throw new UncheckedIOException(failed.getMessage(), failed);
+        }
+    }
+
+    /** Fails once nobody reads the output, so that {@code read | head} does not go through a whole table. */
+    public final void printLine(String line) {
+        PrintWriter out = spec.commandLine().getOut();
+        out.println(line);
+        if (out.checkError()) {
+            IOException failed = new IOException("cannot write to standard output");
             throw new UncheckedIOException(failed.getMessage(), failed);
         }
     }

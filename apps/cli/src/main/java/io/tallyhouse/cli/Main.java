@@ -3,12 +3,14 @@ package io.tallyhouse.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.upgrade.Release;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.List;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,6 +22,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "tallyhouse",
         description = "A multi-tenant lakehouse warehouse with a sharded, replicated catalog.",
+        versionProvider = Main.Version.class,
         subcommands = {UpCommand.class, DownCommand.class, NodeCommand.class},
         footerHeading = "%nExamples:%n",
         footer = {"  tallyhouse demo", "  tallyhouse up --dir /tmp/warehouse", "  tallyhouse up --help"})
@@ -30,6 +33,18 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the release, and its highest level.")
+    boolean version;
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {
+                "tallyhouse %s, level %d".formatted(Release.THIS.version(), Release.THIS.highestLevel())
+            };
+        }
+    }
 
     private Main() {}
 
@@ -45,7 +60,9 @@ public final class Main {
         }
         // System.out hides its errors from a writer, and replaces the characters that the locale lacks.
         PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
-        int exitCode = commandLine().setOut(out).execute(arguments);
+        int exitCode = commandLine(arguments.length == 0 ? "" : arguments[0])
+                .setOut(out)
+                .execute(arguments);
         if (out.checkError() && exitCode == 0) {
             System.err.println("tallyhouse: cannot write to standard output");
             exitCode = CommandLine.ExitCode.SOFTWARE;
@@ -54,8 +71,19 @@ public final class Main {
     }
 
     public static CommandLine commandLine() {
+        return commandLine("");
+    }
+
+    /** Building every subcommand takes longer than most take to run, so all are built only if none is named. */
+    private static CommandLine commandLine(String named) {
         CommandLine commands = new CommandLine(new Main());
-        ServiceLoader.load(Subcommand.class).forEach(commands::addSubcommand);
+        List<ServiceLoader.Provider<Subcommand>> all =
+                ServiceLoader.load(Subcommand.class).stream().toList();
+        List<ServiceLoader.Provider<Subcommand>> wanted = all.stream()
+                .filter(each -> each.type().getAnnotation(Command.class).name().equals(named))
+                .toList();
+        boolean isKnown = !wanted.isEmpty() || commands.getSubcommands().containsKey(named);
+        (isKnown ? wanted : all).forEach(each -> commands.addSubcommand(each.get()));
         return commands.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler(Main::explain);

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.runtime.Scheduling;
+import io.tallyhouse.runtime.priority.LongWorkPriority;
 import io.tallyhouse.server.JitGuard;
 import io.tallyhouse.server.Node;
 import io.tallyhouse.server.NodeLog;
@@ -51,6 +52,10 @@ final class NodeCommand implements Subcommand {
         loadRocksDb();
         // Every thread started from here on inherits this, and those with long tasks give it up.
         Scheduling.PROMPT.applyToThisThread();
+        LongWorkPriority.watch(yields -> log.info(
+                yields
+                        ? "Long work yields its cores to short work"
+                        : "Long work stops yielding, since the cores stay full"));
 
         Thread main = Thread.currentThread();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(main)));

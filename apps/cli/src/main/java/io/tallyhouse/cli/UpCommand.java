@@ -5,8 +5,10 @@ import io.tallyhouse.cli.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -41,11 +43,25 @@ final class UpCommand implements Subcommand {
             description = "A setting for all nodes. It is remembered, and reaches each node when that next starts.")
     Map<String, String> settings = new LinkedHashMap<>();
 
+    @Option(
+            names = "--roll",
+            arity = "0..*",
+            paramLabel = "NODE",
+            description = "Then restart these nodes, or all, on this build, one at a time while the cluster serves.")
+    @Nullable
+    List<String> rolled;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
-        for (ClusterFile.Entry node : LocalCluster.startDetached(directory.path(), nodes, port, settings)
-                .nodes()) {
+        if (rolled != null) {
+            LocalCluster.checkRollable(directory.path(), rolled);
+        }
+        ClusterFile cluster = LocalCluster.startDetached(directory.path(), nodes, port, settings);
+        if (rolled != null) {
+            cluster = LocalCluster.rollDetached(directory.path(), rolled, node -> out.println("Restarting " + node));
+        }
+        for (ClusterFile.Entry node : cluster.nodes()) {
             out.printf("%s  catalog %s  store %s  pid %d%n", node.id(), node.url(), node.s3Url(), node.pid());
         }
         out.printf(

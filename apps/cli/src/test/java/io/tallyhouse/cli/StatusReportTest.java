@@ -24,6 +24,16 @@ class StatusReportTest {
     }
 
     @Test
+    void slowedWritersAreMentionedAndAreNoTrouble() {
+        StatusReport slowed = withFigures(Map.of("tallyhouse.slowed.tables", 3.0));
+
+        assertThat(slowed.isWell()).isTrue();
+        assertThat(slowed.lines(false)).anyMatch(line -> line.contains("being slowed") && line.contains("3 tables"));
+        assertThat(withFigures(Map.of("tallyhouse.slowed.tables", 0.0)).lines(false))
+                .noneMatch(line -> line.contains("slowed"));
+    }
+
+    @Test
     void aStuckFlushIsATrouble() {
         StatusReport stuck = withFigures(Map.of("disk.flush.stuck", 1.0));
 
@@ -83,8 +93,8 @@ class StatusReportTest {
     private static StatusReport of(String state, Map<String, Double> figures) {
         URI url = URI.create("http://127.0.0.1:8100");
         var node = new ClusterStatus.Node(
-                "a", url, url, null, state, true, 0, false, false, List.of("store"), 1, 0, figures);
-        var root = new ClusterStatus.Shard(0, "a", List.of("a"), List.of(), List.of(), true, Map.of(), 0);
+                "a", url, url, null, null, state, true, 0, false, false, List.of("store"), 1, 0, figures);
+        var root = new ClusterStatus.Shard(0, "a", List.of("a"), List.of(), List.of(), true, Map.of(), 0, null, false);
         return new StatusReport(new ClusterStatus(true, 0, List.of(node), root, List.of(), List.of()));
     }
 }

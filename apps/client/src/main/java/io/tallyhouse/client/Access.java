@@ -28,7 +28,29 @@ public final class Access {
 
             String clientId,
             long secretMadeAtMs,
-            @Nullable Long previousSecretEndsAtMs) {}
+            @Nullable Long previousSecretEndsAtMs,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long expiresAtMs,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Provider trust) {}
+
+    /** @param groups for each that the claim {@code groups} may name: one role, for the whole tenant, or grants */
+    public record Provider(String issuer, String audience, Map<String, List<String>> groups) {}
+
+    /**
+     * Whatever is null stays as it is.
+     *
+     * @param wholeTenant true removes its grants
+     * @param expiresAtMs zero for never
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Terms(
+            @Nullable String role,
+            @Nullable List<String> grants,
+            @Nullable Boolean wholeTenant,
+            @Nullable Long expiresAtMs) {}
 
     private final Rest rest;
     private final RoutePath tenant;
@@ -48,7 +70,15 @@ public final class Access {
 
     /** @param grants such as {@code read:marts}; with none, the role covers the whole tenant */
     public TenantCredentials create(String name, TenantRole role, String... grants) {
+        return create(name, role, 0, grants);
+    }
+
+    /** @param expiresAtMs zero for never */
+    public TenantCredentials create(String name, TenantRole role, long expiresAtMs, String... grants) {
         Map<String, Object> body = new TreeMap<>(Map.of("credential", name, "role", role.key()));
+        if (expiresAtMs != 0) {
+            body.put("expires-at-ms", expiresAtMs);
+        }
         if (grants.length > 0) {
             body.put("grants", grants);
         }
@@ -64,6 +94,17 @@ public final class Access {
                         tenant.to("credentials", name, "rotate"),
                         Map.of("overlap-seconds", overlap.toSeconds()),
                         Resend.WITH_KEY));
+    }
+
+    /** Its secret stays. A new role or grants end its tokens, storage credentials and queries within a minute. */
+    public Credential alter(String name, Terms terms) {
+        return RestJson.as(Credential.class, rest.send("POST", tenant.to("credentials", name), terms, Resend.WITH_KEY));
+    }
+
+    /** Lets a provider's users sign in, with this credential's client id, and their provider's token as the secret. */
+    public Credential trust(String name, Provider provider) {
+        return RestJson.as(
+                Credential.class, rest.send("PUT", tenant.to("credentials", name, "trust"), provider, Resend.WITH_KEY));
     }
 
     /** Every port of every node refuses it within a minute. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Streams;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.RestJson;
@@ -31,6 +32,7 @@ public final class Admin {
     private static final Duration REBUILD_PATIENCE = Duration.ofSeconds(20);
     private static final Duration NEW_TENANT_PATIENCE = Duration.ofSeconds(75);
     private static final Duration REBUILD_TIME = Duration.ofMinutes(2);
+    private static final Duration FINALIZE_TIME = Duration.ofSeconds(30);
     private static final Duration AUDIT_PAGE_TIME = Duration.ofMinutes(1);
     /** A page reads at least one whole file. */
     private static final Duration ROWS_PAGE_TIME = Duration.ofMinutes(10);
@@ -116,19 +118,37 @@ public final class Admin {
     }
 
     /** The limits in force, by name, and those of them that an operator has set. */
-    public record Limits(Map<String, Long> limits, Map<String, Long> set) {}
+    public record Limits(
+            Map<String, Long> limits,
+            Map<String, Long> set,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String pool) {}
 
     public Limits limits(String tenant) {
         return RestJson.as(Limits.class, rest.get(TENANTS.to(tenant, "limits")));
     }
 
-    /** Zero puts a limit back to its default, and those left out stay. Every node follows within about a second. */
-    public Limits changeLimits(String tenant, Map<String, Long> limits) {
+    /**
+     * Zero puts a limit back to its default, and those left out stay. Every node follows within about a second.
+     *
+     * @param limits numbers, and for {@code pool} a name, or an empty one for the shared workers
+     */
+    public Limits changeLimits(String tenant, Map<String, ?> limits) {
         return RestJson.as(Limits.class, rest.send("POST", TENANTS.to(tenant, "limits"), limits, Resend.WITH_KEY));
     }
 
     public Usage usage(String tenant) {
         return RestJson.as(Usage.class, rest.get(TENANTS.to(tenant, "usage")));
+    }
+
+    /** Every tenant's, deleted ones' too. */
+    public Stream<MeteredUsage> metering(MeteredUsage.Period period) {
+        return MeteredUsage.read(rest, ADMIN, period);
+    }
+
+    public Stream<MeteredUsage> metering(String tenant, MeteredUsage.Period period) {
+        return MeteredUsage.read(rest, TENANTS.to(tenant), period);
     }
 
     /** Starts to remove all that the tenant has. That is complete when {@link #tenant} no longer finds it. */
@@ -206,6 +226,15 @@ public final class Admin {
         rest.send("POST", NODES.to(id, "resume"), null, Resend.REPEATABLE);
     }
 
+    /** Its worker then takes only the queries of tenants that have this pool. */
+    public void reserveNode(String id, String pool) {
+        rest.send("PUT", NODES.to(id, "pool"), Map.of("pool", pool), Resend.REPEATABLE);
+    }
+
+    public void releaseNode(String id) {
+        rest.send("DELETE", NODES.to(id, "pool"), null, Resend.REPEATABLE);
+    }
+
     /** Drains it first. Its id cannot be used again. */
     public void removeNode(String id) {
         rest.send("DELETE", NODES.to(id), null, Resend.REPEATABLE);
@@ -273,6 +302,24 @@ public final class Admin {
         return rest.allowing(work).post(ADMIN.to("backup-steps"), "application/x-protobuf", request, Resend.FREELY);
     }
 
+    public UpgradeStatus upgradeStatus() {
+        return RestJson.as(UpgradeStatus.class, rest.get(ADMIN.to("upgrade")));
+    }
+
+    /** Makes the newest level active. After this, no node can go back to the earlier release. */
+    public UpgradeStatus finalizeUpgrade() {
+        return RestJson.as(
+                UpgradeStatus.class,
+                rest.allowing(FINALIZE_TIME).send("POST", ADMIN.to("upgrade", "finalize"), null, Resend.REPEATABLE));
+    }
+
+    /** Begins to divide the shard's tables with a new one, unless that is under way. Returns the new shard. */
+    public int splitShard(int shard) {
+        return rest.send("POST", ADMIN.to("shards", Integer.toString(shard), "split"), null, Resend.REPEATABLE)
+                .path("new-shard")
+                .asInt();
+    }
+
     /** Adds shards until there are this many. */
     public void setShardCount(int count) {
         rest.send("PUT", ADMIN.to("shards"), Map.of("count", count), Resend.REPEATABLE);
@@ -300,6 +347,14 @@ public final class Admin {
             totals = totals.plus(RestJson.as(CheckTotals.class, page));
         }
         return totals;
+    }
+
+    /** Compares the replicas of a shard, or of the root group if that is zero, up to the first range in which they differ. */
+    public List<GroupDigests> digests(int group) {
+        return Streams.stream(
+                        rest.allowing(AUDIT_PAGE_TIME).pages(ADMIN.to("groups", String.valueOf(group), "digests")))
+                .map(range -> RestJson.as(GroupDigests.class, range))
+                .toList();
     }
 
     /** Deletes the files under a UUID that is no table's, as those of a table whose creation a rebuild has lost. */

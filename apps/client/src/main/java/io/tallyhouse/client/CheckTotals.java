@@ -4,7 +4,7 @@ package io.tallyhouse.client;
 public record CheckTotals(long tables, long snapshots, long objects, long unsweptObjects, long problemCount) {
     public record Problem(String kind, String subject, String detail) {}
 
-    CheckTotals plus(CheckTotals page) {
+    public CheckTotals plus(CheckTotals page) {
         return new CheckTotals(
                 tables + page.tables,
                 snapshots + page.snapshots,

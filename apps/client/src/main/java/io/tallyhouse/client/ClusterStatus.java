@@ -1,5 +1,6 @@
 package io.tallyhouse.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.URI;
 import java.util.List;
@@ -31,6 +32,10 @@ public record ClusterStatus(
             URI url,
             @JsonProperty("s3-url") URI s3Url,
             @Nullable String zone,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String pool,
+
             String state,
             boolean reachable,
             long silentSeconds,
@@ -50,6 +55,8 @@ public record ClusterStatus(
      *
      * @param out replicas that have no vote until they are back and have caught up
      * @param movingTo empty unless the shard is moving
+     * @param splitFrom the shard from which a split has made this one, if any
+     * @param filling it is still copying its tables from that one
      * @param lagEntries by follower, how many committed entries it is not known to have
      */
     public record Shard(
@@ -60,7 +67,9 @@ public record ClusterStatus(
             List<String> movingTo,
             boolean healthy,
             Map<String, Long> lagEntries,
-            long commandsPerSecond) {}
+            long commandsPerSecond,
+            @Nullable Integer splitFrom,
+            boolean filling) {}
 
     public boolean allHealthy() {
         return shards.stream().allMatch(Shard::healthy);

@@ -88,6 +88,11 @@ public final class Commit {
         return with("schema-id", schemaId);
     }
 
+    /** Says that each row which it copies stores its {@code _last_updated_sequence_number}, so that consumers can go on. */
+    public Commit keepingRowNumbers() {
+        return with("keeps-row-numbers", true);
+    }
+
     public Commit withSummary(Map<String, String> summary) {
         return with("summary", summary);
     }

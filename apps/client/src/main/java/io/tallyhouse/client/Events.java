@@ -11,6 +11,7 @@ import io.tallyhouse.model.events.RejectedEvent;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.apache.iceberg.util.UUIDUtil;
 
@@ -18,6 +19,8 @@ import org.apache.iceberg.util.UUIDUtil;
 public final class Events {
     /** A post waits for its batch, which is no reason to try another node. */
     private static final Duration BATCH_TIME = Duration.ofSeconds(3);
+
+    private static final Map<String, String> OTHER_MARK = Map.of("point", "comma", "comma", "point");
 
     private final Rest rest;
     private final RoutePath route;
@@ -37,6 +40,11 @@ public final class Events {
     public Events with(String option, String value) {
         Map<String, String> more = new HashMap<>(options);
         more.put(option, value);
+        if (option.equals("thousands") && OTHER_MARK.containsKey(value)) {
+            // Release 0.5.0 ignores thousands. Told the decimal mark, it refuses 1.250 and does not take it for a
+            // fraction.
+            more.putIfAbsent("decimal-mark", OTHER_MARK.get(value));
+        }
         return new Events(rest, route, more);
     }
 
@@ -62,6 +70,9 @@ public final class Events {
                                 event.required("line").asLong(),
                                 event.required("index").asLong(),
                                 event.required("message").asText()))
-                        .toList());
+                        .toList(),
+                reply.has("duplicates")
+                        ? OptionalLong.of(reply.get("duplicates").asLong())
+                        : OptionalLong.empty());
     }
 }

@@ -32,6 +32,7 @@ public final class FileListing implements Iterable<ListedFile> {
     public static final int LEAN_PAGE_FILES = 1000;
 
     private static final int PAGE_FILES = 3000;
+    private static final int MEASURED_PAGE_FILES = 250;
 
     /** Decoding a page's statistics takes longer than fetching it. */
     private static final int PAGES_AT_ONCE = 3;
@@ -71,6 +72,11 @@ public final class FileListing implements Iterable<ListedFile> {
     /** Its files have no column statistics or split offsets, and an iterator holds only one short page of them. */
     public static FileListing lean(Rest rest, RoutePath route) {
         return new FileListing(rest, route.with("statistics", false).with("pageSize", LEAN_PAGE_FILES), false);
+    }
+
+    /** Its files have their statistics, and an iterator holds only one short page of them. */
+    public static FileListing measured(Rest rest, RoutePath route) {
+        return new FileListing(rest, route.with("pageSize", MEASURED_PAGE_FILES), false);
     }
 
     /** Both its filter and its rows go by this schema of the table. */

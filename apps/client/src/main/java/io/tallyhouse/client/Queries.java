@@ -6,11 +6,13 @@ import io.tallyhouse.client.http.Rest;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.client.http.RoutePath;
 import java.math.BigDecimal;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A tenant's SQL. */
@@ -20,6 +22,11 @@ public final class Queries {
 
     /** A submission that is answered only after this time saves most queries a request. */
     private static final Duration SHORT_QUERY = Duration.ofMillis(200);
+
+    /** How long a node may try to answer directly, before it queues the statement. */
+    private static final Duration DIRECT_READ = Duration.ofSeconds(2);
+
+    private static final String ARROW = "application/vnd.apache.arrow.stream";
 
     private final Rest rest;
     private final RoutePath route;
@@ -85,6 +92,21 @@ public final class Queries {
         return query;
     }
 
+    /**
+     * A query's result as Arrow IPC streams, once it has finished. A short read then takes one request, and stores nothing but a
+     * record that it ran.
+     */
+    public Stream<byte[]> read(String sql, List<?> parameters) {
+        HttpResponse<byte[]> reply = rest.allowing(SHORT_QUERY.plus(DIRECT_READ))
+                .postAccepting(
+                        ARROW, route.with("wait-ms", SHORT_QUERY.toMillis()), submission(sql, parameters, false));
+        if (reply.headers().allValues("Content-Type").contains(ARROW)) {
+            return Stream.of(reply.body());
+        }
+        Query query = new Query(rest, route, RestJson.read(reply.body()));
+        return IntStream.range(0, query.await().pages()).mapToObj(query::arrowPage);
+    }
+
     /** A query whose result has the statement's columns and no rows. The statement is not run. */
     public Query describe(String sql) {
         return describe(sql, List.of());
@@ -108,6 +130,15 @@ public final class Queries {
     }
 
     private Query submit(String sql, List<?> parameters, boolean describeOnly, Duration wait) {
+        RoutePath waiting = wait.isZero() ? route : route.with("wait-ms", wait.toMillis());
+        return new Query(
+                rest,
+                route,
+                rest.allowing(wait).send("POST", waiting, submission(sql, parameters, describeOnly), Resend.WITH_KEY));
+    }
+
+    /** The body of the request that submits a statement. */
+    public Map<String, Object> submission(String sql, List<?> parameters, boolean describeOnly) {
         Map<String, Object> body =
                 new TreeMap<>(Map.of("sql", sql, "namespace", namespace, "describe-only", describeOnly));
         if (!parameters.isEmpty()) {
@@ -119,8 +150,7 @@ public final class Queries {
         if (!transaction.isEmpty()) {
             body.put("transaction", transaction);
         }
-        RoutePath waiting = wait.isZero() ? route : route.with("wait-ms", wait.toMillis());
-        return new Query(rest, route, rest.allowing(wait).send("POST", waiting, body, Resend.WITH_KEY));
+        return body;
     }
 
     /** As a JSON number, a decimal would be read as a double. */

@@ -13,15 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param progress from 0 to 1; a rerun starts again from 0
  * @param sql null once the result has expired
  * @param attempts how many times a worker has taken it
+ * @param cpuSeconds of all those attempts so far
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record QueryStatus(
         String queryId,
         String tenant,
+        @Nullable String actor,
         String state,
         double progress,
         @Nullable String sql,
         int attempts,
+        double cpuSeconds,
         @Nullable String worker,
         long submittedAtMs,
         @Nullable Long endedAtMs,

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.tallyhouse.client.rows.RowCheck;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.data.parquet.FileShape;
 import io.tallyhouse.data.parquet.RowWriter;

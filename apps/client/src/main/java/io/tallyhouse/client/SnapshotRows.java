@@ -2,7 +2,6 @@ package io.tallyhouse.client;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
-import io.tallyhouse.client.rows.OtherFormat;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.data.deletes.RowSource;
 import io.tallyhouse.data.deletes.ScanDeletes;

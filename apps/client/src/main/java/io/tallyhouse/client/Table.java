@@ -50,7 +50,7 @@ import org.apache.iceberg.util.UUIDUtil;
 public final class Table {
     private static final Duration DEFAULT_LEASE = Duration.ofMinutes(5);
 
-    /** The server may have to rewrite a file, which is no reason to try another node. */
+    /** The server may have to rewrite a file, which is no reason to try node after node. */
     private static final Duration REWRITING_TIME = Duration.ofSeconds(10);
 
     private final Tenant tenant;
@@ -130,6 +130,12 @@ public final class Table {
         return rest.items(route.to("imports"), "snapshots").map(json -> RestJson.as(Snapshot.class, json));
     }
 
+    /** The same for an earlier snapshot, such as the one before an emptying. */
+    public Stream<Snapshot> imports(long throughId) {
+        return rest.items(route.to("imports").with("through", throughId), "snapshots")
+                .map(json -> RestJson.as(Snapshot.class, json));
+    }
+
     /** False only if the table still has every row that it had in this snapshot. */
     public boolean isEditedSince(long snapshotId) {
         return rest.get(route.to("edits").with("after", snapshotId))
@@ -150,7 +156,7 @@ public final class Table {
         return new FileListing(rest, route.to("files").with("snapshot-id", snapshotId), filter);
     }
 
-    /** The id of the snapshot that was the head at that time; {@code EXPIRED} if it is no longer retained. */
+    /** The id of the snapshot that was the head at that time; {@code EXPIRED} if it is no longer retained, and {@code INVALID} if the table is younger. */
     public long snapshotAt(Instant time) {
         return snapshotId(rest.get(
                 route.to("files").with("timestamp-ms", time.toEpochMilli()).with("pageSize", 1)));
@@ -241,18 +247,14 @@ public final class Table {
     }
 
     private static Receipt post(Rest caller, RoutePath files, byte[] parquet, UUID key) {
-        JsonNode reply = caller.send("POST", files, parquet, Resend.WITH_KEY, key);
+        JsonNode reply = caller.write(files, parquet, key);
         return new Receipt(snapshotId(reply), reply.required("rows").asLong());
     }
 
     /** Returns the new snapshot's id once it is durable. After {@code UNKNOWN}, call again with the same commit. */
     public long commit(Commit commit) {
-        return commit.send(() -> snapshotId(rest.send(
-                "POST",
-                route.to("commits"),
-                commit.toJson(uuid(), this::spec, storage::takeReceipt),
-                Resend.WITH_KEY,
-                commit.key())));
+        return commit.send(() -> snapshotId(rest.write(
+                route.to("commits"), commit.toJson(uuid(), this::spec, storage::takeReceipt), commit.key())));
     }
 
     /** Makes a new snapshot with the files of a retained or tagged one, and returns its id. */

@@ -48,6 +48,10 @@ public final class Tenant {
         return RestJson.as(Usage.class, rest.get(prefix().to("usage")));
     }
 
+    public Stream<MeteredUsage> metering(MeteredUsage.Period period) {
+        return MeteredUsage.read(rest, prefix(), period);
+    }
+
     public Queries queries() {
         return new Queries(rest, prefix().to("queries"));
     }
@@ -118,8 +122,14 @@ public final class Tenant {
         rest.send("POST", prefix().to("tables", "rename"), request, Resend.WITH_KEY);
     }
 
+    /** Its rows can be recovered with {@code UNDROP TABLE} for a day. */
     public void dropTable(TableIdentifier table) {
         rest.send("DELETE", route(table), null, Resend.WITH_KEY);
+    }
+
+    /** A drop that keeps nothing. */
+    public void purgeTable(TableIdentifier table) {
+        rest.send("DELETE", route(table).with("purgeRequested", true), null, Resend.WITH_KEY);
     }
 
     /** For calls that this client does not make. */

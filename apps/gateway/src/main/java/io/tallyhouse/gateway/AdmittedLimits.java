@@ -2,9 +2,12 @@ package io.tallyhouse.gateway;
 
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.Limit;
-import io.tallyhouse.catalog.home.HomeRows;
-import io.tallyhouse.catalog.home.proto.TenantLimits;
-import io.tallyhouse.catalog.tenants.OperatorLimits;
+import io.tallyhouse.admission.MeteredUse;
+import io.tallyhouse.catalog.client.tenants.OperatorLimits;
+import io.tallyhouse.catalog.protocol.Metered;
+import io.tallyhouse.catalog.protocol.StoredMessages;
+import io.tallyhouse.catalog.protocol.home.TenantLimits;
+import io.tallyhouse.catalog.protocol.metering.Standing;
 import io.tallyhouse.membership.Cluster;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
@@ -25,7 +28,7 @@ public record AdmittedLimits(Admission admission, Consumer<TenantLimits> tellPee
                         .forEach(node -> transport.send(node.id(), Service.QUERY, limits.toByteString())));
         transport.onMessage(
                 Service.QUERY,
-                (_, bytes) -> inForce.follow(HomeRows.parse(TenantLimits.parser(), bytes.toByteArray())));
+                (_, bytes) -> inForce.follow(StoredMessages.parse(TenantLimits.parser(), bytes.toByteArray())));
         return inForce;
     }
 
@@ -37,6 +40,19 @@ public record AdmittedLimits(Admission admission, Consumer<TenantLimits> tellPee
     @Override
     public void follow(TenantLimits limits) {
         admission.accounts().override(limits.getTenant(), limits.getVersion(), limits.getLimitsMap());
+        admission.accounts().assign(limits.getTenant(), limits.getVersion(), limits.getPool());
+        Standing use = limits.getStanding();
+        long cpuUntilMs =
+                Metered.start((use.getCpuDay() + 1) * Metered.HOURS_PER_DAY).toEpochMilli();
+        admission
+                .accounts()
+                .follow(
+                        limits.getTenant(),
+                        new MeteredUse(
+                                use.getVersion(),
+                                use.getStoredBytes(),
+                                Metered.cpuSecondsOn(use.getCpuDay(), use),
+                                cpuUntilMs));
     }
 
     @Override

@@ -1,10 +1,10 @@
 package io.tallyhouse.gateway;
 
 import io.tallyhouse.admission.Admission;
-import io.tallyhouse.catalog.home.Home;
-import io.tallyhouse.catalog.names.Names.Kind;
-import io.tallyhouse.catalog.tenants.AuditLog;
-import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.client.Home;
+import io.tallyhouse.catalog.client.names.Names.Kind;
+import io.tallyhouse.catalog.client.tenants.AuditLog;
+import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
@@ -14,6 +14,8 @@ import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.upgrade.Gate;
+import io.tallyhouse.model.upgrade.Level;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -22,21 +24,32 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** What the routes work with. */
-public record Backend(Catalog catalog, Home home, StorageAccess storage, InstantSource clock, Admission admission) {
+public record Backend(Catalog catalog, Home home, StorageAccess storage, InstantSource clock, Admission admission)
+        implements Gate {
+    @Override
+    public Level level() {
+        return catalog.level();
+    }
+
     /**
      * Runs a call on the table that the request's path names; see {@link Names#onTable}. A {@code table-uuid} in the
      * query keeps an old handle from reaching a table that has since taken the name.
      */
     public <T> T onTable(Request request, Function<TableRef, T> call) {
         TableName name = request.tableName();
-        Optional<String> expected = request.query("table-uuid");
         return home.names().onTable(request.tenant(), Kind.TABLE, name, table -> {
-            if (expected.isPresent()
-                    && !expected.get().equalsIgnoreCase(table.id().toString())) {
+            if (!isMeant(request, table.id())) {
                 throw Kind.TABLE.missing(name);
             }
             return call.apply(table);
         });
+    }
+
+    /** False if the query's {@code table-uuid} is another table's. */
+    public static boolean isMeant(Request request, TableId table) {
+        return request.query("table-uuid")
+                .map(uuid -> uuid.equalsIgnoreCase(table.toString()))
+                .orElse(true);
     }
 
     /**

@@ -1,9 +1,9 @@
 package io.tallyhouse.gateway;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tallyhouse.catalog.table.TableSettings;
-import io.tallyhouse.catalog.tenants.TenantPermits;
-import io.tallyhouse.catalog.tenants.Tenants;
+import io.tallyhouse.catalog.client.shard.TableSettings;
+import io.tallyhouse.catalog.client.tenants.TenantPermits;
+import io.tallyhouse.catalog.client.tenants.Tenants;
 import io.tallyhouse.gateway.admin.AuditLogRoutes;
 import io.tallyhouse.gateway.admin.KeyringRoutes;
 import io.tallyhouse.gateway.admin.LimitRoutes;
@@ -12,6 +12,7 @@ import io.tallyhouse.gateway.admin.TenantRoutes;
 import io.tallyhouse.gateway.auth.Attribution;
 import io.tallyhouse.gateway.auth.ClientSecrets;
 import io.tallyhouse.gateway.auth.Guard;
+import io.tallyhouse.gateway.auth.Providers;
 import io.tallyhouse.gateway.http.ApiSession;
 import io.tallyhouse.gateway.http.Dispatcher;
 import io.tallyhouse.gateway.http.Route;
@@ -22,6 +23,7 @@ import io.tallyhouse.gateway.routes.ConsoleRoutes;
 import io.tallyhouse.gateway.routes.CredentialRoutes;
 import io.tallyhouse.gateway.routes.FilePageJson;
 import io.tallyhouse.gateway.routes.HistoryRoutes;
+import io.tallyhouse.gateway.routes.MeteringRoutes;
 import io.tallyhouse.gateway.routes.NameRoutes;
 import io.tallyhouse.gateway.routes.NamespaceRoutes;
 import io.tallyhouse.gateway.routes.OauthRoutes;
@@ -32,6 +34,7 @@ import io.tallyhouse.gateway.routes.PinRoutes;
 import io.tallyhouse.gateway.routes.TableRoutes;
 import io.tallyhouse.gateway.routes.TagRoutes;
 import io.tallyhouse.gateway.writes.CommitRoutes;
+import io.tallyhouse.gateway.writes.RemovalRoutes;
 import io.tallyhouse.http.HttpPort;
 import io.tallyhouse.http.HttpServer;
 import io.tallyhouse.http.PortLimits;
@@ -78,24 +81,27 @@ public final class Gateway implements AutoCloseable {
         Tenants tenants = backend.home().tenants();
         Guard guard = security.guard();
         ClientSecrets secrets = new ClientSecrets(security.cluster(), new SecureRandom());
+        Providers providers = new Providers(settings.get(GatewaySettings.ISSUERS), backend.clock());
         Paging paging = new Paging(security.cluster());
-        FilePageJson files = new FilePageJson(backend.catalog().tables(), paging);
+        FilePageJson files = new FilePageJson(backend.catalog().tables(), paging, backend);
         Routes routes = new Routes(new Attribution(guard, backend.home().auditLog())::wrap);
         List<RouteSet> own = List.of(
                 new CommitRoutes(backend, node, new UploadReceipts(security.cluster())),
+                new RemovalRoutes(backend),
                 new TableRoutes(backend, node),
                 new HistoryRoutes(backend, paging, files),
                 new CredentialRoutes(backend),
                 new PinRoutes(backend, files, settings.get(TableSettings.PIN_MAX), new PinPauses()),
                 new PinListRoutes(backend, paging),
                 new TagRoutes(backend),
-                new NameRoutes(backend.home().names(), paging),
+                new NameRoutes(backend.home().names(), backend.catalog(), paging),
                 new NamespaceRoutes(backend.home().namespaces(), paging),
-                new OauthRoutes(security.permits(), guard.tokens(), backend.admission()),
-                new LimitRoutes(backend, paging, backend.clock().millis()),
+                new OauthRoutes(security.permits(), guard.tokens(), providers, backend.admission()),
+                new LimitRoutes(backend, node.cluster(), paging, backend.clock().millis()),
                 new ConfigRoutes(backend.home().requestKeyLifetime()),
+                new MeteringRoutes(backend, paging),
                 new TenantRoutes(tenants, secrets, security.permits(), paging),
-                new KeyringRoutes(backend.home(), secrets, security.permits()),
+                new KeyringRoutes(backend.home(), secrets, providers, security.permits()),
                 new AuditLogRoutes(backend.home(), paging),
                 new NodeRoutes(node),
                 new ConsoleRoutes());

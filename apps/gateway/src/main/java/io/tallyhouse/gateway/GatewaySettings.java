@@ -1,10 +1,14 @@
 package io.tallyhouse.gateway;
 
+import com.google.common.base.Splitter;
+import io.tallyhouse.gateway.auth.Providers;
 import io.tallyhouse.runtime.Setting;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The options of the HTTP front. */
 public final class GatewaySettings {
@@ -34,8 +38,26 @@ public final class GatewaySettings {
             3_000,
             "With a load balancer, how long a stopping node fails its health check while it still serves.");
 
+    public static final Setting<Set<String>> ISSUERS = new Setting<>(
+            "oidc.issuers",
+            "",
+            "The OpenID Connect providers that tenants may trust, as URLs with commas between. Nodes fetch their keys.",
+            text -> Splitter.on(',')
+                    .trimResults()
+                    .omitEmptyStrings()
+                    .splitToStream(text)
+                    .map(GatewaySettings::issuer)
+                    .collect(Collectors.toUnmodifiableSet()));
+
     public static final List<Setting<?>> ALL = List.of(
-            BALANCER_NOTICE, BALANCED_S3_URL, MAX_BODY_BYTES, BUFFER_BYTES, IDLE, MAX_CONNECTIONS, TOKEN_LIFETIME);
+            ISSUERS,
+            BALANCER_NOTICE,
+            BALANCED_S3_URL,
+            MAX_BODY_BYTES,
+            BUFFER_BYTES,
+            IDLE,
+            MAX_CONNECTIONS,
+            TOKEN_LIFETIME);
 
     private GatewaySettings() {}
 
@@ -44,5 +66,12 @@ public final class GatewaySettings {
             throw new IllegalArgumentException("expected a scheme, a host and perhaps a port");
         }
         return URI.create(text);
+    }
+
+    private static String issuer(String text) {
+        if (!Providers.isProtected(URI.create(text))) {
+            throw new IllegalArgumentException("expected https, or http on a loopback address");
+        }
+        return text;
     }
 }

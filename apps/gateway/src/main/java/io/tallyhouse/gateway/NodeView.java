@@ -27,9 +27,13 @@ public record NodeView(
         Supplier<List<String>> stopped,
         Supplier<ClusterReport> clusterStatus,
         Supplier<String> prometheusText) {
+    public int shardOf(TableId table) {
+        return cluster.splits().shardOf(table);
+    }
+
     /** Tells the client where the table's leader was last known to be, so that its next request can go straight there. */
     public Response namingLeader(TableId table, Response response) {
-        String leader = groups.leader(table.shard()).orElse("");
+        String leader = groups.leader(shardOf(table)).orElse("");
         for (ClusterNode node : cluster.confirmedNodes()) {
             if (node.id().equals(leader)) {
                 return response.header("Tallyhouse-Leader", node.url().toString());

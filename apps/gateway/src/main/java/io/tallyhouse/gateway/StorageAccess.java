@@ -1,15 +1,15 @@
 package io.tallyhouse.gateway;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.membership.Cluster;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.membership.Role;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.CredentialIssuer;
+import io.tallyhouse.model.access.CredentialIssuer.Access;
 import io.tallyhouse.model.access.TenantRole;
-import io.tallyhouse.model.store.CredentialIssuer;
-import io.tallyhouse.model.store.CredentialIssuer.Access;
 import io.tallyhouse.model.store.StorageCredentials;
 import java.net.URI;
 import java.time.Instant;
@@ -52,8 +52,17 @@ public record StorageAccess(
      * As much as the client's role allows. The table must already allow writes until then: see {@code Commits.allowWrites} and {@code Pins.hold}.
      */
     public Grant forRole(Client client, TableId table, Instant expiresAt) {
+        return forRole(client, table, expiresAt, "");
+    }
+
+    /** The same for an engine's load. Whichever front the engine uses, this node then hears what it reads and uploads. */
+    public Grant forVisit(Client client, TableId table, Instant expiresAt) {
+        return forRole(client, table, expiresAt, nodeId);
+    }
+
+    private Grant forRole(Client client, TableId table, Instant expiresAt, String visitNode) {
         Access access = client.role().includes(TenantRole.WRITE) ? Access.READ_WRITE : Access.READ;
-        Map<String, String> config = config(issuer.issue(client.secretId(), table, access, expiresAt));
+        Map<String, String> config = config(issuer.issue(client.secretId(), table, access, expiresAt, visitNode));
         // By UUID, so that an engine's refresh still works after a rename or drop.
         config.put(
                 "client.refresh-credentials-endpoint",

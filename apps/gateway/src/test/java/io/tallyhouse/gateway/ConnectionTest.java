@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Response;
@@ -15,6 +16,7 @@ import io.tallyhouse.runtime.Patience;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +64,10 @@ class ConnectionTest {
                     .until(() -> !patience.mayWait().getAsBoolean());
             gate.complete(null);
             throw Failure.UNAVAILABLE.because("may go on: " + patience.mayGoOn().getAsBoolean());
+        });
+        routes.tenant(POST, "/slow/commits", _ -> {
+            gate.join();
+            return Response.noContent();
         });
         routes.tenant(POST, "/wait", _ -> {
             waitBegan.complete(null);
@@ -177,6 +183,26 @@ class ConnectionTest {
             assertThat(exchange(post("/echo", other, large) + LAST)).startsWith("HTTP/1.1 200");
         }
         gate.complete(null);
+        awaitBufferedBytes(bytes -> bytes == 0);
+    }
+
+    @Test
+    void largeCommitsThatWouldFillTheirTenantsMemoryWaitAndLeaveRoomForItsOtherRequests() throws IOException {
+        gateway.close();
+        start(Map.of("http.max-body-bytes", "100000", "http.buffer-bytes", "4000000"));
+        try (Closer closer = Closer.create()) {
+            List<Socket> commits = new ArrayList<>();
+            for (int commit = 0; commit < 12; commit++) {
+                commits.add(closer.register(open(post("/slow/commits", acme, "x".repeat(70_000)))));
+            }
+            awaitBufferedBytes(bytes -> bytes > 700_000);
+
+            assertThat(exchange(post("/echo", acme, "hi") + LAST)).startsWith("HTTP/1.1 200");
+            gate.complete(null);
+            for (Socket commit : commits) {
+                assertThat(status(commit)).isEqualTo(204);
+            }
+        }
         awaitBufferedBytes(bytes -> bytes == 0);
     }
 

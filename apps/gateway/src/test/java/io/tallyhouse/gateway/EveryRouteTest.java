@@ -6,22 +6,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.gateway.admin.AuditRoutes;
 import io.tallyhouse.gateway.admin.BackupRoutes;
+import io.tallyhouse.gateway.admin.DigestRoutes;
 import io.tallyhouse.gateway.admin.MembershipRoutes;
 import io.tallyhouse.gateway.admin.RebuildRoutes;
+import io.tallyhouse.gateway.admin.UpgradeRoutes;
 import io.tallyhouse.gateway.http.Route;
 import io.tallyhouse.gateway.http.Route.Audience;
+import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
 import io.tallyhouse.gateway.routes.OpenApi;
 import io.tallyhouse.gateway.writes.EventRoutes;
 import io.tallyhouse.gateway.writes.FileRoutes;
 import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.replication.export.ReplicaDigests;
 import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -37,6 +45,8 @@ class EveryRouteTest {
                     new FileRoutes(backend, new NoEvents(backend), (_, response) -> response),
                     new AuditRoutes((_, _) -> Map.of(), _ -> {}, List::of),
                     new RebuildRoutes(new FixedMembership()),
+                    new UpgradeRoutes(new FixedMembership()),
+                    new DigestRoutes((_, _) -> new ReplicaDigests.Range(1, Map.of(), Map.of(), Optional.empty())),
                     new BackupRoutes(step -> step),
                     new MembershipRoutes(new FixedMembership(), (_, _) -> OneNodeCluster.NODE),
                     new IcebergRoutes(
@@ -82,6 +92,91 @@ class EveryRouteTest {
                                 .asText(route.toString().matches("(GET|HEAD) .*") ? "read" : "write"))
                         .as(route.toString())
                         .isEqualTo(route.role().key()));
+    }
+
+    @Test
+    void theReferenceListsExactlyTheOptionsThatEachRouteTakes() {
+        for (Route route : gateway.routes()) {
+            Set<String> documented =
+                    new HashSet<>(OpenApi.options(OpenApi.operations().get(route.toString())));
+            if (route.template().startsWith(Routes.TABLE)) {
+                documented.add("table-uuid");
+            }
+            assertThat(route.options().names()).as(route.toString()).containsExactlyInAnyOrderElementsOf(documented);
+        }
+    }
+
+    @Test
+    void ourRoutesRefuseAnUnknownOptionAndAllRefuseAMisspeltOne() {
+        Set<String> lenient = new HashSet<>();
+        Stream.concat(routes(Audience.TENANT), routes(Audience.OPERATOR)).forEach(route -> {
+            ApiCaller caller = route.audience() == Audience.TENANT ? victim.caller : gateway.operator();
+            String method = route.method().name();
+            String path = path(route, "victim", "t", table.id(), pin);
+            for (String option : route.options().names()) {
+                String misspelt = option.replace('-', '_').toUpperCase(Locale.ROOT);
+                assertThat(caller.send(method, path + "?" + misspelt + "=1", "{}")
+                                .status())
+                        .as("%s with %s", route, misspelt)
+                        .isEqualTo(400);
+            }
+            if (!route.standard()
+                    && !caller.send(method, path + "?whatever=1", "{}")
+                            .response()
+                            .body()
+                            .contains("unknown option whatever")) {
+                lenient.add(route.toString());
+            }
+        });
+
+        assertThat(lenient).containsExactlyInAnyOrder("GET /v1/config", "POST " + Routes.TABLE + "/metrics");
+        assertUntouched();
+    }
+
+    @Test
+    void aDropOrRenameWithAnUnknownGuardChangesNothingButIcebergsOtherRoutesIgnoreNewOptions() {
+        victim.caller.send("DELETE", table.path() + "?if-unchanged=1", "").refused(400, "unknown option if-unchanged");
+        victim.caller
+                .send("DELETE", table.path() + "?purgeRequested=true?unchanged-since=0", "")
+                .refused(400, "purgeRequested must be true or false");
+        victim.caller
+                .post(
+                        victim.prefix + "/tables/rename?uuid=" + absentTable(),
+                        "{'source':{'namespace':['ns'],'name':'t'},'destination':{'namespace':['ns'],'name':'u'}}")
+                .refused(400, "unknown option uuid");
+        assertUntouched();
+
+        victim.caller.get(table.path() + "?referenced-by=ns%1Fv").ok();
+        assertThat(victim.caller
+                        .send("DELETE", table.path() + "?purgeRequested=true", "")
+                        .status())
+                .isEqualTo(204);
+    }
+
+    @Test
+    void anotherTablesUuidInTheUrlStopsEveryRouteOfATable() {
+        String guard = "?table-uuid=" + victim.table("u").id();
+        String commit = "{'table-uuid':'%s','operation':'append'}".formatted(table.id());
+        String change = "{'requirements':[],'updates':[{'action':'set-properties','updates':{'a':'b'}}]}";
+
+        assertThat(victim.caller.send("HEAD", table.path() + guard, "").status())
+                .isEqualTo(404);
+        assertThat(victim.caller.post(table.path() + "/commits" + guard, commit).status())
+                .isEqualTo(404);
+        assertThat(victim.caller.keyed("k").post(table.path() + guard, change).status())
+                .isEqualTo(404);
+    }
+
+    @Test
+    void flagsAndFieldsThatAreNotUnderstoodAreRefused() {
+        table.get("/files?statistics=no").refused(400, "statistics must be true or false");
+        table.get("/files?statistics=False").ok();
+        victim.caller
+                .post(victim.prefix + "/pins/" + pin + "/renew", "{'lease_seconds':3600}")
+                .refused(400, "unknown field lease_seconds");
+        gateway.operator()
+                .post("/admin/v1/tenants", "{'name':'a','suspended':true}")
+                .refused(400, "unknown field suspended");
     }
 
     @Test
@@ -198,16 +293,20 @@ class EveryRouteTest {
     }
 
     private static ApiReply call(ApiCaller caller, Route route, String tenant, String name, TableId id, String pinId) {
-        String path = route.template()
+        String body = route.template().endsWith("/commits")
+                ? "{'table-uuid':'%s','operation':'append'}".formatted(id)
+                : "{'lease-seconds':1}";
+        String options = route.options().names().contains("table-uuid") ? "?table-uuid=" + id : "";
+        return caller.send(route.method().name(), path(route, tenant, name, id, pinId) + options, body);
+    }
+
+    private static String path(Route route, String tenant, String name, TableId id, String pinId) {
+        return route.template()
                 .replaceAll("\\{(prefix|tenant)}", tenant)
                 .replace("{namespace}", "ns")
                 .replace("{table-uuid}", id.toString())
                 .replace("{pin-id}", pinId)
                 .replaceAll("\\{[^}]+}", name);
-        String body = route.template().endsWith("/commits")
-                ? "{'table-uuid':'%s','operation':'append'}".formatted(id)
-                : "{'lease-seconds':1}";
-        return caller.send(route.method().name(), path + "?table-uuid=" + id, body);
     }
 
     private static Audience audience(JsonNode security) {

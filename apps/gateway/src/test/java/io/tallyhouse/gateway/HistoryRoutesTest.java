@@ -3,6 +3,8 @@ package io.tallyhouse.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.protocol.ShardSection;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definition;
@@ -16,6 +18,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
@@ -207,6 +210,29 @@ class HistoryRoutesTest extends GatewayTestBase {
     }
 
     @Test
+    void aRemovalTakesWhatItsSnapshotHadOnceAndNeverPartOfAPartition() {
+        table.append("a");
+        table.append("b");
+        table.append("later");
+        String route = table.path() + "/remove-partitions";
+        String terms = "{'table-uuid':'%s','read-snapshot-id':2".formatted(table.id());
+        String someRows = ",'filter-schema-id':0,'filter':{'type':'lt','term':'id','value':5}}";
+
+        acme.caller.post(route, terms + "}").refused(400, "filter is missing");
+        acme.caller.post(route, terms + someRows).refused(400, "only some rows");
+        for (int copy = 0; copy < 2; copy++) {
+            assertThat(acme.caller
+                            .keyed("k")
+                            .post(route, terms + ",'filter':true}")
+                            .snapshotId())
+                    .isEqualTo(4);
+        }
+
+        assertThat(table.files("")).containsExactly("later");
+        acme.caller.post(route, terms + ",'filter':true}").refused(409, "cannot remove");
+    }
+
+    @Test
     void anOldTablesUuidInTheBodyNeverReachesTheTableThatTookItsName() {
         table.append("a");
         String body = "{'table-uuid':'%s','snapshot-id':1}".formatted(table.id());
@@ -247,6 +273,30 @@ class HistoryRoutesTest extends GatewayTestBase {
         acme.caller.delete(path).ok();
         acme.caller.get(path + "/files").refused(410, "");
         acme.caller.post(path + "/renew", "").refused(410, "");
+    }
+
+    @Test
+    void aFilteredListingTakesOneReadOfTheShardEvenUnderAnOlderPin() {
+        table.append("a");
+        String pin = acme.caller
+                .post(table.path() + "/pins", "{}")
+                .ok()
+                .get("pin-id")
+                .asText();
+        table.append("b");
+        String files = "/files?filter=" + encode("true");
+        AtomicInteger reads = new AtomicInteger();
+        gateway.use((request, delivery) -> {
+            reads.addAndGet(request.startsWith(ShardSection.TABLES.address(ByteString.EMPTY)) ? 1 : 0);
+            return delivery.get();
+        });
+
+        assertThat(table.names(List.of(
+                        acme.caller.get(acme.prefix + "/pins/" + pin + files).ok())))
+                .containsExactly("a");
+        assertThat(reads).hasValue(1);
+        assertThat(table.names(List.of(table.get(files).ok()))).containsExactly("a", "b");
+        assertThat(reads).hasValue(2);
     }
 
     @Test

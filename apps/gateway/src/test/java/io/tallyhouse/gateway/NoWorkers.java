@@ -1,14 +1,16 @@
 package io.tallyhouse.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallyhouse.catalog.queries.QueryLedgers;
-import io.tallyhouse.catalog.queries.QueryService;
-import io.tallyhouse.catalog.queries.QueryService.Place;
-import io.tallyhouse.catalog.queries.proto.Job;
-import io.tallyhouse.catalog.queries.proto.Lifetimes;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.catalog.client.queries.QueryLedgers;
+import io.tallyhouse.catalog.client.queries.QueryService;
+import io.tallyhouse.catalog.client.queries.QueryService.Place;
+import io.tallyhouse.catalog.client.queries.Relations;
+import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.queries.Job;
+import io.tallyhouse.catalog.protocol.queries.Lifetimes;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryRecord;
 import io.tallyhouse.model.catalog.RequestKey;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +25,16 @@ record NoWorkers(QueryLedgers ledgers) implements QueryService {
                 .setResultMs(60_000)
                 .setKeyMs(3_600_000)
                 .build();
+    }
+
+    @Override
+    public boolean onlyRemoves(String sql) {
+        return false;
+    }
+
+    @Override
+    public boolean runsHere(String pool) {
+        return true;
     }
 
     @Override
@@ -63,5 +75,10 @@ record NoWorkers(QueryLedgers ledgers) implements QueryService {
     @Override
     public Rows jsonRows(Query query, Place from, int limit) {
         throw new AssertionError("no query finishes");
+    }
+
+    @Override
+    public Optional<byte[]> readDirectly(Client client, Job job, Relations relations) {
+        return Optional.empty();
     }
 }

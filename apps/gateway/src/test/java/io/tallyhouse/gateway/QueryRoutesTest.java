@@ -3,8 +3,8 @@ package io.tallyhouse.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallyhouse.catalog.queries.QueryLedger;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
+import io.tallyhouse.catalog.client.queries.QueryLedger;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

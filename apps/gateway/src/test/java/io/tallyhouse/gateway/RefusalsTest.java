@@ -16,6 +16,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.model.events.EventSink;
 import io.tallyhouse.model.events.Receipt;
+import io.tallyhouse.model.upgrade.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -229,6 +230,33 @@ class RefusalsTest extends GatewayTestBase {
         gateway.use((_, delivery) -> delivery.get());
         assertThat(table.files("")).containsExactly("a");
         assertThat(reply.status()).isEqualTo(500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"thousands=point", "unit=kg"})
+    void anOptionThatThePreviousReleaseIgnoresWaitsForItsLevel(String option) {
+        EventSink reached = new EventSink() {
+            @Override
+            public Receipt append(TableRef to, EventPost post) {
+                throw Failure.INVALID.because("the post was read");
+            }
+
+            @Override
+            public DefinitionChange firstDefinition(int tenant, EventPost post, Optional<String> partitionBy) {
+                throw Failure.INVALID.because("the post was read");
+            }
+        };
+        try (TestGateway ingesting = new TestGateway(
+                Map.of(), (backend, _) -> List.of(new EventRoutes(backend, reached, Duration.ofHours(1))))) {
+            ingesting.groups().setLevel(Level.FIVE);
+            TestTenant tenant = ingesting.tenant("acme");
+            String path = tenant.prefix + "/namespaces/ns/tables/t/events?create=true";
+
+            tenant.caller.post(path, "{'id':1}").refused(400, "the post was read");
+            tenant.caller.post(path + "&" + option, "{'id':1}").refused(400, "needs level 6");
+            ingesting.groups().setLevel(Level.SIX);
+            tenant.caller.post(path + "&" + option, "{'id':1}").refused(400, "the post was read");
+        }
     }
 
     @Test

@@ -5,15 +5,15 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.AdmissionTimers;
-import io.tallyhouse.catalog.ShardMachine;
-import io.tallyhouse.catalog.home.Home;
-import io.tallyhouse.catalog.home.HomeMachine;
-import io.tallyhouse.catalog.home.proto.Keyring;
-import io.tallyhouse.catalog.queries.QueryLedgers;
-import io.tallyhouse.catalog.table.TableMachine;
-import io.tallyhouse.catalog.table.TableShards;
-import io.tallyhouse.catalog.tenants.KeyringMemory;
-import io.tallyhouse.catalog.tenants.TenantPermits;
+import io.tallyhouse.catalog.client.Home;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.client.queries.QueryLedgers;
+import io.tallyhouse.catalog.client.tenants.KeyringMemory;
+import io.tallyhouse.catalog.client.tenants.TenantPermits;
+import io.tallyhouse.catalog.machine.ShardMachine;
+import io.tallyhouse.catalog.machine.dispatch.TableMachine;
+import io.tallyhouse.catalog.machine.home.HomeMachine;
+import io.tallyhouse.catalog.protocol.home.Keyring;
 import io.tallyhouse.gateway.auth.Guard;
 import io.tallyhouse.gateway.auth.OperatorTokens;
 import io.tallyhouse.gateway.auth.Tokens;
@@ -24,9 +24,10 @@ import io.tallyhouse.gateway.routes.QueryRoutes;
 import io.tallyhouse.http.HttpPort;
 import io.tallyhouse.http.HttpServer;
 import io.tallyhouse.model.ClusterSecret;
-import io.tallyhouse.model.store.CredentialIssuer;
+import io.tallyhouse.model.access.CredentialIssuer;
 import io.tallyhouse.model.store.MemoryObjectStore;
 import io.tallyhouse.model.store.StorageCredentials;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.runtime.Settings;
@@ -93,7 +94,7 @@ public final class TestGateway implements AutoCloseable {
         Home home = Home.start(
                 overNetwork(), tables.lifecycle(), () -> SHARDS, new AdmittedLimits(admission, _ -> {}), settings);
         OneNodeCluster cluster = new OneNodeCluster();
-        CredentialIssuer issuer = (_, table, access, expiresAt) ->
+        CredentialIssuer issuer = (_, table, access, expiresAt, _) ->
                 new StorageCredentials(table.toString(), "secret", access.name(), expiresAt);
         backend = new Backend(
                 tables.catalog(),
@@ -139,6 +140,11 @@ public final class TestGateway implements AutoCloseable {
 
     private Groups overNetwork() {
         return new Groups() {
+            @Override
+            public Level level() {
+                return groups.level();
+            }
+
             @Override
             public CompletableFuture<ByteString> propose(int group, ByteString command) {
                 return commands.carry(command, () -> groups.propose(group, command));

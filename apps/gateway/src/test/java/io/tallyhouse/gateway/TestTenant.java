@@ -1,8 +1,8 @@
 package io.tallyhouse.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallyhouse.catalog.names.Names;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.client.names.Names;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.TableName;

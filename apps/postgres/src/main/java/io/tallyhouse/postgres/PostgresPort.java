@@ -11,11 +11,13 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.model.upgrade.Gate;
 import io.tallyhouse.postgres.session.CancelKeys;
 import io.tallyhouse.postgres.session.PgConversation;
 import io.tallyhouse.postgres.session.PortContext;
 import io.tallyhouse.postgres.session.PortMemory;
 import io.tallyhouse.postgres.wire.PgSocket;
+import io.tallyhouse.query.service.DirectRoute;
 import io.tallyhouse.query.service.FairConnections;
 import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
@@ -41,9 +43,13 @@ public final class PostgresPort implements AutoCloseable {
             NioIoHandler.newFactory());
     private final Channel listener;
 
-    public PostgresPort(InetSocketAddress address, Tallyhouse house, Tls tls, Settings settings) throws IOException {
+    public PostgresPort(
+            InetSocketAddress address, Tallyhouse house, DirectRoute direct, Gate gate, Tls tls, Settings settings)
+            throws IOException {
         PortContext context = new PortContext(
                 house,
+                direct,
+                gate,
                 tls,
                 new FairConnections(settings.get(PostgresSettings.MAX_CONNECTIONS)),
                 new PortMemory(settings.get(PostgresSettings.MEMORY_BYTES)),

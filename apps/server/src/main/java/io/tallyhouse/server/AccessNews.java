@@ -2,8 +2,8 @@ package io.tallyhouse.server;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.home.proto.Keyring;
-import io.tallyhouse.catalog.tenants.TenantPermits;
+import io.tallyhouse.catalog.client.tenants.TenantPermits;
+import io.tallyhouse.catalog.protocol.home.Keyring;
 import io.tallyhouse.membership.Cluster;
 import io.tallyhouse.replication.platform.Messages;
 import io.tallyhouse.transport.Service;

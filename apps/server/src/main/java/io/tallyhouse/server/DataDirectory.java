@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.runtime.DiskMark;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -23,6 +24,7 @@ final class DataDirectory implements AutoCloseable {
     private final String node;
     private final FileChannel lock;
     private volatile Optional<String> cluster = Optional.empty();
+    private volatile Level level = Level.OLDEST;
     private boolean predatesLatestDirectory;
 
     private DataDirectory(Path path, String node, FileChannel lock) {
@@ -46,7 +48,7 @@ final class DataDirectory implements AutoCloseable {
             for (Path stamped : directory.stamped()) {
                 directory.readIdentity(stamped);
             }
-            directory.stamp(directory.cluster);
+            directory.stamp(directory.level, directory.cluster);
             return directory;
         } catch (IOException refused) {
             directory.close();
@@ -74,9 +76,21 @@ final class DataDirectory implements AutoCloseable {
         return cluster;
     }
 
-    void enter(String id) throws IOException {
+    /** A release that cannot follow this level refuses the directory. */
+    Level level() {
+        return level;
+    }
+
+    synchronized void raiseTo(Level raised) throws IOException {
+        if (level.isBelow(raised)) {
+            stamp(raised, cluster);
+            level = raised;
+        }
+    }
+
+    synchronized void enter(String id) throws IOException {
         requireCluster(id, mapFile());
-        stamp(Optional.of(id));
+        stamp(level, Optional.of(id));
         NewCluster.withdraw(path);
         cluster = Optional.of(id);
     }
@@ -113,7 +127,8 @@ final class DataDirectory implements AutoCloseable {
     }
 
     private void readIdentity(Path directory) throws IOException {
-        DirectoryIdentity found = DirectoryIdentity.read(directory).orElse(new DirectoryIdentity(node, cluster));
+        DirectoryIdentity found =
+                DirectoryIdentity.read(directory).orElse(new DirectoryIdentity(level.number(), node, cluster));
         if (!found.node().equals(node)) {
             throw new IOException("%s belongs to node %s, not %s".formatted(directory, found.node(), node));
         }
@@ -121,6 +136,7 @@ final class DataDirectory implements AutoCloseable {
             requireCluster(found.cluster().get(), directory);
             cluster = found.cluster();
         }
+        level = level.orHigher(Level.of(found.version()));
         predatesLatestDirectory |= found.predatesLatestDirectory();
     }
 
@@ -131,9 +147,9 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private void stamp(Optional<String> id) throws IOException {
+    private void stamp(Level at, Optional<String> id) throws IOException {
         for (Path directory : stamped()) {
-            new DirectoryIdentity(node, id).write(directory);
+            new DirectoryIdentity(at.number(), node, id).write(directory);
         }
     }
 }

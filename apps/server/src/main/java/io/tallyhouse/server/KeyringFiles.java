@@ -1,8 +1,8 @@
 package io.tallyhouse.server;
 
 import com.google.common.primitives.Ints;
-import io.tallyhouse.catalog.home.proto.Keyring;
-import io.tallyhouse.catalog.tenants.KeyringMemory;
+import io.tallyhouse.catalog.client.tenants.KeyringMemory;
+import io.tallyhouse.catalog.protocol.home.Keyring;
 import io.tallyhouse.membership.DurableFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

@@ -2,9 +2,9 @@ package io.tallyhouse.server;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import io.tallyhouse.catalog.queries.QuerySubmitters;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.QuerySubmitters;
+import io.tallyhouse.catalog.protocol.queries.Query;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Rest;
@@ -36,8 +36,8 @@ final class LocalSubmitters implements Submitters {
     }
 
     @Override
-    public Tenant actingFor(Query query) {
-        return handles.get(QuerySubmitters.clientOf(query));
+    public Tenant actingFor(Client client) {
+        return handles.get(client);
     }
 
     @Override

@@ -1,14 +1,20 @@
 package io.tallyhouse.server;
 
-import io.tallyhouse.catalog.table.ShardCount;
+import io.tallyhouse.catalog.client.shard.ShardCount;
 import io.tallyhouse.membership.ClusterService;
+import io.tallyhouse.model.catalog.ShardSplits;
 import java.util.concurrent.CompletableFuture;
 
-/** The number of shards, from the cluster map. */
+/** The shards, from the cluster map. */
 record MappedShards(ClusterService cluster) implements ShardCount {
     @Override
     public int known() {
         return cluster.map().shards().size();
+    }
+
+    @Override
+    public ShardSplits splits() {
+        return cluster.splits();
     }
 
     @Override

@@ -8,15 +8,19 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.AdmissionTimers;
+import io.tallyhouse.admission.Limit;
 import io.tallyhouse.backup.node.BackupService;
-import io.tallyhouse.catalog.ShardMachine;
-import io.tallyhouse.catalog.home.Home;
-import io.tallyhouse.catalog.home.HomeMachine;
-import io.tallyhouse.catalog.queries.QueryLedgers;
-import io.tallyhouse.catalog.retention.Housekeeper;
-import io.tallyhouse.catalog.table.TableMachine;
-import io.tallyhouse.catalog.table.TableSettings;
-import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.catalog.client.Home;
+import io.tallyhouse.catalog.client.Housekeeper;
+import io.tallyhouse.catalog.client.ShardGauges;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.client.metering.SqlMeter;
+import io.tallyhouse.catalog.client.queries.QueryLedgers;
+import io.tallyhouse.catalog.client.shard.TableSettings;
+import io.tallyhouse.catalog.machine.ShardMachine;
+import io.tallyhouse.catalog.machine.dispatch.TableMachine;
+import io.tallyhouse.catalog.machine.home.HomeMachine;
+import io.tallyhouse.catalog.protocol.HomeSettings;
 import io.tallyhouse.data.columns.Numbering;
 import io.tallyhouse.gateway.AdmittedLimits;
 import io.tallyhouse.gateway.Backend;
@@ -26,19 +30,23 @@ import io.tallyhouse.gateway.NodeView;
 import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.admin.AuditRoutes;
 import io.tallyhouse.gateway.admin.BackupRoutes;
+import io.tallyhouse.gateway.admin.DigestRoutes;
 import io.tallyhouse.gateway.admin.MembershipRoutes;
 import io.tallyhouse.gateway.admin.RebuildRoutes;
+import io.tallyhouse.gateway.admin.UpgradeRoutes;
 import io.tallyhouse.gateway.iceberg.IcebergRoutes;
+import io.tallyhouse.gateway.iceberg.VisitRelay;
 import io.tallyhouse.gateway.routes.Paging;
 import io.tallyhouse.gateway.routes.QueryRoutes;
 import io.tallyhouse.gateway.writes.EventRoutes;
 import io.tallyhouse.gateway.writes.FileRoutes;
 import io.tallyhouse.http.HttpServer;
 import io.tallyhouse.iceberg.IcebergService;
+import io.tallyhouse.ingest.FileDecoders;
 import io.tallyhouse.ingest.FileIngest;
 import io.tallyhouse.ingest.Ingest;
-import io.tallyhouse.maintenance.Maintenance;
 import io.tallyhouse.maintenance.audit.Audit;
+import io.tallyhouse.maintenance.worker.Maintenance;
 import io.tallyhouse.membership.Cluster;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.membership.ClusterService;
@@ -74,6 +82,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -90,10 +99,13 @@ public final class Node implements AutoCloseable {
     private final Settings settings;
     private final ClusterClock clock = new ClusterClock(InstantSource.system(), System::nanoTime);
     private final Scheduler scheduler = new Scheduler();
+    private final FileDecoders decoders = new FileDecoders();
     private final Closer started = Closer.create();
     private final PrometheusMeterRegistry metrics = ProcessMetrics.newRegistry();
 
     private final CountDownLatch removed = new CountDownLatch(1);
+    private CompletableFuture<Void> rehearsed = new CompletableFuture<>();
+    private volatile boolean listens;
     private volatile boolean stopping;
 
     public Node(NodeConfig config) {
@@ -117,7 +129,6 @@ public final class Node implements AutoCloseable {
 
     private NettyTransport start(boolean vouched) throws IOException, InterruptedException {
         String id = config.self().id();
-        NewCluster.askIfConfigured(config);
         DataDirectory directory = own(DataDirectory.open(config.directory(), id));
         boolean hasRun = Files.exists(directory.mapFile());
         Ballast.adjust(config.directory(), config.directory().toFile().getUsableSpace());
@@ -125,10 +136,14 @@ public final class Node implements AutoCloseable {
         PortRange.checkFree(config.httpListenAddress());
         PortRange.checkFree(config.s3ListenAddress());
 
+        rehearsed = own(decoders).rehearse(scheduler);
         NodeSecurity secrets = own(new NodeSecurity(config));
+        Gauge.builder("tls.certificate.left.seconds", secrets::certificateSecondsLeft)
+                .register(metrics);
         NettyTransport transport =
                 own(new NettyTransport(id, config.peerListenAddress(), config.secret(), secrets.tls()));
 
+        transport.requireOfPeers(directory.level());
         directory.cluster().ifPresent(transport::setCluster);
         directory.becomeLatest(config.secret());
         Roster atStart = Roster.read(directory.mapFile());
@@ -160,14 +175,7 @@ public final class Node implements AutoCloseable {
         registerGauges(cluster, transport);
         NodeProbes probes =
                 own(new NodeProbes(transport, directory, store, config.self().roles(), metrics));
-        serve(
-                cluster,
-                replication.groups(),
-                store,
-                transport,
-                secrets,
-                probes,
-                hasRun && !replication.diskWasProvenCurrent());
+        serve(cluster, replication, store, transport, secrets, probes, hasRun && !replication.diskWasProvenCurrent());
         if (settings.get(GatewaySettings.BALANCED_S3_URL).isPresent()) {
             started.register(this::giveNotice);
         }
@@ -185,6 +193,10 @@ public final class Node implements AutoCloseable {
 
     private void registerGauges(ClusterService cluster, NettyTransport transport) {
         Gauge.builder("transport.links.cut", transport::cutLinks).register(metrics);
+        Gauge.builder("disk.free.bytes", () -> config.directory().toFile().getUsableSpace())
+                .register(metrics);
+        Gauge.builder("disk.size.bytes", () -> config.directory().toFile().getTotalSpace())
+                .register(metrics);
         Gauge.builder("cluster.map.unsaved", () -> cluster.cannotSaveMap() ? 1 : 0)
                 .register(metrics);
         Gauge.builder("cluster.node.slow", () -> isSlow(cluster) ? 1 : 0).register(metrics);
@@ -213,35 +225,28 @@ public final class Node implements AutoCloseable {
     /** Every node answers every route, whatever it holds, so clients need not know the roles. */
     private void serve(
             ClusterService cluster,
-            Groups groups,
+            ReplicationService replication,
             StoreService store,
             Transport transport,
             NodeSecurity secrets,
             NodeProbes probes,
             boolean mayBeABackup)
             throws IOException {
+        Groups groups = replication.groups();
         Admission admission = new Admission(settings, scheduler, System::nanoTime, metrics);
         AdmissionTimers pulse = own(new AdmissionTimers(admission));
-
         MappedShards shardCount = new MappedShards(cluster);
         TableShards shards = new TableShards(groups, shardCount, store.objects(), settings, admission::othersAreActive);
-        FunctionCounter.builder("tallyhouse.catalog.repacks", shards.packer().repacks(), LongAdder::sum)
-                .register(metrics);
+        registerCounters(shards);
         ObjectStore objects = shards.files();
         Catalog catalog = shards.catalog();
-        Home home = own(Home.start(
-                groups,
-                shards.lifecycle(),
-                shardCount,
-                AdmittedLimits.sharedOver(transport, cluster, admission),
-                settings));
+        Home home = startHome(groups, shards, transport, cluster, admission);
         suspectABackupIf(mayBeABackup, home, cluster);
 
         Housekeeper housekeeper = own(new Housekeeper(shards, groups, admission::isFull, settings, metrics));
-        pulse.trade(
-                transport,
-                () -> cluster.map().nodes().stream().map(ClusterNode::id).toList(),
-                housekeeper::backlogs);
+        pulse.trade(transport, () -> nodeIds(cluster), housekeeper::backlogs);
+        own(Splitter.start(cluster.splitting(), shards.splitDriver()));
+        own(AutoSplits.start(cluster.splitting(), shards, settings));
         startUpkeep(housekeeper, catalog, objects, new ChoreOffers(transport, cluster));
 
         ClusterSecret signing = cluster.identity().signingSecret(config.secret());
@@ -251,7 +256,7 @@ public final class Node implements AutoCloseable {
         IcebergService iceberg = new IcebergService(catalog, objects, settings, System::nanoTime);
         S3Server s3 = new S3Server(
                 objects,
-                iceberg.renderedObjects(),
+                VisitRelay.over(transport, iceberg.renderedObjects(), scheduler),
                 credentials,
                 security.permits(),
                 new UploadReceipts(signing, Numbering::describe),
@@ -260,12 +265,18 @@ public final class Node implements AutoCloseable {
                 clock.checked(),
                 metrics);
         Ingest ingest = own(new Ingest(catalog, objects, scheduler, settings, metrics));
-        LocalQueryService queries = queryService(new QueryLedgers(groups, shardCount), objects, transport, cluster);
-        NodeQueries sql = own(new NodeQueries(config, security, clock));
-        own(cluster.attach(new NodeParts(store, shards, queries::runningHere, probes, metrics, config)));
+        LocalQueryService queries = queryService(
+                new QueryLedgers(groups, shardCount),
+                startMetering(home, shards, admission),
+                objects,
+                transport,
+                cluster);
+        NodeQueries sql = own(new NodeQueries(config, security, catalog, clock));
+        own(cluster.attach(new NodeParts(store, shards, queries::runningHere, () -> listens, probes, metrics, config)));
         Backend backend = new Backend(catalog, home, storageAccess(credentials, cluster, transport), clock, admission);
 
         NodeView view = view(cluster, groups, store);
+        QueryRoutes queryRoutes = new QueryRoutes(backend, queries, new Paging(signing));
         Gateway gateway = own(Gateway.create(
                 backend,
                 view,
@@ -273,17 +284,53 @@ public final class Node implements AutoCloseable {
                 List.of(
                         new IcebergRoutes(backend, iceberg),
                         new EventRoutes(backend, ingest, settings.get(TableSettings.REQUEST_KEY)),
-                        new FileRoutes(
-                                backend, own(new FileIngest(catalog, objects, scheduler, metrics)), view::namingLeader),
-                        new QueryRoutes(backend, queries, new Paging(signing)),
+                        fileRoutes(backend, objects, view),
+                        queryRoutes,
                         new MembershipRoutes(cluster.admin(), this::newMember),
                         new RebuildRoutes(cluster.admin()),
+                        new UpgradeRoutes(cluster.upgrade()),
+                        new DigestRoutes(replication.digests()::compare),
                         backupRoutes(cluster, groups, store.objects(), home),
                         auditRoutes(new Audit(catalog, objects, clock), cluster)),
                 settings,
                 metrics));
+        rehearsed.join();
         listen(s3, gateway, security.tls(), cluster);
-        sql.startWorker(own(queries), cluster, metrics);
+        sql.startWorker(own(queries), queryRoutes, cluster, metrics);
+    }
+
+    private void registerCounters(TableShards shards) {
+        Gauge.builder("tallyhouse.slowed.tables", shards::slowedTables).register(metrics);
+        FunctionCounter.builder("tallyhouse.catalog.repacks", shards.packer().repacks(), LongAdder::sum)
+                .register(metrics);
+    }
+
+    private Home startHome(
+            Groups groups, TableShards shards, Transport transport, ClusterService cluster, Admission admission) {
+        return own(Home.start(
+                groups,
+                shards.lifecycle(),
+                new MappedShards(cluster),
+                AdmittedLimits.sharedOver(transport, cluster, admission),
+                settings));
+    }
+
+    private SqlMeter startMetering(Home home, TableShards shards, Admission admission) {
+        shards.enforce(tenant -> admission.reached(tenant, Limit.STORED_BYTES, clock.millis()));
+        return own(new MeterTimers(
+                        shards.meterReports(home.metering(), clock),
+                        home.metering().newSqlMeter(clock),
+                        settings.get(HomeSettings.METERING_PERIOD)))
+                .sql();
+    }
+
+    private static List<String> nodeIds(ClusterService cluster) {
+        return cluster.map().nodes().stream().map(ClusterNode::id).toList();
+    }
+
+    private FileRoutes fileRoutes(Backend backend, ObjectStore objects, NodeView view) {
+        FileIngest files = own(new FileIngest(backend.catalog(), objects, scheduler, decoders, metrics));
+        return new FileRoutes(backend, files, view::namingLeader);
     }
 
     private void listen(S3Server s3, Gateway gateway, Tls tls, ClusterService cluster) {
@@ -291,6 +338,7 @@ public final class Node implements AutoCloseable {
         server.askToBeAvoidedWhile(() -> stopping || isSlow(cluster));
         s3.listen(server, config.s3ListenAddress());
         gateway.listen(server, config.httpListenAddress());
+        listens = true;
     }
 
     @Override
@@ -305,7 +353,7 @@ public final class Node implements AutoCloseable {
     private BackupRoutes backupRoutes(ClusterService cluster, Groups groups, ObjectStore objects, Home home) {
         Function<Groups, TableShards> clients =
                 shown -> new TableShards(shown, new MappedShards(cluster), objects, settings);
-        return new BackupRoutes(new BackupService(cluster, groups, clients, objects, home)::answer);
+        return new BackupRoutes(new BackupService(cluster, groups, clients, objects, home, settings)::answer);
     }
 
     private void suspectABackupIf(boolean mayBeOne, Home home, ClusterService cluster) {
@@ -330,10 +378,11 @@ public final class Node implements AutoCloseable {
     }
 
     private LocalQueryService queryService(
-            QueryLedgers ledgers, ObjectStore objects, Transport transport, Cluster cluster) {
+            QueryLedgers ledgers, SqlMeter meter, ObjectStore objects, Transport transport, Cluster cluster) {
         QueryOffers offers = new QueryOffers(transport, cluster);
-        LocalQueryService queries = new LocalQueryService(ledgers, offers, objects, clock, settings);
+        LocalQueryService queries = new LocalQueryService(ledgers, offers, meter::charge, objects, clock, settings);
         offers.deliverTo(queries::offer);
+        Gauge.builder("tallyhouse.queries.queued", queries::queued).register(metrics);
         return queries;
     }
 
@@ -354,7 +403,7 @@ public final class Node implements AutoCloseable {
                 () -> isSlow(cluster),
                 cluster::stoppedForRequests,
                 cluster::status,
-                metrics::scrape);
+                () -> ShardGauges.atOneInstant(metrics::scrape));
     }
 
     private boolean isReady(ClusterService cluster, StoreService store) {

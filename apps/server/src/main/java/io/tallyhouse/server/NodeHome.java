@@ -1,6 +1,7 @@
 package io.tallyhouse.server;
 
 import io.tallyhouse.membership.ClusterHome;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.transport.NettyTransport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,5 +28,24 @@ record NodeHome(DataDirectory directory, NettyTransport transport, boolean isCur
     public void enter(String cluster) throws IOException {
         directory.enter(cluster);
         transport.setCluster(cluster);
+    }
+
+    @Override
+    public Level preparedLevel() {
+        return directory.level();
+    }
+
+    @Override
+    public void prepare(Level level) throws IOException {
+        synchronized (directory) {
+            directory.raiseTo(level);
+            transport.requireOfPeers(directory.level());
+        }
+    }
+
+    @Override
+    public void activate(Level level) throws IOException {
+        prepare(level);
+        transport.setLevel(level);
     }
 }

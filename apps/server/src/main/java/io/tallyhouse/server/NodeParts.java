@@ -6,7 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
-import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.catalog.client.TableShards;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.membership.LocalParts;
 import io.tallyhouse.model.RebuildPlan;
@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /** What the rest of a node tells the cluster. */
@@ -31,6 +32,7 @@ record NodeParts(
         StoreService store,
         TableShards tables,
         IntSupplier queries,
+        BooleanSupplier listens,
         NodeProbes probes,
         MeterRegistry metrics,
         NodeConfig config)
@@ -39,6 +41,7 @@ record NodeParts(
     private static final List<String> FIGURES = List.of(
             "cluster.map.unsaved",
             "cluster.node.slow",
+            "disk.free.bytes",
             "disk.flush.stuck",
             "replication.disk.full",
             "replication.disk.failing",
@@ -60,6 +63,8 @@ record NodeParts(
             "tallyhouse.backup.age",
             "tallyhouse.backlog.tables",
             "tallyhouse.backlog.age",
+            "tallyhouse.slowed.tables",
+            "tallyhouse.slowed.tenants",
             "transport.links.cut");
 
     private static final Set<String> COMMIT_ROUTES =
@@ -72,7 +77,7 @@ record NodeParts(
 
     @Override
     public boolean isReturning() {
-        return !store.isCaughtUp() && store.isWritable() && !isFull();
+        return !(store.isCaughtUp() && listens.getAsBoolean()) && store.isWritable() && !isFull();
     }
 
     @Override
@@ -103,7 +108,7 @@ record NodeParts(
     @Override
     public Map<String, Double> figures() {
         Map<String, Double> figures = new HashMap<>();
-        figures.put("disk.free.bytes", (double) freeBytes());
+
         figures.put("uptime.ms", (double) ManagementFactory.getRuntimeMXBean().getUptime());
         metrics.forEachMeter(meter -> {
             if (meter instanceof Gauge gauge && FIGURES.contains(meter.getId().getName())) {

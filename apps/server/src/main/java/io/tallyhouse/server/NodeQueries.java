@@ -1,13 +1,20 @@
 package io.tallyhouse.server;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.client.Tallyhouse;
+import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.client.http.Timeouts;
 import io.tallyhouse.client.http.Trust;
 import io.tallyhouse.gateway.Gateway;
+import io.tallyhouse.gateway.http.Json;
+import io.tallyhouse.gateway.routes.QueryRoutes;
 import io.tallyhouse.membership.Cluster;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.membership.Role;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.upgrade.Gate;
 import io.tallyhouse.postgres.PostgresPort;
 import io.tallyhouse.query.engine.DuckEngine;
 import io.tallyhouse.query.flight.FlightPort;
@@ -24,6 +31,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 
@@ -31,12 +39,15 @@ import javax.net.ssl.SSLContext;
 final class NodeQueries implements AutoCloseable {
     private final NodeConfig config;
     private final Gateway.Security security;
+    private final Gate gate;
     private final Tallyhouse self;
     private final Optional<FlightPort> flight;
     private final Optional<PostgresPort> postgres;
     private Optional<DiskProbe> probe = Optional.empty();
+    private volatile Optional<QueryRoutes> routes = Optional.empty();
 
-    NodeQueries(NodeConfig config, Gateway.Security security, InstantSource clock) throws IOException {
+    NodeQueries(NodeConfig config, Gateway.Security security, Gate gate, InstantSource clock) throws IOException {
+        this.gate = gate;
         this.config = config;
         this.security = security;
         this.self = Tallyhouse.connect(List.of(config.self().url()), Timeouts.DEFAULT, trust(security.tls()), clock);
@@ -52,7 +63,8 @@ final class NodeQueries implements AutoCloseable {
                 : Optional.empty();
         Optional<InetSocketAddress> postgresAddress = config.postgresListenAddress();
         this.postgres = postgresAddress.isPresent()
-                ? Optional.of(new PostgresPort(postgresAddress.get(), self, security.tls(), config.settings()))
+                ? Optional.of(new PostgresPort(
+                        postgresAddress.get(), self, this::readDirectly, gate, security.tls(), config.settings()))
                 : Optional.empty();
     }
 
@@ -63,11 +75,11 @@ final class NodeQueries implements AutoCloseable {
     }
 
     /** Call it once the HTTP port is open. */
-    void startWorker(LocalQueryService queries, Cluster cluster, MeterRegistry metrics) {
+    void startWorker(LocalQueryService queries, QueryRoutes ownRoutes, Cluster cluster, MeterRegistry metrics) {
         String id = config.self().id();
         if (config.self().roles().contains(Role.WORKER)) {
             Path directory = config.directory().resolve("sql");
-            DuckEngine engine = DuckEngine.start(config.settings(), directory, metrics);
+            DuckEngine engine = DuckEngine.start(config.settings(), directory, gate, metrics);
             DiskHealth disk = new DiskHealth(System::nanoTime);
             probe = Optional.of(new DiskProbe(directory, disk));
             long fullBelowBytes = config.settings().get(ReplicationSettings.RESERVED_BYTES);
@@ -79,6 +91,18 @@ final class NodeQueries implements AutoCloseable {
                             && directory.toFile().getUsableSpace() >= fullBelowBytes,
                     disk,
                     metrics);
+            routes = Optional.of(ownRoutes);
+        }
+    }
+
+    private Optional<byte[]> readDirectly(Tenant caller, Map<String, Object> submission) {
+        try {
+            return routes.flatMap(
+                    own -> own.readDirectly(security.guard().identify("Bearer " + caller.token()), (ObjectNode)
+                            Json.parse(RestJson.write(submission), "the statement")));
+        } catch (RequestException refusal) {
+            // The route refuses it again, and its client knows when to sign in anew or to wait.
+            return Optional.empty();
         }
     }
 

@@ -1,8 +1,8 @@
 package io.tallyhouse.server;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import io.tallyhouse.catalog.tenants.TenantPermits;
-import io.tallyhouse.catalog.tenants.Tenants;
+import io.tallyhouse.catalog.client.tenants.TenantPermits;
+import io.tallyhouse.catalog.client.tenants.Tenants;
 import io.tallyhouse.gateway.Gateway;
 import io.tallyhouse.gateway.GatewaySettings;
 import io.tallyhouse.gateway.auth.Guard;
@@ -13,6 +13,7 @@ import io.tallyhouse.server.config.NodeConfig;
 import io.tallyhouse.transport.PemTls;
 import io.tallyhouse.transport.Tls;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
@@ -48,6 +49,13 @@ final class NodeSecurity implements AutoCloseable {
 
     Tls tls() {
         return tls.map(Tls.class::cast).orElse(Tls.NONE);
+    }
+
+    /** Not a number without TLS. */
+    double certificateSecondsLeft() {
+        return tls.map(files -> (double) Duration.between(InstantSource.system().instant(), files.expiry())
+                        .toSeconds())
+                .orElse(Double.NaN);
     }
 
     /** What every port that tenants reach checks them with. */

@@ -1,10 +1,10 @@
 package io.tallyhouse.server;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tallyhouse.catalog.queries.proto.Backlog;
+import io.tallyhouse.catalog.protocol.queries.Backlog;
 import io.tallyhouse.membership.Cluster;
+import io.tallyhouse.membership.ClusterMap;
 import io.tallyhouse.membership.ClusterNode;
-import io.tallyhouse.membership.Role;
 import io.tallyhouse.query.service.Offers;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** Sends each offer to two workers at random, so that its cost does not grow with the cluster and a repeated one finds room. */
+/** Sends each offer to two of its pool's workers at random, so that its cost does not grow with the cluster and a repeated one finds room. */
 record QueryOffers(Transport transport, Cluster cluster) implements Offers {
     private static final int WORKERS = 2;
 
@@ -32,8 +32,10 @@ record QueryOffers(Transport transport, Cluster cluster) implements Offers {
 
     @Override
     public boolean send(Backlog backlog) {
-        List<String> others = cluster.map().nodes().stream()
-                .filter(node -> node.roles().contains(Role.WORKER) && node.isActive())
+        ClusterMap map = cluster.map();
+        String pool = map.staffedPool(backlog.getPool());
+        List<String> others = map.nodes().stream()
+                .filter(node -> node.worksFor(pool))
                 .map(ClusterNode::id)
                 .filter(node -> !node.equals(transport.self()) && transport.isConnected(node))
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -42,5 +44,13 @@ record QueryOffers(Transport transport, Cluster cluster) implements Offers {
                 .limit(WORKERS)
                 .forEach(node -> transport.send(node, Service.SQL_OFFERS, backlog.toByteString()));
         return !others.isEmpty();
+    }
+
+    @Override
+    public boolean isForThisNode(String pool) {
+        ClusterMap map = cluster.map();
+        return map.node(transport.self())
+                .filter(self -> self.pool().equals(map.staffedPool(pool)))
+                .isPresent();
     }
 }

@@ -3,6 +3,7 @@ package io.tallyhouse.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tallyhouse.model.upgrade.Level;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,10 +72,24 @@ class DataDirectoryTest {
     }
 
     @Test
+    void aRaisedLevelIsKeptEvenIfTheNodeDiedBeforeItHadStampedEveryPart() throws IOException {
+        try (DataDirectory directory = DataDirectory.open(path, "a")) {
+            directory.raiseTo(Level.SIX);
+            directory.raiseTo(Level.FIVE);
+        }
+        Files.writeString(path.resolve("store/identity"), "tallyhouse data directory, format 5\na\n");
+
+        try (DataDirectory directory = DataDirectory.open(path, "a")) {
+            assertThat(directory.level()).isEqualTo(Level.SIX);
+            assertThat(path.resolve("store/identity")).hasContent("tallyhouse data directory, format 6\na\n");
+        }
+    }
+
+    @Test
     void anUnknownFormatIsRefused() throws IOException {
         DataDirectory.open(path, "a").close();
         Path identity = path.resolve("identity");
-        Files.writeString(identity, Files.readString(identity).replace("format 5", "format 6"));
+        Files.writeString(identity, Files.readString(identity).replace("format 5", "format 7"));
         assertThatThrownBy(() -> DataDirectory.open(path, "a")).hasMessageContaining("not in the format");
     }
 }

@@ -2,7 +2,7 @@ package io.tallyhouse.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.catalog.home.proto.Keyring;
+import io.tallyhouse.catalog.protocol.home.Keyring;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,6 +7,7 @@ import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -62,6 +63,8 @@ final class Account {
     private final Map<String, Connections> connectionsElsewhere = new HashMap<>();
     private Map<Limit, Long> overrides = Map.of();
     private long overridesVersion;
+    private volatile String pool = "";
+    private volatile MeteredUse metered = MeteredUse.NONE;
     private long refused;
     private long unreportedRefusals;
     private boolean hasNews;
@@ -85,6 +88,27 @@ final class Account {
 
     synchronized Map<Limit, Long> overrides() {
         return overrides;
+    }
+
+    String pool() {
+        return pool;
+    }
+
+    synchronized void assign(long version, String name) {
+        if (version >= overridesVersion) {
+            overridesVersion = version;
+            pool = name;
+        }
+    }
+
+    MeteredUse metered() {
+        return metered;
+    }
+
+    synchronized void follow(MeteredUse use) {
+        if (use.version() >= metered.version()) {
+            metered = use;
+        }
     }
 
     /** Debts were counted at the old rates, so they end. */
@@ -206,6 +230,10 @@ final class Account {
         slowdown = 1 << Math.clamp(halvings, 0, MAX_HALVINGS);
     }
 
+    synchronized boolean isSlowed() {
+        return slowdown > 1;
+    }
+
     synchronized TenantUsage usage(long nowNanos) {
         Map<Limit, Long> amounts = new EnumMap<>(Limit.class);
         Limit.RATES.forEach(limit -> amounts.put(limit, meter(limit).used));
@@ -235,11 +263,16 @@ final class Account {
     }
 
     private long connections(long nowNanos) {
-        connectionsElsewhere.values().removeIf(heard -> nowNanos - heard.untilNanos() > 0);
-        return connectionsHere
-                + connectionsElsewhere.values().stream()
-                        .mapToLong(Connections::count)
-                        .sum();
+        long count = connectionsHere;
+        for (Iterator<Connections> nodes = connectionsElsewhere.values().iterator(); nodes.hasNext(); ) {
+            Connections heard = nodes.next();
+            if (nowNanos - heard.untilNanos() > 0) {
+                nodes.remove();
+            } else {
+                count += heard.count();
+            }
+        }
+        return count;
     }
 
     private Meter meter(Limit limit) {

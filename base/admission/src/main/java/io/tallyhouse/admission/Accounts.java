@@ -66,6 +66,29 @@ public final class Accounts {
         of(tenant).override(version, Limit.byName(limits), nowNanos());
     }
 
+    /** Whose workers run the tenant's queries; empty for the shared ones. */
+    public String pool(int tenant) {
+        return of(tenant).pool();
+    }
+
+    /** The version is that of the limits. */
+    public void assign(int tenant, long version, String pool) {
+        of(tenant).assign(version, pool);
+    }
+
+    public MeteredUse metered(int tenant) {
+        return of(tenant).metered();
+    }
+
+    /** It is ignored if a later version has arrived first. */
+    public void follow(int tenant, MeteredUse use) {
+        of(tenant).follow(use);
+    }
+
+    long slowedTenants() {
+        return byTenant.values().stream().filter(Account::isSlowed).count();
+    }
+
     boolean severalAreActive() {
         return active.areSeveral(nanoTime.getAsLong());
     }

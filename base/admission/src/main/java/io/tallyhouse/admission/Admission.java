@@ -54,6 +54,12 @@ public final class Admission {
         return enabled ? accounts.of(tenant).allowed(limit) : Long.MAX_VALUE;
     }
 
+    /** The quota if the tenant has reached it, and otherwise zero. */
+    public long reached(int tenant, Limit quota, long nowMs) {
+        long allowed = allowed(tenant, quota);
+        return accounts.metered(tenant).of(quota, nowMs) >= allowed ? allowed : 0;
+    }
+
     /** Whether the work on this thread has other tenants' requests to keep out of the way of. */
     public boolean othersAreActive() {
         return enabled && accounts.othersAreActive(Payer.current().tenant());
@@ -162,6 +168,7 @@ public final class Admission {
                         CoreWaits::waitedNanos,
                         TimeUnit.NANOSECONDS)
                 .register(metrics);
+        metrics.gauge("tallyhouse.slowed.tenants", accounts, Accounts::slowedTenants);
         metrics.gauge("tallyhouse.admission.overloaded", intake, it -> it.isRefusing() ? 1 : 0);
     }
 }

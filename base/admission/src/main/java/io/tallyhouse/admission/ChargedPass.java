@@ -58,7 +58,14 @@ final class ChargedPass implements Pass {
 
     @Override
     public <T> CompletableFuture<T> submit(Supplier<T> job) {
-        WorkLine line = new WorkLine(caller, work == Work.RENDERING ? WorkLine.RENDERING : work.name());
+        WorkLine line = new WorkLine(
+                caller,
+                switch (work) {
+                    case RENDERING -> WorkLine.RENDERING;
+                    case LARGE_COMMIT -> WorkLine.LARGE_COMMIT;
+                    case ENGINE_COMMIT -> WorkLine.ENGINE_COMMIT;
+                    default -> work.name();
+                });
         return length == Work.Length.LONG
                 ? charged.thenCompose(_ -> node.scheduler().submit(line, job))
                 : node.scheduler().proceed(line, job);

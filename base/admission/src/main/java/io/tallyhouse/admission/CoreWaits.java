@@ -1,12 +1,6 @@
 package io.tallyhouse.admission;
 
-import com.google.common.base.Splitter;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import io.tallyhouse.runtime.ThreadTimes;
 
 /**
  * How long the threads that do short work wait for a core once they can run, as Linux counts it. On other systems they
@@ -21,16 +15,13 @@ final class CoreWaits {
     /** Reading a thread's count costs microseconds, and a few threads speak for all. */
     private static final int MOST_THREADS = 8;
 
-    private static final Splitter FIELDS = Splitter.on(' ').trimResults();
-
-    private record Count(long waitedNanos, long wakes) {}
-
-    private final Map<Path, Count> counts = new ConcurrentHashMap<>();
+    private final ThreadTimes times = new ThreadTimes();
 
     @SuppressWarnings("ThreadLocalUsage") // A node has one of these.
-    private final ThreadLocal<Boolean> isWatched = ThreadLocal.withInitial(this::beginWatching);
+    private final ThreadLocal<Boolean> isWatched =
+            ThreadLocal.withInitial(() -> times.threads() < MOST_THREADS && times.addThisThread());
 
-    private volatile Count total = new Count(0, 0);
+    private volatile ThreadTimes.Count total = ThreadTimes.Count.ZERO;
 
     void watchThisThread() {
         if (!Thread.currentThread().isVirtual()) {
@@ -40,21 +31,9 @@ final class CoreWaits {
 
     /** Whether they have waited long since the last call. One thread at a time calls it. */
     boolean wereLong() {
-        long waitedNanos = 0;
-        long wakes = 0;
-        for (Map.Entry<Path, Count> thread : Map.copyOf(counts).entrySet()) {
-            try {
-                Count now = read(thread.getKey());
-                Count before = thread.getValue();
-                counts.put(thread.getKey(), now);
-                waitedNanos += now.waitedNanos() - before.waitedNanos();
-                wakes += now.wakes() - before.wakes();
-            } catch (IOException ended) {
-                counts.remove(thread.getKey());
-            }
-        }
-        total = new Count(total.waitedNanos() + waitedNanos, total.wakes() + wakes);
-        return waitedNanos > CROWDED_NANOS_PER_WAKE * Math.max(FEWEST_WAKES, wakes);
+        ThreadTimes.Count lately = times.take();
+        total = total.plus(lately);
+        return lately.waitedNanos() > CROWDED_NANOS_PER_WAKE * Math.max(FEWEST_WAKES, lately.wakes());
     }
 
     double waitedNanos() {
@@ -63,19 +42,5 @@ final class CoreWaits {
 
     long wakes() {
         return total.wakes();
-    }
-
-    private boolean beginWatching() {
-        try {
-            Path file = Path.of("/proc/thread-self/schedstat").toRealPath();
-            return counts.size() < MOST_THREADS && counts.put(file, read(file)) == null;
-        } catch (IOException notLinux) {
-            return false;
-        }
-    }
-
-    private static Count read(Path file) throws IOException {
-        List<String> fields = FIELDS.splitToList(Files.readString(file));
-        return new Count(Long.parseLong(fields.get(1)), Long.parseLong(fields.get(2)));
     }
 }

@@ -1,7 +1,5 @@
 package io.tallyhouse.admission;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tallyhouse.runtime.scheduler.FairQueue;
@@ -12,11 +10,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where short requests wait, by tenant in turn, while the node's {@link IntakeWindow} is full. In a burst only uploads
- * wait, so that the commits which follow them find a node that is not crowded. On a congested node all do. A request is
- * refused only as it arrives, and only if its own tenant has many waiting.
+ * wait, so that the commits which follow them find a node that is not crowded. On a node that is swamped or congested all do,
+ * but uploads cannot keep the others from half of the window. A request is refused only as it arrives, and only if its own tenant has many waiting.
  */
 final class Intake {
     static final long BURST_NANOS = 1_000_000_000;
@@ -30,6 +29,7 @@ final class Intake {
     /** With so few waiting, the cause of the delay is not their number. */
     private static final int LEAST_AIM = 256;
 
+    private static final int WINDOWS_IN_A_WAVE = 2;
     private static final int LEAST_BURST = 2048;
     private static final int LEAST_PER_TENANT = 8;
 
@@ -44,7 +44,7 @@ final class Intake {
 
         private Ticket(int tenant, Work work) {
             this.line = new WorkLine(tenant, work.name());
-            this.isUpload = work == Work.UPLOAD;
+            this.isUpload = isUpload(line);
         }
     }
 
@@ -57,6 +57,11 @@ final class Intake {
     private final Multiset<WorkLine> linesUnderWay = HashMultiset.create();
     private final Scheduler scheduler;
     private int uploadsUnderWay;
+    /** Those that are not uploads. */
+    private int othersWaiting;
+    /** A wave has come. It takes late replies to prove congestion, and by then all of the wave would have begun. */
+    private boolean isSwamped;
+
     private long formedAtNanos;
     private volatile boolean isRefusing;
 
@@ -76,11 +81,12 @@ final class Intake {
 
     synchronized Ticket enter(int tenant, Work work, long nowNanos) {
         Ticket ticket = new Ticket(tenant, work);
-        boolean mayWait = ticket.isUpload || window.isCongested();
+        boolean mayWait = ticket.isUpload || (holdsAll() && !(othersWaiting == 0 && othersHaveRoom()));
         if (mayWait && !hasRoomFor(ticket.line)) {
             formedAtNanos = waiting.isEmpty() ? nowNanos : formedAtNanos;
             waiting.add(ticket.line, ticket);
             waitingTenants.add(tenant);
+            othersWaiting += ticket.isUpload ? 0 : 1;
         } else {
             begin(ticket, nowNanos);
             ticket.turn.complete(null);
@@ -106,6 +112,8 @@ final class Intake {
                 end(underWay.getFirst());
             }
             long lastedNanos = waiting.isEmpty() ? 0 : nowNanos - formedAtNanos;
+            isSwamped = (isSwamped && othersWaiting > 0)
+                    || (underWay.size() - uploadsUnderWay > WINDOWS_IN_A_WAVE * window.size() && window.isSlowing());
             window.tick(lastedNanos, nowNanos);
             isRefusing = isRefusing ? !waiting.isEmpty() : isUnbearable(lastedNanos > BURST_NANOS);
             waiting.tidy();
@@ -126,15 +134,39 @@ final class Intake {
 
     /** A line may always have an equal part of the window, or a few tenants' slow requests could hold all of it. */
     private boolean hasRoomFor(WorkLine line) {
-        int part = window.size() / (linesUnderWay.elementSet().size() + 1);
-        return (waiting.isEmpty() && (window.isCongested() ? underWay.size() : uploadsUnderWay) < window.size())
+        int part = room() / (linesUnderWay.elementSet().size() + 1);
+        return (waiting.isEmpty() && (holdsAll() ? underWay.size() : uploadsUnderWay) < room())
                 || (linesUnderWay.count(line) < part && waiting.oldestOf(line) == null);
+    }
+
+    /** A long burst of uploads congests a node too, and the commits that end its writes would then queue among them. */
+    private boolean othersHaveRoom() {
+        return underWay.size() - uploadsUnderWay < room() / 2;
+    }
+
+    private static boolean isUpload(WorkLine line) {
+        return line.kind().equals(Work.UPLOAD.name());
+    }
+
+    private @Nullable Ticket nextWaiter() {
+        if (othersWaiting > 0 && othersHaveRoom()) {
+            return waiting.poll(line -> !isUpload(line));
+        }
+        return hasRoomForWaiter() ? waiting.poll() : null;
+    }
+
+    private boolean holdsAll() {
+        return isSwamped || window.isCongested();
+    }
+
+    private int room() {
+        return isSwamped && !window.isCongested() ? WINDOWS_IN_A_WAVE * window.size() : window.size();
     }
 
     /** Each upload of a burst comes back as a commit, so they are let in slowly while commits are piling up. */
     private boolean hasRoomForWaiter() {
-        if (window.isCongested()) {
-            return underWay.size() < window.size();
+        if (holdsAll()) {
+            return underWay.size() < room();
         }
         int few = window.size() / FEW_PER_WINDOW;
         return uploadsUnderWay < (underWay.size() - uploadsUnderWay < few ? window.size() : few);
@@ -154,10 +186,10 @@ final class Intake {
         List<Ticket> begun = new ArrayList<>();
         synchronized (this) {
             change.run();
-            while (!waiting.isEmpty() && hasRoomForWaiter()) {
-                Ticket next = requireNonNull(waiting.poll());
+            for (Ticket next = nextWaiter(); next != null; next = nextWaiter()) {
                 waiting.charge(next.line, 1);
                 waitingTenants.remove(next.line.tenant());
+                othersWaiting -= next.isUpload ? 0 : 1;
                 if (!next.hasLeft) {
                     begin(next, nowNanos);
                     begun.add(next);

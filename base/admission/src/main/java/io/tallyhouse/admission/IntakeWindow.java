@@ -77,6 +77,11 @@ final class IntakeWindow {
         return isCongested;
     }
 
+    /** Whether no request has ended since the last tick, or the latest took twice the usual time. */
+    boolean isSlowing() {
+        return endedSinceTick == 0 || recentNanos > 2 * usualNanos;
+    }
+
     double endedIn(long nanos) {
         return endedPerNano * nanos;
     }

@@ -22,7 +22,13 @@ public enum Limit {
     TABLES(false, 500_000, "A tenant's tables and views"),
     QUERIES(true, 200, "Cost a second of the SQL statements that a tenant submits or cancels"),
     OPEN_QUERIES(false, 100, "A tenant's queries that are queued or running"),
-    PINS_PER_SHARD(false, 10_000, "Pins that a tenant holds at once in one shard; engines' holds do not count");
+    PINS_PER_SHARD(false, 10_000, "Pins that a tenant holds at once in one shard; engines' holds do not count"),
+    STORED_BYTES(false, Limit.NONE, "A tenant's live files' size, at which it can add no more rows"),
+    CPU_SECONDS_PER_DAY(
+            false, Limit.NONE, "CPU time of a tenant's SQL in a UTC day, after which it can only delete and drop");
+
+    /** The default of a quota. */
+    public static final long NONE = Long.MAX_VALUE;
 
     static final List<Limit> RATES =
             Arrays.stream(values()).filter(limit -> limit.rate).toList();
@@ -53,6 +59,11 @@ public enum Limit {
 
     public String key() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** Whether it is compared with what has been metered. */
+    public boolean isQuota() {
+        return this == STORED_BYTES || this == CPU_SECONDS_PER_DAY;
     }
 
     /** How much of a rate can be spent at once. Short where the rate itself is a large part of a cluster. */

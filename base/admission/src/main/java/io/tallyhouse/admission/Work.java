@@ -16,6 +16,8 @@ public enum Work {
     LISTING(Limit.READS, 1, 4 << 10, 4 << 10),
     /** Most of its reply is history that is already encoded. */
     LOAD(Limit.READS, 1, 4 << 10, 64 << 10),
+    /** Its credential cannot write, so it is no part of a burst of scheduled writers, and has a queue of its own. */
+    READERS_LOAD(Limit.READS, 1, 4 << 10, 64 << 10),
     PIN(Limit.PINS, 1, 4 << 10, 0),
     SIGN_IN(Limit.TOKENS, 1, 0, 0),
     INGEST(Limit.BYTES, 16 << 10, 1, 0),
@@ -26,6 +28,8 @@ public enum Work {
     STORE(Limit.BYTES, 16 << 10, 0, 0),
     /** A read of an Iceberg file that may have to be rendered first. */
     RENDERING(Limit.BYTES, 16 << 10, 0, 0),
+    /** The same after a {@link #READERS_LOAD}. */
+    READERS_RENDERING(Limit.BYTES, 16 << 10, 0, 0),
     QUERY(Limit.QUERIES, 1, 16 << 10, 0),
     /** It may wait for its query's end, and uses nothing meanwhile. */
     QUERY_STATE(Limit.READS, 1, 4 << 10, 4 << 10),
@@ -66,7 +70,16 @@ public enum Work {
         return this == ENGINE_COMMIT || this == DDL || this == PIN;
     }
 
-    Work sized(long requestBytes) {
+    /** The kind that it is if its credential cannot write. */
+    public Work ofReader() {
+        return switch (this) {
+            case LOAD -> READERS_LOAD;
+            case RENDERING -> READERS_RENDERING;
+            default -> this;
+        };
+    }
+
+    public Work sized(long requestBytes) {
         return this == COMMIT && requestBytes > SMALL_BODY_BYTES ? LARGE_COMMIT : this;
     }
 
@@ -76,7 +89,17 @@ public enum Work {
             case COMMIT, READ, PIN, FILE, UPLOAD -> isSmall ? Length.SHORT : Length.LONG;
             case INGEST, QUERY, QUERY_STATE -> isSmall ? Length.WAITING : Length.STREAM;
             case STORE, RESULT -> Length.STREAM;
-            case LARGE_COMMIT, ENGINE_COMMIT, RESTORE, DDL, ACCESS, LISTING, LOAD, RENDERING, SIGN_IN -> Length.LONG;
+            case LARGE_COMMIT,
+                    ENGINE_COMMIT,
+                    RESTORE,
+                    DDL,
+                    ACCESS,
+                    LISTING,
+                    LOAD,
+                    READERS_LOAD,
+                    RENDERING,
+                    READERS_RENDERING,
+                    SIGN_IN -> Length.LONG;
         };
     }
 

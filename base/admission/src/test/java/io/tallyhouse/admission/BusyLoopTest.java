@@ -2,7 +2,6 @@ package io.tallyhouse.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.RequestException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -46,7 +45,7 @@ class BusyLoopTest {
     void alsoInThatFloodsFirstMoments() {
         flood(3000);
 
-        KnownBug.stillFails("a light tenant's slowest commit", this::assertLightTenantWasServed);
+        assertLightTenantWasServed();
     }
 
     private void flood(int connections) {

@@ -183,6 +183,23 @@ class OverloadTest {
     }
 
     @Test
+    void commitsPassUploadsThatHaveCongestedTheNodeButLeaveThemRoom() {
+        simulation.work = Work.UPLOAD;
+        simulation.run(1, threeTimesCapacity(300));
+        Admission node = simulation.admission();
+        List<Pass> commits = Stream.generate(() -> node.admit(HONEST, Work.COMMIT, 500))
+                .limit(200)
+                .toList();
+        List<CompletableFuture<Void>> turns = commits.stream().map(Pass::turn).toList();
+
+        assertThat(turns).filteredOn(CompletableFuture::isDone).hasSizeBetween(24, 100);
+        for (int commit = 0; commit < commits.size(); commit++) {
+            assertThat(turns.get(commit)).isDone();
+            commits.get(commit).finish(Pass.Outcome.DONE, 0);
+        }
+    }
+
+    @Test
     void aBurstsUploadsSlowDownWhileCommitsPileUpButNeverStop() {
         Admission node = simulation.admission();
         List<Pass> burst = Stream.generate(() -> node.admit(1, Work.UPLOAD, 5000))

@@ -38,6 +38,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private final SocketChannel channel;
+    private final LoopBacklog backlog;
     private final PortLimits limits;
     private final OpenConnections open;
     private final HttpSession session;
@@ -51,8 +52,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean limited;
     private long deadlineNanos;
 
-    HttpConnection(SocketChannel channel, PortLimits limits, OpenConnections open, HttpSession session) {
+    HttpConnection(
+            SocketChannel channel, LoopBacklog backlog, PortLimits limits, OpenConnections open, HttpSession session) {
         this.channel = channel;
+        this.backlog = backlog;
         this.limits = limits;
         this.open = open;
         this.session = session;
@@ -100,6 +103,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     EventLoop loop() {
         return channel.eventLoop();
+    }
+
+    LoopBacklog backlog() {
+        return backlog;
     }
 
     /** From any thread. */

@@ -1,17 +1,22 @@
 package io.tallyhouse.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.util.concurrent.EventExecutor;
 import io.tallyhouse.transport.EventLoops;
 import io.tallyhouse.transport.Tls;
 import java.io.IOException;
@@ -19,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -71,6 +77,7 @@ public final class HttpServer implements AutoCloseable {
         EventLoopGroup loops = EventLoops.start(
                 "http", Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_LOOP), 2, 12));
         loopsOfPorts.add(loops);
+        Map<EventExecutor, LoopBacklog> backlogs = Maps.toMap(loops, loop -> new LoopBacklog((EventLoop) loop));
         ChannelFuture bound = new ServerBootstrap()
                 .group(acceptor, loops)
                 .channel(EventLoops.listeningSocket())
@@ -88,7 +95,12 @@ public final class HttpServer implements AutoCloseable {
                         channel.pipeline()
                                 .addLast(
                                         new HttpServerCodec(decoding),
-                                        new HttpConnection(channel, limits, open, sessions.get()));
+                                        new HttpConnection(
+                                                channel,
+                                                requireNonNull(backlogs.get(channel.eventLoop())),
+                                                limits,
+                                                open,
+                                                sessions.get()));
                     }
                 })
                 .bind(address)

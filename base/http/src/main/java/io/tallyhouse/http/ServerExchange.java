@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.tallyhouse.model.Avoidance;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,11 @@ public final class ServerExchange {
 
     public EventLoop loop() {
         return connection.loop();
+    }
+
+    /** Also runs tasks on the loop, but behind its other work, and by tenant in turn. */
+    public Executor backlog(int tenant) {
+        return task -> connection.backlog().add(tenant, task);
     }
 
     /** The client has shown valid credentials, so its connection is a stranger no more. */

@@ -1,12 +1,7 @@
 package io.tallyhouse.model;
 
-import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
-
 /** The rule that names, object keys and file paths share: no part may be one that a URI library would fold away. */
 public final class Segments {
-    private static final Splitter SLASHES = Splitter.on('/');
-
     private Segments() {}
 
     /** False for the empty string, "." and "..". */
@@ -15,6 +10,14 @@ public final class Segments {
     }
 
     public static boolean allPlain(String path) {
-        return Iterables.all(SLASHES.split(path), Segments::isPlain);
+        for (int start = 0; start <= path.length(); ) {
+            int slash = path.indexOf('/', start);
+            int end = slash < 0 ? path.length() : slash;
+            if (end - start <= "..".length() && !isPlain(path.substring(start, end))) {
+                return false;
+            }
+            start = end + 1;
+        }
+        return true;
     }
 }

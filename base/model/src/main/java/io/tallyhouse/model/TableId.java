@@ -7,6 +7,7 @@ import java.util.UUID;
  * Names a table (or view) for ever. Its UUID holds all three parts, so a request that carries one needs no look-up to
  * reach the right shard.
  *
+ * @param shard where its <em>family</em> of tables began. A split may have moved it: see {@code ShardSplits}
  * @param serial counts up within the tenant from a random start, so that two clusters' UUIDs differ
  */
 public record TableId(int tenant, int shard, long serial) {

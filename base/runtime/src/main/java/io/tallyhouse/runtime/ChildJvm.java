@@ -1,10 +1,15 @@
 package io.tallyhouse.runtime;
 
 import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 
 /** A JVM with this one's classes, for work on tenants' input. It talks over its standard input and output. */
@@ -40,6 +45,17 @@ public final class ChildJvm {
                         "CLASSPATH",
                         classPath().stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
         return builder;
+    }
+
+    /** The child does not inherit the caller's priority, which may be low. */
+    public static Process start(ProcessBuilder builder) throws IOException {
+        FutureTask<Process> starting = new FutureTask<>(builder::start);
+        ThreadStarts.starter().execute(starting);
+        try {
+            return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(starting));
+        } catch (ExecutionException failed) {
+            throw failed.getCause() instanceof IOException problem ? problem : new IOException(failed.getCause());
+        }
     }
 
     public static List<Path> classPath() {

@@ -56,6 +56,7 @@ final class DialledConnection extends PeerConnection {
         handshake().checkWelcome(frame.payload());
         metStranger = handshake().spansTwoClusters();
         handshake().checkCluster();
+        handshake().checkLevel(peer);
         onAuthenticated.accept(this);
         return true;
     }

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.transport.wire.Challenge;
 import io.tallyhouse.transport.wire.Greeting;
 import io.tallyhouse.transport.wire.SignedGreeting;
@@ -20,7 +21,9 @@ import java.security.SecureRandom;
  * first, so a stranger who connects gets nothing to guess the secret against.
  */
 final class Handshake {
+    /** Of the handshake and the frames alone. What the frames hold goes by the {@link Level}. */
     static final int PROTOCOL_VERSION = 5;
+
     static final int MAX_MESSAGE_BYTES = 1024;
 
     private static final int NONCE_BYTES = 32;
@@ -34,6 +37,7 @@ final class Handshake {
     private ByteString greeting = ByteString.EMPTY;
 
     private long peerRun;
+    private int peerLevel;
     private String peerCluster = "";
 
     Handshake(Side.Credentials own) {
@@ -48,6 +52,7 @@ final class Handshake {
     ByteString challenge() {
         challenge = Challenge.newBuilder()
                 .setProtocolVersion(PROTOCOL_VERSION)
+                .setHighestLevel(Level.NEWEST.number())
                 .setNonce(nonce())
                 .setRun(own.run)
                 .setCluster(own.cluster)
@@ -59,12 +64,14 @@ final class Handshake {
     ByteString greet(ByteString received, String peer, Service service) throws IOException {
         Challenge parsed = Challenge.parseFrom(received);
         checkVersion(parsed.getProtocolVersion());
+        peerLevel = parsed.getHighestLevel();
         peerRun = parsed.getRun();
         peerCluster = parsed.getCluster();
         challenge = received;
         AddressBook addresses = own.addresses;
         greeting = Greeting.newBuilder()
                 .setProtocolVersion(PROTOCOL_VERSION)
+                .setHighestLevel(Level.NEWEST.number())
                 .setFromNode(own.node)
                 .setFromAddress(addresses.dialled().getOrDefault(own.node, ""))
                 .setMayBeACopy(addresses.mayLeadToOriginal(own.node, peer))
@@ -99,8 +106,10 @@ final class Handshake {
                     "%s has no member %s at that address, and takes it for a copy; if it is none, name %1$s in its configuration"
                             .formatted(own.node, parsed.getFromNode()));
         }
+        peerLevel = parsed.getHighestLevel();
         peerRun = parsed.getRun();
         peerCluster = parsed.getCluster();
+        checkLevel(parsed.getFromNode());
         return parsed;
     }
 
@@ -142,6 +151,20 @@ final class Handshake {
         if (spansTwoClusters()) {
             throw new ProtocolException("its data directory belongs to cluster %s, and this node's to cluster %s"
                     .formatted(peerCluster, own.cluster));
+        }
+    }
+
+    /** It can turn false while the connection is open. */
+    boolean peerCanFollow() {
+        return Math.max(peerLevel, Level.OLDEST.number()) >= own.requiredLevel.number();
+    }
+
+    void checkLevel(String peer) throws ProtocolException {
+        if (!peerCanFollow()) {
+            Level required = own.requiredLevel;
+            throw new ProtocolException(
+                    "%s has been upgraded to level %d, which the release of %s cannot follow; start %3$s on release %s"
+                            .formatted(own.node, required.number(), peer, required.release()));
         }
     }
 

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.upgrade.Level;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -43,6 +44,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Relay relay;
     private final Detours detours;
     private final Channel listener;
+    private volatile Level level = Level.OLDEST;
 
     /** Without TLS. */
     public NettyTransport(String self, InetSocketAddress listenAddress, ClusterSecret secret) throws IOException {
@@ -85,6 +87,16 @@ public final class NettyTransport implements Transport, AutoCloseable {
     /** From now on, no node of another cluster is heard. */
     public void setCluster(String id) {
         side.credentials().cluster = id;
+    }
+
+    /** From now on, nothing passes to or from a node whose release cannot follow this level. */
+    public void requireOfPeers(Level required) {
+        side.credentials().requiredLevel = required;
+    }
+
+    /** Opens the gate for everything on this node that sends or stores. */
+    public void setLevel(Level active) {
+        level = active;
     }
 
     /** The peers that were of another cluster when they were last dialled. */
@@ -140,6 +152,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     /** The other nodes that it dials. */
     public List<String> peers() {
         return List.copyOf(peers.keySet());
+    }
+
+    @Override
+    public Level level() {
+        return level;
     }
 
     @Override

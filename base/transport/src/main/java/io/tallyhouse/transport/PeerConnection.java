@@ -152,6 +152,10 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private boolean willWrite(Frame frame) {
+        if (!handshake.peerCanFollow()) {
+            thread.execute(this::close);
+            return false;
+        }
         boolean wanted = !frame.kind().isCall() || calls.markWritten(frame.callId());
         if (wanted) {
             silence.wrote(frame.kind() == Frame.Kind.HEARTBEAT);
@@ -208,6 +212,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void receive(Frame frame) throws IOException {
         handshake.checkCluster();
+        handshake.checkLevel(peer());
         switch (frame.kind()) {
             case HEARTBEAT -> {}
             case MESSAGE -> {

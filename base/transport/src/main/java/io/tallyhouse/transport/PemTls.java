@@ -1,6 +1,7 @@
 package io.tallyhouse.transport;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBufAllocator;
@@ -15,6 +16,10 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +65,20 @@ public final class PemTls implements Tls {
         }
         contexts = load(files);
         return true;
+    }
+
+    /** The earliest in the chain that is in use. */
+    public Instant expiry() {
+        try {
+            return CertificateFactory.getInstance("X.509")
+                    .generateCertificates(contexts.files().getFirst().newInput())
+                    .stream()
+                    .map(certificate ->
+                            ((X509Certificate) certificate).getNotAfter().toInstant())
+                    .reduce(Instant.MAX, Comparators::min);
+        } catch (CertificateException unreadable) {
+            throw new IllegalStateException("cannot read " + sources.certificate(), unreadable);
+        }
     }
 
     @Override

@@ -22,10 +22,14 @@ public enum Service {
     USAGE(8),
     /** Small objects and deletes on their way to their holders, whose replies are small too. */
     STORE_WRITES(9),
+    /** The rows that a leader has written, for its followers. */
+    SHARED_ROWS(13),
     /** Readings of wall clocks. */
     CLOCK(20),
     /** What a shard has for workers of SQL to do. */
     SQL_OFFERS(21),
+    /** An engine's reads of rendered files, and as one-way messages its uploads, for the node that it loaded from. */
+    ENGINE_VISITS(59),
     /** Reads of a group that has no leader. */
     STALE_QUERY(87),
     /** What a node remembers of a tenant whose home shard is out of reach. */

@@ -1,6 +1,7 @@
 package io.tallyhouse.transport;
 
 import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.upgrade.Level;
 import java.util.Map;
 
 /** What a node brings to each of its connections. */
@@ -11,6 +12,9 @@ record Side(Credentials credentials, Handlers handlers, Relay relay) {
         final long run;
         final ClusterSecret secret;
         volatile String cluster = "";
+        /** What every peer must be able to follow. */
+        volatile Level requiredLevel = Level.OLDEST;
+
         volatile AddressBook addresses = AddressBook.of(Map.of());
 
         Credentials(String node, long run, ClusterSecret secret) {

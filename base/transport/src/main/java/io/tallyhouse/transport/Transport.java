@@ -1,6 +1,7 @@
 package io.tallyhouse.transport;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.upgrade.Gate;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,7 @@ import java.util.function.BiConsumer;
  *
  * <p>Handlers run, and futures complete, on I/O threads, which must not block.
  */
-public interface Transport {
+public interface Transport extends Gate {
     int MAX_MESSAGE_BYTES = 64 << 20;
 
     @FunctionalInterface

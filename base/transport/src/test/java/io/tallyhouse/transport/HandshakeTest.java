@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.ClusterSecret;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.transport.wire.Challenge;
 import io.tallyhouse.transport.wire.SignedGreeting;
 import java.io.IOException;
@@ -32,6 +33,22 @@ class HandshakeTest {
         assertThatThrownBy(() ->
                         dialler.checkWelcome(SignedGreeting.parseFrom(greeting).getProof()))
                 .hasMessageContaining("secrets differ");
+    }
+
+    @Test
+    void aPeerThatNamesNoLevelIsHeardOnlyUntilThisNodeRequiresTheNewOne() throws IOException {
+        Side.Credentials own = new Side.Credentials("a", 1, SECRET);
+        Handshake withOld = new Handshake(own);
+        Handshake withNew = new Handshake(own);
+        Challenge challenge = Challenge.parseFrom(acceptor.challenge());
+        withOld.greet(challenge.toBuilder().clearHighestLevel().build().toByteString(), "b", Service.RAFT);
+        withNew.greet(challenge.toByteString(), "b", Service.RAFT);
+        withOld.checkLevel("b");
+
+        own.requiredLevel = Level.SIX;
+
+        withNew.checkLevel("b");
+        assertThatThrownBy(() -> withOld.checkLevel("b")).hasMessageContaining("start b on release 0.6.0");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.tallyhouse.transport;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.upgrade.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,11 @@ public final class InProcessNetwork implements AutoCloseable {
 
         Endpoint(String self) {
             this.self = self;
+        }
+
+        @Override
+        public Level level() {
+            return Level.NEWEST;
         }
 
         @Override

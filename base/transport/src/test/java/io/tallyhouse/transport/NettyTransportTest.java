@@ -269,7 +269,11 @@ class NettyTransportTest extends TransportContract {
         stuck.countDown();
 
         assertThat(replies.getFirst().join()).isEqualTo(PING);
-        assertThat(failureOf(replies.getLast())).hasMessageContaining("too many bytes");
+        // Not always the last ones, since the socket may take its few megabytes only after the queue has filled.
+        assertThat(replies)
+                .filteredOn(reply -> catchThrowable(reply::join) != null)
+                .hasSizeGreaterThanOrEqualTo(200)
+                .allSatisfy(refused -> assertThat(failureOf(refused)).hasMessageContaining("too many bytes"));
     }
 
     @Test

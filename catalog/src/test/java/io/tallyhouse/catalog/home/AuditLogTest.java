@@ -2,13 +2,13 @@ package io.tallyhouse.catalog.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.catalog.client.tenants.AuditLog;
+import io.tallyhouse.catalog.client.tenants.Tenants;
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
-import io.tallyhouse.catalog.home.proto.AuditEntry;
-import io.tallyhouse.catalog.names.Page;
-import io.tallyhouse.catalog.tenants.AuditLog;
-import io.tallyhouse.catalog.tenants.AuditRows;
-import io.tallyhouse.catalog.tenants.Client;
-import io.tallyhouse.catalog.tenants.Tenants;
+import io.tallyhouse.catalog.protocol.AuditEntries;
+import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.Page;
+import io.tallyhouse.catalog.protocol.home.AuditEntry;
 import io.tallyhouse.model.Failure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ class AuditLogTest {
                         .map(AuditEntry::getSequence)
                         .toList())
                 .isEqualTo(LongStream.rangeClosed(15_002, 25_001).boxed().toList());
-        assertThat(cluster.homeRows() - rowsBefore).isLessThan(AuditRows.KEPT_ENTRIES);
+        assertThat(cluster.homeRows() - rowsBefore).isLessThan(AuditEntries.KEPT_ENTRIES);
         assertThat(entries(AuditEntry.Log.ADMIN)).map(AuditEntry::getAction).containsExactly("reset-credential");
     }
 

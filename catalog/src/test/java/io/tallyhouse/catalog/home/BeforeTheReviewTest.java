@@ -6,8 +6,8 @@ import static io.tallyhouse.catalog.home.MemoryHome.key;
 import static io.tallyhouse.catalog.home.MemoryHome.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.catalog.names.Names.Kind;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.client.names.Names.Kind;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;

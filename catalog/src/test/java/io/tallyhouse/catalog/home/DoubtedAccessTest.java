@@ -3,10 +3,10 @@ package io.tallyhouse.catalog.home;
 import static io.tallyhouse.catalog.home.MemoryHome.NO_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.catalog.backups.HomeBackups;
-import io.tallyhouse.catalog.tenants.Client;
-import io.tallyhouse.catalog.tenants.TenantChores;
-import io.tallyhouse.catalog.tenants.Tenants;
+import io.tallyhouse.catalog.client.HomeBackups;
+import io.tallyhouse.catalog.client.tenants.TenantChores;
+import io.tallyhouse.catalog.client.tenants.Tenants;
+import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.model.Failure;
 import java.time.Duration;
 import java.util.List;

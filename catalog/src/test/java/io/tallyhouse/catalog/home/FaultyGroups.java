@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.Groups;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Does to a request's commands all that a real cluster may. */
@@ -33,7 +36,9 @@ final class FaultyGroups implements Groups {
     static final class Crash extends Error {}
 
     /** Running one delivers it. */
-    final List<Runnable> delayed = new ArrayList<>();
+    final List<Runnable> delayed = Collections.synchronizedList(new ArrayList<>());
+
+    Consumer<ByteString> onCommand = _ -> {};
 
     private final Groups groups;
     private Supplier<Fault> faults = () -> Fault.NONE;
@@ -73,7 +78,13 @@ final class FaultyGroups implements Groups {
     }
 
     @Override
+    public Level level() {
+        return Level.NEWEST;
+    }
+
+    @Override
     public CompletableFuture<ByteString> propose(int group, ByteString command) {
+        onCommand.accept(command);
         Fault fault = faults.get();
         switch (fault) {
             case NONE -> {

@@ -6,11 +6,13 @@ import static io.tallyhouse.catalog.home.MemoryHome.definition;
 import static io.tallyhouse.catalog.home.MemoryHome.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.catalog.home.proto.HomeCommand;
-import io.tallyhouse.catalog.home.proto.HomeQuery;
-import io.tallyhouse.catalog.names.Names.Kind;
-import io.tallyhouse.catalog.names.Page;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.client.home.HomeShards;
+import io.tallyhouse.catalog.client.names.Names.Kind;
+import io.tallyhouse.catalog.client.review.Review;
+import io.tallyhouse.catalog.protocol.Page;
+import io.tallyhouse.catalog.protocol.TenantAccount;
+import io.tallyhouse.catalog.protocol.home.HomeCommand;
+import io.tallyhouse.catalog.protocol.home.HomeQuery;
 import io.tallyhouse.model.TableId;
 import java.util.List;
 import java.util.Set;

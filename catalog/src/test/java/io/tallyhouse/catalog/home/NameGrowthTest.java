@@ -4,9 +4,9 @@ import static io.tallyhouse.catalog.home.MemoryHome.NO_KEY;
 import static io.tallyhouse.catalog.home.MemoryHome.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.catalog.names.Names.Kind;
-import io.tallyhouse.catalog.names.Page;
-import io.tallyhouse.catalog.tenants.ShardSubsets;
+import io.tallyhouse.catalog.client.names.Names.Kind;
+import io.tallyhouse.catalog.machine.home.ShardSubsets;
+import io.tallyhouse.catalog.protocol.Page;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.SnapshotDraft;
@@ -32,7 +32,10 @@ class NameGrowthTest {
                                 cluster.tenant, Kind.TABLE, name(thousand + "-" + table), _ -> definition, NO_KEY))))
                 .toList();
 
-        assertThat(costs.getLast()).isEqualTo(costs.getFirst());
+        // The first thousand also write the level's row in the two shards that had had no command, and read a row for
+        // it.
+        assertThat(costs.getLast())
+                .containsExactly(costs.getFirst().get(0) - 2, costs.getFirst().get(1) - 2);
         assertThat(cluster.cost(cluster::list).getFirst()).isLessThan(Page.MAX_ITEMS + 5);
     }
 

@@ -9,15 +9,18 @@ import static io.tallyhouse.catalog.home.MemoryHome.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tallyhouse.catalog.KeyLifetimes;
+import io.tallyhouse.catalog.client.names.Names;
+import io.tallyhouse.catalog.client.names.Names.Kind;
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
-import io.tallyhouse.catalog.names.Names.Kind;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.protocol.KeyLifetimes;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TableName;
@@ -27,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +45,50 @@ class NameIdentityTest {
 
     private final MemoryHome cluster = new MemoryHome(3);
     private final TenantAccount tenant = cluster.tenant;
+
+    @Test
+    void aTenantKeepsOnlySoManyDropsAndEachOnlyForAsLongAsAHold() {
+        Pins pins = cluster.tables.catalog().pins();
+        List<TableId> dropped = new ArrayList<>();
+        for (int number = 0; number <= 1000; number++) {
+            dropped.add(dropKeeping("t" + number));
+        }
+
+        assertThat(cluster.names.lastDropped(tenant, name("t1000"))).isEmpty();
+        assertFails(Failure.NO_SUCH_TABLE, () -> pins.pinDropped(dropped.getLast(), Duration.ofMinutes(1)));
+        cluster.sweepAfter(Duration.ofDays(1));
+        assertThat(cluster.names.lastDropped(tenant, name("t0"))).contains(dropped.getFirst());
+        assertThat(pins.pinDropped(dropped.getFirst(), Duration.ofMinutes(1))
+                        .getSnapshot()
+                        .getId())
+                .isOne();
+
+        cluster.sweepAfter(Duration.ofHours(2));
+        cluster.sweepAfter(Duration.ofHours(2));
+        assertThat(cluster.names.lastDropped(tenant, name("t0"))).isEmpty();
+        assertFails(Failure.NO_SUCH_TABLE, () -> pins.pinDropped(dropped.getFirst(), Duration.ofMinutes(1)));
+        assertThat(Optional.of(dropKeeping("later"))).isEqualTo(cluster.names.lastDropped(tenant, name("later")));
+    }
+
+    private TableId dropKeeping(String name) {
+        TableId table = cluster.create(name);
+        Catalog catalog = cluster.tables.catalog();
+        catalog.commits()
+                .commit(
+                        TableRef.byId(table),
+                        Commit.newBuilder()
+                                .addSnapshots(SnapshotDraft.getDefaultInstance())
+                                .build());
+        cluster.names.drop(
+                tenant,
+                Names.Kind.TABLE,
+                name(name),
+                Optional.empty(),
+                OptionalLong.empty(),
+                catalog.pins().holdDuration(),
+                Optional.empty());
+        return table;
+    }
 
     @Test
     void aStagedTableGetsNoNameByAKeyThatIsDerivedFromOneTooOld() {

@@ -6,9 +6,9 @@ import static io.tallyhouse.catalog.home.MemoryHome.assertFails;
 import static io.tallyhouse.catalog.home.MemoryHome.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.catalog.client.names.Names.Kind;
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
-import io.tallyhouse.catalog.names.Names.Kind;
-import io.tallyhouse.catalog.names.Page;
+import io.tallyhouse.catalog.protocol.Page;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import java.time.Duration;

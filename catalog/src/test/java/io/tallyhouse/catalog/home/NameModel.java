@@ -2,7 +2,7 @@ package io.tallyhouse.catalog.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.catalog.names.Names.Kind;
+import io.tallyhouse.catalog.client.names.Names.Kind;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.TableName;
 import java.util.HashMap;

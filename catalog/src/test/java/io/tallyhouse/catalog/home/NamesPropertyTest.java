@@ -2,6 +2,7 @@ package io.tallyhouse.catalog.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.catalog.client.names.Names.Kind;
 import io.tallyhouse.catalog.home.FaultyGroups.Fault;
 import io.tallyhouse.catalog.home.NameModel.Change;
 import io.tallyhouse.catalog.home.NameModel.Create;
@@ -10,10 +11,10 @@ import io.tallyhouse.catalog.home.NameModel.Drop;
 import io.tallyhouse.catalog.home.NameModel.DropNamespace;
 import io.tallyhouse.catalog.home.NameModel.Holder;
 import io.tallyhouse.catalog.home.NameModel.Rename;
-import io.tallyhouse.catalog.home.proto.AuditEntry;
-import io.tallyhouse.catalog.names.Names.Kind;
-import io.tallyhouse.catalog.names.Page;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.machine.home.HomeKeys;
+import io.tallyhouse.catalog.protocol.Page;
+import io.tallyhouse.catalog.protocol.TenantAccount;
+import io.tallyhouse.catalog.protocol.home.AuditEntry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
@@ -114,7 +115,15 @@ class NamesPropertyTest {
         long dropped = acts.stream()
                 .filter(act -> Set.of("drop-table", "drop-view").contains(act.getAction()))
                 .count();
-        assertThat(cluster.homeRows() - rowsAtStart - acts.size() - dropped)
+        long notedAsLiving = model.holders().entrySet().stream()
+                .map(holder -> cluster.names
+                        .find(cluster.tenant, holder.getValue().kind(), holder.getKey())
+                        .orElseThrow())
+                .map(table -> HomeKeys.livingTable(table.tenant(), table.serial()))
+                .filter(key -> cluster.groups.rows(cluster.tenant.homeShard()).get(key) != null)
+                .count();
+        long horizonAndItsChore = dropped == 0 ? 0 : 2;
+        assertThat(cluster.homeRows() - rowsAtStart - acts.size() - dropped - notedAsLiving - horizonAndItsChore)
                 .as("rows left once the sweeper alone has finished")
                 .isEqualTo(model.namespaces().size() - 1 + model.holders().size());
         checkReads();

@@ -3,11 +3,13 @@ package io.tallyhouse.catalog.home;
 import static io.tallyhouse.catalog.home.MemoryHome.NO_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhouse.catalog.home.proto.HomeQuery;
-import io.tallyhouse.catalog.home.proto.LimitChange;
-import io.tallyhouse.catalog.home.proto.TenantLimits;
-import io.tallyhouse.catalog.tenants.OperatorLimits;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.client.home.HomeShards;
+import io.tallyhouse.catalog.client.tenants.OperatorLimits;
+import io.tallyhouse.catalog.machine.home.HomeKeys;
+import io.tallyhouse.catalog.protocol.TenantAccount;
+import io.tallyhouse.catalog.protocol.home.HomeQuery;
+import io.tallyhouse.catalog.protocol.home.LimitChange;
+import io.tallyhouse.catalog.protocol.home.TenantLimits;
 import io.tallyhouse.model.catalog.RequestKey;
 import java.time.Duration;
 import java.util.Map;
@@ -45,28 +47,28 @@ class OperatorLimitsTest {
     void aChangeBeforeTheMoveKeepsTheOtherLimitsAndAResendFromBeforeTheUpgradeUndoesNothing() {
         setAsReleased(Map.of("ddl", 5L, "pins", 7L), MemoryHome.key("first"));
 
-        limits.change(tenant.name(), Map.of("ddl", 0L), NO_KEY);
-        limits.change(tenant.name(), Map.of("ddl", 5L, "pins", 7L), MemoryHome.key("first"));
+        limits.change(tenant.name(), changes(Map.of("ddl", 0L)), NO_KEY);
+        limits.change(tenant.name(), changes(Map.of("ddl", 5L, "pins", 7L)), MemoryHome.key("first"));
         cluster.home.sweeper().sweep();
 
-        assertThat(limits.of(tenant.name())).isEqualTo(Map.of("pins", 7L));
+        assertThat(limits.of(tenant.name()).getLimitsMap()).isEqualTo(Map.of("pins", 7L));
     }
 
     @Test
     void aRegistryThatIsRebuiltFromBeforeTheMoveBringsBackNoLimit() {
         setAsReleased(Map.of("ddl", 5L), NO_KEY);
         Runnable rebuild = cluster.groups.saveForRebuild(HomeShards.REGISTRY);
-        limits.change(tenant.name(), Map.of("ddl", 0L), NO_KEY);
+        limits.change(tenant.name(), changes(Map.of("ddl", 0L)), NO_KEY);
 
         rebuild.run();
 
-        assertThat(limits.of(tenant.name())).isEmpty();
+        assertThat(limits.of(tenant.name()).getLimitsMap()).isEmpty();
     }
 
     @Test
     void aRebuiltHomeOverrulesTheChangeThatItHasLost() {
         Runnable rebuild = cluster.groups.saveForRebuild(tenant.homeShard());
-        limits.change(tenant.name(), Map.of("ddl", 5L), NO_KEY);
+        limits.change(tenant.name(), changes(Map.of("ddl", 5L)), NO_KEY);
         long lost = withKeyring().getVersion();
 
         rebuild.run();
@@ -85,5 +87,9 @@ class OperatorLimitsTest {
 
     private TenantLimits withKeyring() {
         return shards.query(tenant, HomeQuery.newBuilder().setKeyring(true)).getLimits(0);
+    }
+
+    private static TenantLimits changes(Map<String, Long> limits) {
+        return TenantLimits.newBuilder().putAllLimits(limits).build();
     }
 }

@@ -2,21 +2,25 @@ package io.tallyhouse.catalog.queries;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.Awkward;
-import io.tallyhouse.catalog.ShardMachine;
-import io.tallyhouse.catalog.home.HomeMachine;
-import io.tallyhouse.catalog.queries.proto.Job;
-import io.tallyhouse.catalog.queries.proto.Lifetimes;
-import io.tallyhouse.catalog.queries.proto.Problem;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.proto.QueryId;
-import io.tallyhouse.catalog.queries.proto.QueryQuestion;
-import io.tallyhouse.catalog.queries.proto.QueryRecord;
-import io.tallyhouse.catalog.queries.proto.Result;
-import io.tallyhouse.catalog.queries.proto.Room;
-import io.tallyhouse.catalog.table.TableMachine;
+import io.tallyhouse.catalog.client.queries.QueryLedger;
+import io.tallyhouse.catalog.machine.ShardMachine;
+import io.tallyhouse.catalog.machine.dispatch.TableMachine;
+import io.tallyhouse.catalog.machine.home.HomeMachine;
+import io.tallyhouse.catalog.machine.queries.QueryKeys;
+import io.tallyhouse.catalog.machine.rows.ShardLevel;
+import io.tallyhouse.catalog.protocol.queries.Job;
+import io.tallyhouse.catalog.protocol.queries.Lifetimes;
+import io.tallyhouse.catalog.protocol.queries.Problem;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
+import io.tallyhouse.catalog.protocol.queries.QueryQuestion;
+import io.tallyhouse.catalog.protocol.queries.QueryRecord;
+import io.tallyhouse.catalog.protocol.queries.Result;
+import io.tallyhouse.catalog.protocol.queries.Room;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.replication.MemoryGroups;
 import java.time.Duration;
@@ -63,7 +67,12 @@ final class HostileQueriesTest {
                     .map(QueryRecord::getQuery)
                     .toList());
         }
-        assertThat(groups.rows(ledger.shard()).keys()).containsExactly(QueryKeys.Kind.MIGRATED.start());
+        assertThat(groups.rows(ledger.shard()).keys())
+                .containsExactly(
+                        ShardLevel.key(),
+                        QueryKeys.Kind.MIGRATED.start(),
+                        Bytes.concat(QueryKeys.Kind.QUEUE_START.start(), QueryKeys.Kind.TIMER.start()),
+                        Bytes.concat(QueryKeys.Kind.QUEUE_START.start(), QueryKeys.Kind.TIDYING.start()));
     }
 
     private void send() {

@@ -4,21 +4,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.ShardMachine;
-import io.tallyhouse.catalog.ShardSection;
-import io.tallyhouse.catalog.home.HomeMachine;
-import io.tallyhouse.catalog.queries.proto.Job;
-import io.tallyhouse.catalog.queries.proto.Lifetimes;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.proto.QueryId;
-import io.tallyhouse.catalog.queries.proto.QueryRecord;
-import io.tallyhouse.catalog.queries.proto.QueryReply;
-import io.tallyhouse.catalog.queries.proto.Result;
-import io.tallyhouse.catalog.queries.proto.ResultStream;
-import io.tallyhouse.catalog.queries.proto.Room;
-import io.tallyhouse.catalog.table.TableMachine;
+import io.tallyhouse.catalog.client.queries.QueryLedger;
+import io.tallyhouse.catalog.machine.ShardMachine;
+import io.tallyhouse.catalog.machine.dispatch.TableMachine;
+import io.tallyhouse.catalog.machine.home.HomeMachine;
+import io.tallyhouse.catalog.machine.queries.QueryKeys;
+import io.tallyhouse.catalog.machine.rows.ShardLevel;
+import io.tallyhouse.catalog.protocol.QueryStates;
+import io.tallyhouse.catalog.protocol.ShardSection;
+import io.tallyhouse.catalog.protocol.queries.Backlog;
+import io.tallyhouse.catalog.protocol.queries.Job;
+import io.tallyhouse.catalog.protocol.queries.Lifetimes;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
+import io.tallyhouse.catalog.protocol.queries.QueryRecord;
+import io.tallyhouse.catalog.protocol.queries.QueryReply;
+import io.tallyhouse.catalog.protocol.queries.Result;
+import io.tallyhouse.catalog.protocol.queries.ResultStream;
+import io.tallyhouse.catalog.protocol.queries.Room;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.KnownBug;
 import io.tallyhouse.model.catalog.RequestKey;
@@ -26,6 +33,7 @@ import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.replication.Rows;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -57,6 +65,39 @@ class QueryLedgerTest {
                         .mapToObj(_ ->
                                 take(Room.FOR_ANYONE).orElseThrow().getQuery().getId()))
                 .containsExactly(late.get(0), late.get(2), late.get(1), flood.get(2), late.get(3));
+    }
+
+    @Test
+    void eachPoolHasItsOwnTurnsAndWaitingQueriesFollowTheirTenantToAnother() {
+        QueryId shared = submit(1);
+        QueryId big = submitTo("big", 2);
+        QueryId bigger = submitTo("bigger", 3);
+        QueryId moved = submitTo("bigger", 3);
+
+        assertThat(ledger.countedBacklog().getQueued()).isEqualTo(4);
+        assertThat(ledger.backlog().getPoolsList()).extracting(Backlog::getPool).containsExactly("big", "bigger");
+        assertThat(takeFrom("", 2)).containsExactly(shared);
+        assertThat(takeFrom("big", 2)).containsExactly(big);
+        assertThat(takeFrom("bigger", 1)).containsExactly(bigger);
+
+        QueryId latest = submit(3);
+        assertThat(ledger.backlog().getPoolsList()).isEmpty();
+        assertThat(takeFrom("", 3)).containsExactly(moved, latest);
+    }
+
+    @Test
+    void aSpentQuotaRefusesANewQueryButNotAResend() {
+        QueryId first = submit(ledger, 1, "sent before");
+
+        assertThat(ledger.submit(submission(1, "sent before", UUID.randomUUID().toString())
+                                .setSpentQuotaCpuSeconds(5))
+                        .getSubject()
+                        .getQuery()
+                        .getId())
+                .isEqualTo(first);
+        assertThatThrownBy(() -> ledger.submit(
+                        submission(1, "new", UUID.randomUUID().toString()).setSpentQuotaCpuSeconds(5)))
+                .hasMessageContaining("'cpu-seconds-per-day' of 5");
     }
 
     @Test
@@ -389,7 +430,9 @@ class QueryLedgerTest {
         List<String> values = new ArrayList<>();
         try (Rows.Cursor cursor = groups.rows(ledger.shard()).scan(new byte[0], QueryKeys.Kind.MIGRATED.start())) {
             for (; cursor.valid(); cursor.next()) {
-                values.add(new String(cursor.value(), UTF_8));
+                if (!Arrays.equals(cursor.key(), ShardLevel.key())) {
+                    values.add(new String(cursor.value(), UTF_8));
+                }
             }
         }
         return values;
@@ -401,6 +444,65 @@ class QueryLedgerTest {
         ledger.tidied(claimed);
         ledger.tidied(claimed);
         return claimed.stream().map(Query::getTidying).toList();
+    }
+
+    @Test
+    void aDirectReadIsRecordedOnceAndThenErasedAndForgottenAsAnyOther() {
+        QueryId id = QueryId.newBuilder()
+                .setTenant(1)
+                .setUuid(UUID.randomUUID().toString())
+                .build();
+        QueryRecord read = QueryRecord.newBuilder()
+                .setQuery(Query.newBuilder()
+                        .setId(id)
+                        .setLifetimes(Lifetimes.newBuilder()
+                                .setResultMs(RESULT.toMillis())
+                                .setKeyMs(KEY.toMillis())))
+                .setJob(Job.newBuilder().setSql("SELECT 1"))
+                .build();
+        ledger.recordDirectReads(List.of(read));
+        groups.advance(RESULT.dividedBy(2));
+        ledger.recordDirectReads(List.of(read));
+        assertThat(ledger.find(id).getJob()).isEqualTo(read.getJob());
+        assertThat(ledger.claimTidying(LEASE)).isEmpty();
+
+        groups.advance(RESULT.dividedBy(2));
+        ledger.tidied(List.of(ledger.claimTidying(LEASE).getFirst().getQuery()));
+        assertThat(ledger.find(id).hasJob()).isFalse();
+        groups.advance(RUN);
+        take(Room.FOR_NOBODY);
+        assertThatThrownBy(() -> ledger.find(id)).hasMessageContaining("no such query");
+    }
+
+    /** Rows in memory leave no tombstones, so this plants a row among the done work that only a scan from there would meet. */
+    @Test
+    void theQueuesAreNotScannedFromTheirStarts() {
+        groups.advance(RUN);
+        submit(1);
+        finish(take(Room.FOR_ANYONE).orElseThrow().getQuery());
+        assertThat(tidy()).containsExactly(Query.Tidying.RELEASE);
+        for (QueryKeys.Kind queue : List.of(QueryKeys.Kind.TIMER, QueryKeys.Kind.TIDYING)) {
+            groups.rows(1).put(Bytes.concat(queue.start(), Longs.toByteArray(1)), new byte[0]);
+        }
+
+        assertThat(ledger.backlog().getTidyingDue()).isFalse();
+        assertThat(ledger.backlog().getTimerDue()).isFalse();
+        groups.advance(RESULT);
+        assertThat(tidy()).containsExactly(Query.Tidying.ERASE);
+    }
+
+    @Test
+    void workThatIsOverdueWhenItIsQueuedIsStillFound() {
+        QueryId id = submit(1);
+        finish(take(Room.FOR_ANYONE).orElseThrow().getQuery());
+        groups.advance(RUN);
+        take(Room.FOR_NOBODY);
+
+        assertThat(tidy()).containsExactly(Query.Tidying.RELEASE);
+        assertThat(tidy()).containsExactly(Query.Tidying.ERASE);
+        assertThat(ledger.backlog().getTimerDue()).isTrue();
+        take(Room.FOR_NOBODY);
+        assertThatThrownBy(() -> ledger.find(id)).hasMessageContaining("no such query");
     }
 
     private QueryId submit(int tenant) {
@@ -434,6 +536,26 @@ class QueryLedgerTest {
                         .setResultMs(RESULT.toMillis())
                         .setKeyMs(KEY.toMillis()))
                 .setMaxOpen(100);
+    }
+
+    private QueryId submitTo(String pool, int tenant) {
+        groups.advance(Duration.ofMillis(1));
+        String id = UUID.randomUUID().toString();
+        return ledger.submit(submission(tenant, id, id).setPool(pool))
+                .getSubject()
+                .getQuery()
+                .getId();
+    }
+
+    private List<QueryId> takeFrom(String pool, int tries) {
+        return IntStream.range(0, tries)
+                .mapToObj(_ -> ledger.beat(QueryCommand.Beat.newBuilder()
+                        .setLeaseMs(LEASE.toMillis())
+                        .setRoom(Room.FOR_ANYONE)
+                        .setPool(pool)))
+                .flatMap(reply -> reply.getRecordsList().stream())
+                .map(taken -> taken.getQuery().getId())
+                .toList();
     }
 
     private Optional<QueryRecord> take(Room room) {

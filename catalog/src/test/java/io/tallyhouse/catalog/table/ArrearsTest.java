@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Upkeep;
+import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.model.upgrade.Level;
+import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,9 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Writers that offer more than a chore can clean up after. */
 class ArrearsTest {
@@ -41,6 +49,7 @@ class ArrearsTest {
             table.memory.advance(Duration.ofSeconds(1));
             if (second % 20 == 0) {
                 endTurn(Optional.of(Duration.ZERO));
+                claim(Upkeep.Chore.COMPACT_CROWDED);
                 table.collect();
             }
             levels.add(table.head().getTotals().getDataFiles());
@@ -63,9 +72,22 @@ class ArrearsTest {
     }
 
     @Test
-    void writersGoOnSlowlyIfNothingIsCompactedAtAll() {
+    void writersGoOnSlowlyIfWorkersAreTooBusyToGiveTheirTableATurn() {
+        EventsTable neighbour = new EventsTable(table.memory, Map.of());
+        neighbour.append(
+                Stream.generate(() -> neighbour.data("f" + paths++)).limit(200).toArray(FileEntry[]::new));
+        claim(Upkeep.Chore.COMPACT_CROWDED);
+        AtomicInteger merged = new AtomicInteger();
+        Runnable mergeNextDoor = () -> neighbour.commitAfterReading(
+                neighbour.head().getSnapshotId(),
+                EventsTable.draft(
+                        Operation.REPLACE,
+                        List.of(neighbour.data("f" + paths++)),
+                        "f" + merged.getAndIncrement(),
+                        "f" + merged.getAndIncrement()));
+        mergeNextDoor.run();
         assertThat(tryToAppend(5_000)).isTrue();
-        table.memory.advance(MINUTE.multipliedBy(6));
+        eachMinute(6, mergeNextDoor);
 
         assertThat(acceptedOf(3)).isOne();
         table.memory.advance(Duration.ofSeconds(10));
@@ -74,18 +96,90 @@ class ArrearsTest {
         assertThat(acceptedOf(3)).isEqualTo(3);
     }
 
-    @Test
-    void theyWaitForCollectionToo() {
-        table = new EventsTable(ONLY_THE_HEAD);
-        assertThat(tryToAppend(10_000)).isTrue();
-        merge(10_000);
-        table.memory.advance(MINUTE.multipliedBy(20));
-        table.memory.tidy();
+    @ParameterizedTest
+    @CsvSource({"FIVE, 1", "SIX, 3"})
+    void nobodyWaitsForAWorkerThatIsNotThereOnceTheUpgradeIsFinal(Level level, int accepted) {
+        MemoryCatalog memory = new MemoryCatalog(Settings.DEFAULTS);
+        memory.groups().setLevel(level);
+        table = new EventsTable(memory, Map.of());
+        assertThat(tryToAppend(5_000)).isTrue();
         table.memory.advance(MINUTE.multipliedBy(6));
 
+        assertThat(acceptedOf(3)).isEqualTo(accepted);
+    }
+
+    @Test
+    void theyWaitForACollectorThatIsTooSlow() {
+        assertThat(table.memory.slowedTables()).isZero();
+        fallBehindOnCollection();
+
         assertThat(acceptedOf(3)).isOne();
+        assertThat(table.memory.slowedTables()).isOne();
         table.collect();
         assertThat(acceptedOf(3)).isEqualTo(3);
+    }
+
+    @Test
+    void butNotForOneThatHasGone() {
+        fallBehindOnCollection();
+        table.memory.advance(MINUTE.multipliedBy(2));
+
+        assertThat(acceptedOf(3)).isEqualTo(3);
+    }
+
+    @Test
+    void aTenantsLimitsFallOnlyWhileCollectorsAreAtWork() {
+        table = new EventsTable(ONLY_THE_HEAD);
+        doom(100);
+        table.memory.advance(MINUTE.multipliedBy(6));
+        table.memory.tidy();
+        assertThat(table.memory.survey().getTenantWaitsMsMap()).isEmpty();
+
+        table.catalog.upkeep().forget(table.id, table.catalog.upkeep().doomed(table.id, 1), false);
+        assertThat(table.memory.survey().getTenantWaitsMsMap()).containsOnlyKeys(1);
+    }
+
+    @Test
+    void nobodyWaitsDuringABackupOrAfterIt() {
+        table = new EventsTable(ONLY_THE_HEAD);
+        table.memory.backups().hold(1, 7, MINUTE.multipliedBy(45));
+        doom(10_000);
+
+        eachMinute(35, () -> {
+            collectOneObjectOfEach(_ -> true);
+            assertThat(acceptedOf(3)).isEqualTo(3);
+        });
+        assertThat(table.catalog.upkeep().doomed(table.id, 1)).isNotEmpty();
+    }
+
+    @Test
+    void norIfTheirNewerGarbageIsCollectedMeanwhile() {
+        table = new EventsTable(ONLY_THE_HEAD);
+        assertThat(tryToAppend(10_000)).isTrue();
+        table.memory.backups().holdListed(1, 7, MINUTE.multipliedBy(90));
+        merge(10_000);
+
+        eachMinute(40, () -> {
+            assertThat(acceptedOf(3)).isEqualTo(3);
+            merge(1);
+            table.memory.tidy();
+            collectOneObjectOfEach(_ -> true);
+        });
+        assertThat(table.memory.census(1).getDoomedObjects()).isBetween(10_000L, 10_020L);
+    }
+
+    @Test
+    void norIfOnlyTheirOwnObjectsCannotBeDeleted() {
+        table = new EventsTable(ONLY_THE_HEAD);
+        TableId neighbour = table.id;
+        doom(100);
+        table = new EventsTable(table.memory, ONLY_THE_HEAD);
+        doomWhile(10_000, () -> collectOneObjectOfEach(neighbour::equals));
+
+        eachMinute(10, () -> {
+            collectOneObjectOfEach(neighbour::equals);
+            assertThat(acceptedOf(3)).isEqualTo(3);
+        });
     }
 
     @Test
@@ -99,6 +193,58 @@ class ArrearsTest {
         assertThat(acceptedOf(3)).isOne();
         table.collect();
         assertThat(acceptedOf(3)).isEqualTo(3);
+    }
+
+    @Test
+    void butNotForHistoryThatIsRetainedWhileTidyingHasOtherWork() {
+        table = new EventsTable(
+                Map.of("history.expire.max-snapshots-to-keep", "100000", "compaction.enabled", "false"));
+        assertThat(tryToAppend(10_000)).isTrue();
+        table.commitAfterReading(1, EventsTable.draft(Operation.DELETE, List.of(), small.remove()));
+        assertThat(acceptedOf(5_000)).isEqualTo(5_000);
+
+        eachMinute(6, () -> assertThat(table.memory.tidyOnce()).isTrue());
+
+        assertThat(acceptedOf(3)).isEqualTo(3);
+    }
+
+    private void fallBehindOnCollection() {
+        table = new EventsTable(ONLY_THE_HEAD);
+        doom(100);
+        doomWhile(10_000, () -> collectOneObjectOfEach(_ -> true));
+        eachMinute(6, () -> collectOneObjectOfEach(_ -> true));
+    }
+
+    private void doom(int objects) {
+        doomWhile(objects, () -> {});
+    }
+
+    private void doomWhile(int objects, Runnable worker) {
+        assertThat(tryToAppend(objects)).isTrue();
+        merge(objects);
+        eachMinute(20, worker);
+        table.memory.tidy();
+    }
+
+    private void collectOneObjectOfEach(Predicate<TableId> deletable) {
+        Upkeep upkeep = table.catalog.upkeep();
+        for (TableId claimed : claim(Upkeep.Chore.COLLECT)) {
+            List<ObjectVersion> doomed = upkeep.doomed(claimed, 1);
+            if (!doomed.isEmpty() && deletable.test(claimed)) {
+                upkeep.forget(claimed, doomed, true);
+            }
+        }
+    }
+
+    private List<TableId> claim(Upkeep.Chore chore) {
+        return table.catalog.upkeep().claim(1, chore, 10, MINUTE);
+    }
+
+    private void eachMinute(int minutes, Runnable work) {
+        for (int minute = 0; minute < minutes; minute++) {
+            table.memory.advance(MINUTE);
+            work.run();
+        }
     }
 
     private long acceptedOf(int commits) {

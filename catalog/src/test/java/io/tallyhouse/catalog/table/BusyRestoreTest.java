@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
-import io.tallyhouse.catalog.ShardSection;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.client.shard.ShardClient;
+import io.tallyhouse.catalog.protocol.ShardSection;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.catalog.Commits;

@@ -6,7 +6,7 @@ import static io.tallyhouse.catalog.table.EventsTable.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import io.tallyhouse.catalog.KeyLifetimes;
+import io.tallyhouse.catalog.protocol.KeyLifetimes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Definitions;

@@ -215,16 +215,22 @@ final class EventsTable {
         Upkeep upkeep = catalog.upkeep();
         for (boolean worked = true; worked; ) {
             memory.tidy();
-            List<TableId> collecting = upkeep.claim(1, Upkeep.Chore.COLLECT, 100, Duration.ofMinutes(1));
+            List<TableId> collecting = claim(Upkeep.Chore.COLLECT);
             for (TableId table : collecting) {
                 List<ObjectVersion> doomed = upkeep.doomed(table, 300);
                 memory.store().deleteAll(doomed);
                 upkeep.forget(table, doomed, true);
             }
-            List<TableId> sweeping = upkeep.claim(1, Upkeep.Chore.SWEEP, 100, Duration.ofMinutes(1));
+            List<TableId> sweeping = claim(Upkeep.Chore.SWEEP);
             sweeping.forEach(this::sweep);
             worked = !collecting.isEmpty() || !sweeping.isEmpty();
         }
+    }
+
+    private List<TableId> claim(Upkeep.Chore chore) {
+        return catalog.shards().get().stream()
+                .flatMap(shard -> catalog.upkeep().claim(shard, chore, 100, Duration.ofMinutes(1)).stream())
+                .toList();
     }
 
     private void sweep(TableId table) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.client.TableShards;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.AttachedFiles;
 import io.tallyhouse.model.catalog.BoundOrder;

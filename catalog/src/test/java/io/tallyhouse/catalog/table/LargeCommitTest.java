@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.protocol.tables.TableCommand;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.CommitResult;
@@ -24,7 +27,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,7 +149,7 @@ final class LargeCommitTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"512, 1", "1200, 57"})
+    @CsvSource({"512, 1", "1024, 1", "1200, 57"})
     void besideOthersCommitsOneThatIsStagedTakesSmallerSteps(int count, int commands) {
         EventsTable table = new EventsTable(Map.of());
         List<FileEntry> files = IntStream.range(0, count)
@@ -161,6 +166,46 @@ final class LargeCommitTest {
 
         assertThat(left).hasValue(0);
         assertThat(table.paths(1)).hasSize(count).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void writersThatWaitForOneSendOneStepAtATimeBetweenThem() {
+        EventsTable table = new EventsTable(Map.of());
+        Commit large = Commit.newBuilder()
+                .addSnapshots(draft(
+                        Operation.APPEND,
+                        IntStream.range(0, FILES)
+                                .mapToObj(each -> table.data("f" + each))
+                                .toList()))
+                .build();
+        assertRefused(Failure.UNKNOWN, "", () -> dyingAfter(4, table).commit(table.ref, large));
+        AtomicInteger steps = new AtomicInteger();
+        AtomicInteger mostSteps = new AtomicInteger();
+        Groups slow = Reflection.newProxy(Groups.class, (proxy, method, arguments) -> {
+            Object reply = method.invoke(table.memory.groups(), arguments);
+            if (!method.getName().equals("propose")
+                    || !TableCommand.parseFrom(((ByteString) arguments[1]).substring(1))
+                            .hasAdvanceStage()) {
+                return reply;
+            }
+            mostSteps.accumulateAndGet(steps.incrementAndGet(), Math::max);
+            return ((CompletableFuture<?>) reply)
+                    .whenCompleteAsync(
+                            (_, _) -> steps.decrementAndGet(),
+                            CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS));
+        });
+        Commits commits = through(slow, table, false);
+
+        List<Long> landed = IntStream.range(0, 8)
+                .mapToObj(writer -> Commit.newBuilder()
+                        .addSnapshots(draft(Operation.APPEND, List.of(table.data("small" + writer))))
+                        .build())
+                .gather(Gatherers.mapConcurrent(
+                        8, small -> commits.commit(table.ref, small).getSnapshotId()))
+                .toList();
+
+        assertThat(landed).containsExactlyInAnyOrder(2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L);
+        assertThat(mostSteps).hasValue(1);
     }
 
     /** Its sender's grants were checked against that name alone. */
@@ -192,7 +237,11 @@ final class LargeCommitTest {
                 (proxy, method, arguments) -> method.getName().equals("propose") && left.getAndDecrement() <= 0
                         ? CompletableFuture.failedFuture(Failure.UNKNOWN.because("died"))
                         : method.invoke(table.memory.groups(), arguments));
-        return new TableShards(dying, () -> 1, table.memory.store(), Settings.DEFAULTS, () -> othersCommit)
+        return through(dying, table, othersCommit);
+    }
+
+    private static Commits through(Groups groups, EventsTable table, boolean othersCommit) {
+        return new TableShards(groups, () -> 1, table.memory.store(), Settings.DEFAULTS, () -> othersCommit)
                 .catalog()
                 .commits();
     }

@@ -5,7 +5,7 @@ import static io.tallyhouse.catalog.table.EventsTable.draft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
-import io.tallyhouse.catalog.CommandRules;
+import io.tallyhouse.catalog.protocol.CommandRules;
 import io.tallyhouse.catalog.table.TableModel.Entry;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.ChangeScan;
@@ -19,6 +19,7 @@ import io.tallyhouse.model.catalog.Pin;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.MemoryRows;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ final class LongHistoryTest {
         random = new Random(seed);
         int upgradeAt = seed < 8 ? 0 : (seed - 7) * 7;
         for (int round = 0; round < 25; round++) {
-            table.memory.followRules(round < upgradeAt ? CommandRules.RELEASE_0_3 : CommandRules.CURRENT);
+            table.memory.followRules(round < upgradeAt ? CommandRules.RELEASE_0_3 : Level.NEWEST.rules());
             int days = random.nextInt(5) == 0 ? 40 : 1 + random.nextInt(2);
             int filesEach = random.nextInt(8) == 0 ? 1 + random.nextInt(40) : 1;
             boolean tidied = random.nextInt(3) > 0;
@@ -85,7 +86,7 @@ final class LongHistoryTest {
                 checkGarbage();
             }
         }
-        table.memory.followRules(CommandRules.CURRENT);
+        table.memory.followRules(Level.NEWEST.rules());
         table.memory.drop(table.id);
         table.collect();
         pins.forEach(pin -> assertThat(Set.copyOf(table.paths(pin.getSnapshot().getId())))
@@ -117,7 +118,7 @@ final class LongHistoryTest {
     void eachFileCountsOnceAtEveryStepOfSettlingAnEarlierReleasesTail() {
         table.memory.followRules(CommandRules.RELEASE_0_3);
         IntStream.range(0, 800).forEach(each -> append(each < 40 ? 7 : 0, 2));
-        table.memory.followRules(CommandRules.CURRENT);
+        table.memory.followRules(Level.NEWEST.rules());
         table.memory.advance(Duration.ofSeconds(1));
 
         assertThat(table.memory.tidyOnce()).isTrue();

@@ -6,14 +6,18 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.CommandRules;
-import io.tallyhouse.catalog.ShardMachine;
-import io.tallyhouse.catalog.home.HomeMachine;
-import io.tallyhouse.catalog.names.TableLifecycle;
-import io.tallyhouse.catalog.table.proto.Census;
-import io.tallyhouse.catalog.table.proto.Policy;
-import io.tallyhouse.catalog.table.proto.Survey;
-import io.tallyhouse.catalog.table.proto.TableCommand;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.client.shard.ShardBackups;
+import io.tallyhouse.catalog.client.shard.ShardCount;
+import io.tallyhouse.catalog.client.shard.TableLifecycle;
+import io.tallyhouse.catalog.machine.ShardMachine;
+import io.tallyhouse.catalog.machine.dispatch.TableMachine;
+import io.tallyhouse.catalog.machine.home.HomeMachine;
+import io.tallyhouse.catalog.protocol.CommandRules;
+import io.tallyhouse.catalog.protocol.tables.Census;
+import io.tallyhouse.catalog.protocol.tables.Policy;
+import io.tallyhouse.catalog.protocol.tables.Survey;
+import io.tallyhouse.catalog.protocol.tables.TableCommand;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.DefinitionChange;
@@ -22,6 +26,7 @@ import io.tallyhouse.model.catalog.TableName;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.store.MemoryObjectStore;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.MemoryGroups;
 import io.tallyhouse.replication.Rows;
@@ -48,9 +53,10 @@ public final class MemoryCatalog {
     private final MemoryGroups groups = new MemoryGroups();
     private final MemoryObjectStore store = new MemoryObjectStore(groups.clock());
     private final AtomicLong serials = new AtomicLong();
+    private final MemorySplits splits = new MemorySplits(groups, SHARDS);
     private final TableShards shards;
 
-    private volatile int rules = CommandRules.CURRENT;
+    private volatile int rules = Level.NEWEST.rules();
 
     public MemoryCatalog(Settings settings) {
         this(settings, UnaryOperator.identity());
@@ -61,7 +67,7 @@ public final class MemoryCatalog {
         for (int shard = 1; shard <= SHARDS; shard++) {
             groups.host(shard, new ShardMachine(new Tables(), new HomeMachine()));
         }
-        shards = new TableShards(groups, () -> SHARDS, storeSeenByCatalog.apply(store), settings);
+        shards = new TableShards(groups, splits, storeSeenByCatalog.apply(store), settings);
     }
 
     /** As a node sees it whose map has only the first shard so far. */
@@ -86,7 +92,7 @@ public final class MemoryCatalog {
         try {
             return work.get();
         } finally {
-            followRules(CommandRules.CURRENT);
+            followRules(Level.NEWEST.rules());
         }
     }
 
@@ -103,6 +109,10 @@ public final class MemoryCatalog {
         return shards.lifecycle();
     }
 
+    ShardBackups backups() {
+        return shards.backups();
+    }
+
     public MemoryObjectStore store() {
         return store;
     }
@@ -110,6 +120,10 @@ public final class MemoryCatalog {
     /** The store as a node's readers see it, with the files that came attached to commits. */
     public ObjectStore files() {
         return shards.files();
+    }
+
+    public MemorySplits splits() {
+        return splits;
     }
 
     public MemoryGroups groups() {
@@ -166,6 +180,10 @@ public final class MemoryCatalog {
         shards.beginEra(shard);
     }
 
+    long slowedTables() {
+        return shards.slowedTables();
+    }
+
     Survey survey() {
         return shards.survey(1);
     }
@@ -204,7 +222,7 @@ public final class MemoryCatalog {
                     .setPolicy(Policy.newBuilder().setRules(rules))
                     .build()
                     .toByteString();
-            return real.apply(rules == CommandRules.CURRENT ? command : command.concat(policy), position, rows);
+            return real.apply(rules == Level.NEWEST.rules() ? command : command.concat(policy), position, rows);
         }
 
         @Override

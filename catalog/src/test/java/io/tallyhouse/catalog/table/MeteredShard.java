@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tallyhouse.catalog.ShardMachine;
-import io.tallyhouse.catalog.home.HomeMachine;
+import io.tallyhouse.catalog.machine.ShardMachine;
+import io.tallyhouse.catalog.machine.dispatch.TableMachine;
+import io.tallyhouse.catalog.machine.home.HomeMachine;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.Rows;
@@ -79,6 +81,11 @@ final class MeteredShard implements Groups, AutoCloseable {
 
     long sizeBytes() {
         return store.sizeBytes();
+    }
+
+    @Override
+    public Level level() {
+        return Level.NEWEST;
     }
 
     @Override

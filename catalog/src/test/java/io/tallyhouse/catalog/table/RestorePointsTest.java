@@ -8,6 +8,7 @@ import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.Snapshot;
+import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.catalog.Tables;
 import java.time.Duration;
 import java.util.HashMap;
@@ -134,6 +135,51 @@ final class RestorePointsTest {
         });
 
         EventsTable.assertRefused(Failure.EXPIRED, "expired", () -> old.paths(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void theSnapshotBeforeAStatementLastsForTheWholeAgeWhateverTheCount(int maximum) {
+        EventsTable busy = new EventsTable(maximum == 0 ? Map.of() : EventsTable.keepingLast(maximum));
+        busy.append(busy.data("data/other"));
+        long good = busy.append(busy.data(file));
+        deleteInSql(busy, file);
+        IntStream.range(0, 1100).forEach(_ -> busy.append());
+        busy.memory.advance(Duration.ofDays(7).minusMinutes(1));
+        busy.collect();
+        assertThat(busy.paths(good)).containsExactly("data/other", file);
+        assertThat(busy.storedPaths()).contains(file);
+
+        busy.memory.advance(Duration.ofMinutes(2));
+        busy.collect();
+        EventsTable.assertRefused(Failure.EXPIRED, "expired", () -> busy.paths(good));
+        assertThat(busy.storedPaths()).doesNotContain(file);
+    }
+
+    @Test
+    void manySmallStatementsDoNotPushOutALargeOneButAMaximumOfOneEndsAll() {
+        table.redefine(next -> next.putAllProperties(EventsTable.keepingLast(5)));
+        long good = table.append(
+                table.data(file).toBuilder().setRecordCount(1_000_000).build());
+        deleteInSql(table, file);
+        for (int small = 0; small < 150; small++) {
+            table.append(table.data("data/" + small));
+            deleteInSql(table, "data/" + small);
+        }
+        table.collect();
+        assertThat(points()).hasSize(100).contains(good).doesNotContain(good + 2);
+
+        table.redefine(next -> next.putAllProperties(EventsTable.keepingLast(1)));
+        table.append();
+        table.collect();
+        assertThat(points()).isEmpty();
+        assertThat(table.storedPaths()).isEmpty();
+    }
+
+    private static void deleteInSql(EventsTable from, String path) {
+        from.commitAfterReading(
+                from.head().getSnapshotId(),
+                EventsTable.draft(Operation.DELETE, List.of(), path).putSummary(Summaries.QUERY_ID, "a"));
     }
 
     /** One commit a minute, of which every tenth is a compaction. */

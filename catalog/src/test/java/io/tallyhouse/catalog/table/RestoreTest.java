@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tallyhouse.catalog.table.proto.FileChanges;
-import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.catalog.protocol.tables.FileChanges;
+import io.tallyhouse.catalog.protocol.tables.TableReply;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FilePages;

@@ -182,6 +182,22 @@ final class RetentionTest {
     }
 
     @Test
+    void aTimeBeforeTheTableFindsNoSnapshotAndOneBeforeItsRowsTheEmptyOne() {
+        EventsTable table = new EventsTable(EventsTable.keepingLast(3));
+        long madeMs = table.memory.groups().clock().millis();
+        for (int commits = 0; commits < 2; commits++) {
+            assertRefused(
+                    Failure.INVALID,
+                    "before the table's history",
+                    () -> table.catalog.tables().snapshotAt(table.ref, madeMs - 1000));
+            assertThat(table.catalog.tables().snapshotAt(table.ref, madeMs).getId())
+                    .isZero();
+            table.memory.advance(Duration.ofSeconds(10));
+            table.append();
+        }
+    }
+
+    @Test
     void aPinEndsAfterADayHoweverOftenItIsRenewed() {
         EventsTable table = new EventsTable(Map.of());
         Pins pins = table.catalog.pins();

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import io.tallyhouse.catalog.CommandRules;
+import io.tallyhouse.catalog.protocol.CommandRules;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.ChangeScan;
@@ -26,6 +26,7 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Totals;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.model.upgrade.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,7 +69,7 @@ final class TableModelTest {
         // A third of the histories begin under the last release, whose rows the upgrade leaves as they are.
         int upgradeAt = seed % 3 == 0 ? seed : 0;
         for (int step = 0; step < STEPS; step++) {
-            table.memory.followRules(step < upgradeAt ? CommandRules.RELEASE_0_3 : CommandRules.CURRENT);
+            table.memory.followRules(step < upgradeAt ? CommandRules.RELEASE_0_3 : Level.NEWEST.rules());
             step();
             checkReads();
         }

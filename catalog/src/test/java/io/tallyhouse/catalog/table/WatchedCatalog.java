@@ -2,8 +2,9 @@ package io.tallyhouse.catalog.table;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.table.proto.TableCommand;
-import io.tallyhouse.catalog.table.proto.TableReply;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.protocol.tables.TableCommand;
+import io.tallyhouse.catalog.protocol.tables.TableReply;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.Settings;

@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.catalog.client.TableShards;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.ChangeScan;
 import io.tallyhouse.model.catalog.Commit;

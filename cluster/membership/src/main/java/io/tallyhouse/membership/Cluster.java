@@ -1,5 +1,6 @@
 package io.tallyhouse.membership;
 
+import io.tallyhouse.model.catalog.ShardSplits;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -19,6 +20,11 @@ public interface Cluster {
     /** A cluster that an earlier release founded has none for its first moments. */
     default ClusterIdentity identity() {
         return ClusterIdentity.NONE;
+    }
+
+    /** It is cheap. */
+    default ShardSplits splits() {
+        return ShardSplits.NONE;
     }
 
     /** The few nodes that are far slower than the rest, and should be given no work that another can do. It is cheap. */

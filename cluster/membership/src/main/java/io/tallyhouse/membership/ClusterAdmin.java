@@ -14,8 +14,14 @@ public interface ClusterAdmin {
     /** Holds the node, drains it, removes it once it is drained, or takes any of those back. */
     void setState(String node, ClusterNode.State state);
 
+    /** Keeps the node's worker for the tenants that have this pool, or with an empty name shares it again. */
+    void setPool(String node, String pool);
+
     /** Adds shards until there are this many. */
     void setShardCount(int count);
+
+    /** Adds a shard that takes half of this one's tables, unless one is taking them now. Returns its number. */
+    int splitShard(int shard);
 
     /** Gives the operator's word that the node's disk is no old copy. It needs that node, and not the root group. */
     void vouch(String node);

@@ -1,5 +1,6 @@
 package io.tallyhouse.membership;
 
+import io.tallyhouse.model.upgrade.Level;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -16,6 +17,15 @@ public interface ClusterHome {
 
     /** Binds the disk to this cluster for good. It fails if the disk is another's. */
     void enter(String cluster) throws IOException;
+
+    /** The level that any release must be able to follow, to open this disk or to connect to this node. */
+    Level preparedLevel();
+
+    /** Raises {@link #preparedLevel}, for good. */
+    void prepare(Level level) throws IOException;
+
+    /** Prepares the level, and lets this node store and send at it. */
+    void activate(Level level) throws IOException;
 
     /** Whether the disk is known to be no old copy, by proof or by an operator's word. */
     boolean isCurrent();

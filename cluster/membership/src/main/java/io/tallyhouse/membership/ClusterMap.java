@@ -26,4 +26,9 @@ public record ClusterMap(
     public Optional<ClusterNode> node(String id) {
         return nodes.stream().filter(node -> node.id().equals(id)).findAny();
     }
+
+    /** The pool whose workers run the queries of a tenant that has this one: the shared workers, if it has none of its own. */
+    public String staffedPool(String wanted) {
+        return wanted.isEmpty() || nodes.stream().anyMatch(node -> node.worksFor(wanted)) ? wanted : "";
+    }
 }

@@ -9,9 +9,10 @@ import java.util.Set;
  *
  * @param peerAddress {@code host:port} for other nodes
  * @param zone nodes that may fail together share one; empty if the node shares its fate with none
+ * @param pool its worker runs only the queries of the tenants that have this pool; empty for a shared worker
  */
 public record ClusterNode(
-        String id, Set<Role> roles, String peerAddress, URI url, URI s3Url, String zone, State state) {
+        String id, Set<Role> roles, String peerAddress, URI url, URI s3Url, String zone, State state, String pool) {
     /** What the operator wants of a node. */
     public enum State {
         ACTIVE,
@@ -25,6 +26,10 @@ public record ClusterNode(
 
     public ClusterNode {
         roles = Set.copyOf(roles);
+    }
+
+    public ClusterNode(String id, Set<Role> roles, String peerAddress, URI url, URI s3Url, String zone, State state) {
+        this(id, roles, peerAddress, url, s3Url, zone, state, "");
     }
 
     public ClusterNode(String id, Set<Role> roles, String peerAddress, URI url, URI s3Url) {
@@ -47,6 +52,14 @@ public record ClusterNode(
     }
 
     ClusterNode in(State newState) {
-        return new ClusterNode(id, roles, peerAddress, url, s3Url, zone, newState);
+        return new ClusterNode(id, roles, peerAddress, url, s3Url, zone, newState, pool);
+    }
+
+    ClusterNode inPool(String newPool) {
+        return new ClusterNode(id, roles, peerAddress, url, s3Url, zone, state, newPool);
+    }
+
+    public boolean worksFor(String wanted) {
+        return roles.contains(Role.WORKER) && isActive() && pool.equals(wanted);
     }
 }

@@ -18,6 +18,9 @@ import io.tallyhouse.membership.wire.Heartbeat;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.model.catalog.ShardSplits;
+import io.tallyhouse.model.upgrade.Gate;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.Replicas;
 import io.tallyhouse.replication.StateMachine;
@@ -40,7 +43,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One node's part in the cluster: it follows the map, hosts its replicas, and takes its turn at rebalancing. */
-public final class ClusterService implements Cluster, AutoCloseable {
+public final class ClusterService implements Cluster, Gate, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterService.class);
     private static final Duration ROUND = Duration.ofMillis(500);
     private static final Duration SLOW_ROUND = Duration.ofSeconds(1);
@@ -116,6 +119,11 @@ public final class ClusterService implements Cluster, AutoCloseable {
     }
 
     @Override
+    public Level level() {
+        return keeper.topology().level();
+    }
+
+    @Override
     public ClusterMap map() {
         return keeper.map();
     }
@@ -140,6 +148,15 @@ public final class ClusterService implements Cluster, AutoCloseable {
         return keeper.cannotSave();
     }
 
+    @Override
+    public ShardSplits splits() {
+        return keeper.topology().splits();
+    }
+
+    public MappedSplits splitting() {
+        return new MappedSplits(root, conditions, survey.replicas());
+    }
+
     /** Asks the root group, and so fails while that is down. */
     public ClusterMap latestMap() {
         return root.latest().toMap();
@@ -162,6 +179,15 @@ public final class ClusterService implements Cluster, AutoCloseable {
     @Override
     public List<ClusterNode> confirmedNodes() {
         return roster.confirmed();
+    }
+
+    public ClusterUpgrade upgrade() {
+        return new LevelRaiser(root);
+    }
+
+    /** No row or file of the cluster is of a higher level, even if this node's map is behind. */
+    public Level preparedLevel() {
+        return keeper.preparedLevel();
     }
 
     public ClusterAdmin admin() {
@@ -282,7 +308,7 @@ public final class ClusterService implements Cluster, AutoCloseable {
 
     private Topology announced(Topology topology, ClusterNode configured) {
         return topology.node(self)
-                .map(known -> topology.announcedBy(configured.in(known.state())))
+                .map(known -> topology.announcedBy(configured.in(known.state()).inPool(known.pool())))
                 .orElse(topology);
     }
 

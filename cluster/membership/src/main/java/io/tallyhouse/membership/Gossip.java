@@ -10,14 +10,19 @@ import io.tallyhouse.membership.wire.ClusterCall;
 import io.tallyhouse.membership.wire.Echo;
 import io.tallyhouse.membership.wire.Heartbeat;
 import io.tallyhouse.membership.wire.NodeFigures;
+import io.tallyhouse.membership.wire.NodeRelease;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Stoppage;
+import io.tallyhouse.model.upgrade.Level;
+import io.tallyhouse.model.upgrade.Release;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
@@ -28,7 +33,7 @@ import java.util.function.Supplier;
 public final class Gossip {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration VOUCH_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration DISK_TIMEOUT = Duration.ofSeconds(20);
 
     private final Transport transport;
     private final MapKeeper keeper;
@@ -57,6 +62,8 @@ public final class Gossip {
                             .putAllFigures(figures.get())
                             .build()
                             .toByteString());
+                case FETCH_RELEASE -> completedFuture(ownRelease().toByteString());
+                case PREPARE_LEVEL -> inBackground(() -> keeper.prepare(Level.of(call.getPrepareLevel())));
                 case VOUCH -> inBackground(vouch);
                 case KIND_NOT_SET -> throw Failure.UNSUPPORTED.because("this release does not know the cluster call");
             };
@@ -98,8 +105,49 @@ public final class Gossip {
                         answer -> StoredMaps.parse(NodeFigures.parser(), answer).getFiguresMap());
     }
 
+    /** Blocks until each node has answered, or timed out. */
+    List<UpgradeReport.Member> fetchReleases(List<String> nodes) {
+        List<CompletableFuture<UpgradeReport.Member>> asked = nodes.stream()
+                .map(node -> call(node, ClusterCall.newBuilder().setFetchRelease(true), TIMEOUT)
+                        .thenApply(Gossip::parseRelease)
+                        .exceptionally(Gossip::releaseThatRefused)
+                        .thenApply(running -> new UpgradeReport.Member(node, running)))
+                .toList();
+        return asked.stream().map(Futures::await).toList();
+    }
+
+    void prepare(String node, Level level) {
+        Futures.await(call(node, ClusterCall.newBuilder().setPrepareLevel(level.number()), DISK_TIMEOUT));
+    }
+
+    /** Blocks until every node that answers has this node's map. */
+    void deliverMap() {
+        askAll(ClusterCall.newBuilder()
+                .setMap(StoredMaps.toStored(keeper.topology()).toByteString()));
+    }
+
     void vouch(String node) {
-        Futures.await(call(node, ClusterCall.newBuilder().setVouch(true), VOUCH_TIMEOUT));
+        Futures.await(call(node, ClusterCall.newBuilder().setVouch(true), DISK_TIMEOUT));
+    }
+
+    private NodeRelease ownRelease() {
+        return NodeRelease.newBuilder()
+                .setVersion(Release.THIS.version())
+                .setHighestLevel(Release.THIS.highestLevel())
+                .setDirectoryLevel(keeper.preparedLevel().number())
+                .build();
+    }
+
+    private static Optional<UpgradeReport.Running> parseRelease(ByteString answer) {
+        NodeRelease told = StoredMaps.parse(NodeRelease.parser(), answer);
+        return Optional.of(new UpgradeReport.Running(
+                new Release(told.getVersion(), told.getHighestLevel()), told.getDirectoryLevel()));
+    }
+
+    private static Optional<UpgradeReport.Running> releaseThatRefused(Throwable problem) {
+        return problem.getCause() instanceof RequestException refusal && refusal.failure() == Failure.UNSUPPORTED
+                ? Optional.of(new UpgradeReport.Running(Release.UNNAMED, Release.UNNAMED.highestLevel()))
+                : Optional.empty();
     }
 
     /** A node that is far behind may know the address of no member, and so cannot ask. */

@@ -8,7 +8,9 @@ import io.tallyhouse.membership.placement.Reconciler;
 import io.tallyhouse.membership.root.Root;
 import io.tallyhouse.membership.root.Topology;
 import io.tallyhouse.membership.wire.Heartbeat;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.Collections;
@@ -91,12 +93,22 @@ record Joining(
             if (root.keeper().belongsToACluster()) {
                 root.latest();
             } else {
-                root.replace(proposal);
+                root.replace(proposal.raisedTo(levelOfFounders()));
             }
             return Optional.of("for the root group's map");
         } catch (RequestException notYet) {
             return Optional.of("for the root group: " + notYet.getMessage());
         }
+    }
+
+    /** The highest that all can follow. A founder of the previous release would drop a higher one from its map. */
+    private Level levelOfFounders() {
+        boolean allFollow = root.gossip().fetchReleases(Lists.transform(configured, ClusterNode::id)).stream()
+                .allMatch(founder -> founder.running()
+                        .orElseThrow(() -> Failure.UNAVAILABLE.because(founder.id() + " does not answer"))
+                        .release()
+                        .canFollow(Level.NEWEST));
+        return allFollow ? Level.NEWEST : Level.OLDEST;
     }
 
     /**

@@ -83,6 +83,11 @@ public final class Liveness {
         return slow;
     }
 
+    /** Up, and not slow. */
+    public boolean isPrompt(String node) {
+        return isUp(node) && !slow.contains(node);
+    }
+
     synchronized List<String> up() {
         return latest.keySet().stream().filter(this::isUp).toList();
     }

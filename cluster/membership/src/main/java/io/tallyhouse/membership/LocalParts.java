@@ -14,7 +14,7 @@ public interface LocalParts {
     /** Whether the node has caught up and has room, so that more can be moved to it. */
     boolean isFit();
 
-    /** Whether all that keeps it from being fit is that it has yet to catch up. */
+    /** Whether it has yet to catch up or to open its ports, and nothing else is wrong. */
     boolean isReturning();
 
     /** Whether the node lacks room, which moving groups off it would give it. */

@@ -6,6 +6,9 @@ import io.tallyhouse.membership.root.Root;
 import io.tallyhouse.membership.root.Topology;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RebuildPlan;
+import io.tallyhouse.model.catalog.ShardSplit;
+import io.tallyhouse.model.upgrade.Change;
+import io.tallyhouse.model.upgrade.Gate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +25,11 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
             throw Failure.INVALID.because("a node cannot replace itself; to replace its disk, just start it");
         }
         root.change(before -> {
-            Topology added = added(before, node);
+            String pool = replaces.flatMap(before::node)
+                    .filter(_ -> node.roles().contains(Role.WORKER))
+                    .map(ClusterNode::pool)
+                    .orElse("");
+            Topology added = added(before, node.inPool(pool));
             return replaces.map(old -> inState(added, old, ClusterNode.State.LEAVING))
                     .orElse(added);
         });
@@ -34,26 +41,31 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
     }
 
     @Override
-    public void setShardCount(int count) {
+    public void setPool(String node, String pool) {
         root.change(before -> {
-            int present = before.groups().size() - 1;
-            if (count < present) {
-                throw Failure.INVALID.because("the cluster has %d shards, and none can be removed".formatted(present));
+            before.level().require(Change.POOLS);
+            if (!member(before, node).roles().contains(Role.WORKER)) {
+                throw Failure.INVALID.because("node %s is no worker".formatted(node));
             }
-            List<ClusterNode> hosts = before.nodesWith(Role.CATALOG).stream()
-                    .filter(node -> node.isActive() && conditions.isUp(node.id()))
-                    .toList();
-            if (count > present && hosts.size() < Math.min(InitialLayout.FEWEST_FOUNDERS, copies(before.groups()))) {
-                throw Failure.UNAVAILABLE.because("too few catalog nodes are up to hold a new shard");
-            }
-            List<Assignment> groups = new ArrayList<>(before.groups());
-            try {
-                groups.addAll(InitialLayout.spread(present, count, hosts, before.nextVersion()));
-            } catch (IllegalArgumentException tooMany) {
-                throw Failure.INVALID.because(String.valueOf(tooMany.getMessage()), tooMany);
-            }
-            return before.withGroups(groups, before.openShards());
+            return requireSharedWorker(before.with(member(before, node).inPool(pool)));
         });
+    }
+
+    @Override
+    public void setShardCount(int count) {
+        root.change(before -> withShards(before, count, conditions));
+    }
+
+    @Override
+    public int splitShard(int shard) {
+        root.change(before -> withSplit(before, shard, conditions));
+        return root.keeper()
+                .topology()
+                .splits()
+                .from(shard)
+                .mapToInt(ShardSplit::getChild)
+                .max()
+                .orElseThrow();
     }
 
     @Override
@@ -71,13 +83,50 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
         return rebuilder.rebuild(accepted, resume);
     }
 
+    static Topology withSplit(Topology before, int shard, Conditions conditions) {
+        Gate level = before::level;
+        level.require(Change.SPLITS);
+        if (shard < 1 || shard > before.openShards()) {
+            throw Failure.NOT_FOUND.because("the cluster has no shard " + shard);
+        }
+        Optional<ShardSplit> copying = before.splits().copyingFromOrTo(shard);
+        if (copying.isPresent() && copying.get().getChild() == shard) {
+            throw Failure.CONFLICT.because("shard %d is still getting its tables".formatted(shard));
+        }
+        int child = before.groups().size();
+        return copying.isPresent()
+                ? before
+                : withShards(before, child, conditions)
+                        .withSplits(before.splits().dividing(shard, child));
+    }
+
+    private static Topology withShards(Topology before, int count, Conditions conditions) {
+        int present = before.groups().size() - 1;
+        if (count < present) {
+            throw Failure.INVALID.because("the cluster has %d shards, and none can be removed".formatted(present));
+        }
+        List<ClusterNode> hosts = before.nodesWith(Role.CATALOG).stream()
+                .filter(node -> node.isActive() && conditions.isUp(node.id()))
+                .toList();
+        if (count > present && hosts.size() < Math.min(InitialLayout.FEWEST_FOUNDERS, copies(before.groups()))) {
+            throw Failure.UNAVAILABLE.because("too few catalog nodes are up to hold a new shard");
+        }
+        List<Assignment> groups = new ArrayList<>(before.groups());
+        try {
+            groups.addAll(InitialLayout.spread(present, count, hosts, before.nextVersion()));
+        } catch (IllegalArgumentException tooMany) {
+            throw Failure.INVALID.because(String.valueOf(tooMany.getMessage()), tooMany);
+        }
+        return before.withGroups(groups, before.openShards());
+    }
+
     private static Topology added(Topology before, ClusterNode node) {
         if (before.removed().containsKey(node.id())) {
             throw Failure.ALREADY_EXISTS.because(
                     "node %s was removed, and its id cannot be used again".formatted(node.id()));
         }
         for (ClusterNode member : before.nodes()) {
-            if (member.in(node.state()).equals(node)) {
+            if (member.in(node.state()).inPool(node.pool()).equals(node)) {
                 return before;
             }
             if (member.id().equals(node.id())) {
@@ -101,7 +150,16 @@ record Membership(Root root, Conditions conditions, ClusterRebuilder rebuilder) 
         requireRoom(after, Role.CATALOG, copies(after.groups()));
         requireRoom(after, Role.STORE, copies(after.placementGroups()));
         requireRoom(after, Role.WORKER, Math.min(1, after.nodesWith(Role.WORKER).size()));
-        return after;
+        return requireSharedWorker(after);
+    }
+
+    private static Topology requireSharedWorker(Topology topology) {
+        if (!topology.nodesWith(Role.WORKER).isEmpty()
+                && topology.nodes().stream().noneMatch(node -> node.worksFor(""))) {
+            throw Failure.CONFLICT.because(
+                    "that would leave no active worker outside the pools; add or release one first");
+        }
+        return topology;
     }
 
     private static void requireRoom(Topology topology, Role role, int needed) {

@@ -290,11 +290,18 @@ class ClusterServiceTest {
         configured = TestMembers.numbered(3, 9000);
         start("n3");
 
-        await().atMost(PATIENCE).until(() -> seen.size() == 2);
-        assertThat(seen).extracting(ClusterMap::version).containsExactly(2L, 3L);
-        assertThat(seen.getLast().nodes())
-                .extracting(ClusterNode::peerAddress)
-                .containsExactly("n1:7000", "n2:7000", "n3:9000");
+        // The move is version 3. The other two nodes then confirm their own addresses, in one version each.
+        await().atMost(PATIENCE).until(() -> seen.getLast().version() >= 5);
+        assertThat(seen)
+                .extracting(ClusterMap::version)
+                .startsWith(2L)
+                .endsWith(5L)
+                .isSorted()
+                .doesNotHaveDuplicates();
+        assertThat(seen.subList(1, seen.size()))
+                .allSatisfy(map -> assertThat(map.nodes())
+                        .extracting(ClusterNode::peerAddress)
+                        .containsExactly("n1:7000", "n2:7000", "n3:9000"));
     }
 
     @Test

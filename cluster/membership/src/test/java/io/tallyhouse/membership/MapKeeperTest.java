@@ -9,6 +9,7 @@ import io.tallyhouse.membership.placement.InitialLayout;
 import io.tallyhouse.membership.root.MapKeeper;
 import io.tallyhouse.membership.root.StoredMaps;
 import io.tallyhouse.membership.root.Topology;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +56,22 @@ class MapKeeperTest {
         Files.delete(obstacle);
         keeper.adopt(secondMap(3, "own"));
         assertThat(keeper.cannotSave()).isFalse();
+    }
+
+    @Test
+    void aLevelIsStampedSavedAndNeverLowered() throws IOException {
+        Topology named =
+                firstMap(3).withIdentity(new ClusterIdentity("own", false)).asNextVersion();
+        keeper.adopt(StoredMaps.toStored(named).toByteString());
+        assertThat(home.preparedLevel()).isEqualTo(Level.FIVE);
+
+        keeper.adopt(
+                StoredMaps.toStored(named.raisedTo(Level.SIX).asNextVersion()).toByteString());
+        assertThat(home.preparedLevel()).isEqualTo(Level.SIX);
+
+        Topology ofARebuiltRoot = named.asNextVersion().asNextVersion();
+        keeper.adopt(StoredMaps.toStored(ofARebuiltRoot).toByteString());
+        assertThat(new MapKeeper(home).topology()).isEqualTo(ofARebuiltRoot.raisedTo(Level.SIX));
     }
 
     private static Topology firstMap(int nodes) {

@@ -34,6 +34,7 @@ abstract class PlannerTestBase {
     final Set<String> unfit = new HashSet<>();
     final Set<String> returning = new HashSet<>();
     final Set<String> full = new HashSet<>();
+    final Set<String> slow = new HashSet<>();
     final Set<String> awaited = new HashSet<>();
     final Map<Integer, Double> rates = new HashMap<>();
     final Map<String, Integer> queries = new HashMap<>();
@@ -109,6 +110,7 @@ abstract class PlannerTestBase {
                             heartbeat
                                     .setFit(!full.contains(node) && !unfit.contains(node))
                                     .setFull(full.contains(node))
+                                    .setSlow(slow.contains(node))
                                     .setReturning(returning.contains(node))
                                     .setWork(queries.getOrDefault(node, 0))
                                     .build()));

@@ -1,5 +1,6 @@
 package io.tallyhouse.membership;
 
+import io.tallyhouse.model.upgrade.Level;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,5 +26,22 @@ record TestHome(Path directory, boolean isCurrent, boolean mayFound) implements 
     @Override
     public void enter(String cluster) throws IOException {
         Files.createDirectories(directory.resolve("entered").resolve(cluster));
+    }
+
+    @Override
+    public Level preparedLevel() {
+        return Files.exists(directory.resolve("prepared")) ? Level.NEWEST : Level.OLDEST;
+    }
+
+    @Override
+    public void prepare(Level level) throws IOException {
+        if (level == Level.NEWEST) {
+            Files.createDirectories(directory.resolve("prepared"));
+        }
+    }
+
+    @Override
+    public void activate(Level level) throws IOException {
+        prepare(level);
     }
 }

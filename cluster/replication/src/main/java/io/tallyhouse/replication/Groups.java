@@ -1,15 +1,18 @@
 package io.tallyhouse.replication;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.upgrade.Gate;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Reaches any replicated group's leader from this node, waiting out a short election. Futures fail with a {@link
  * io.tallyhouse.model.RequestException} within a few seconds, and complete on threads that must not block.
  */
-public interface Groups {
+public interface Groups extends Gate {
     /** The group that holds the cluster map. Catalog shards are the groups from 1 up. */
     int ROOT = 0;
 
@@ -27,6 +30,11 @@ public interface Groups {
     /** Needs no leader, and reads the newest rows that can be reached. Those may be of any age. */
     default CompletableFuture<ByteString> queryStale(int group, ByteString query) {
         return query(group, query);
+    }
+
+    /** Blocks a caller that a group has told to ask again soon. */
+    default void pause(Duration wait) {
+        LockSupport.parkNanos(wait.toNanos());
     }
 
     /** The node last known to lead the group. A hint for routing, never for correctness. */

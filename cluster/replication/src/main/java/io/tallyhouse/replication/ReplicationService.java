@@ -1,6 +1,7 @@
 package io.tallyhouse.replication;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.replication.export.ReplicaDigests;
 import io.tallyhouse.replication.platform.Platform;
 import io.tallyhouse.replication.platform.SystemPlatform;
 import io.tallyhouse.replication.replica.LocalReplicas;
@@ -90,6 +91,10 @@ public final class ReplicationService implements AutoCloseable {
 
     public Groups groups() {
         return groups;
+    }
+
+    public ReplicaDigests digests() {
+        return new ReplicaDigests(groups, groups);
     }
 
     public Replicas replicas() {

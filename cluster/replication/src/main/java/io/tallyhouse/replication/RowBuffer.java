@@ -136,6 +136,7 @@ public final class RowBuffer implements WritableRows {
 
     /** In key order, with null for a delete. */
     public void forEachWaiting(BiConsumer<byte[], byte @Nullable []> target) {
+        writes.replaceAll((_, value) -> value.withBytes());
         writes.forEach((key, value) -> target.accept(key, value.encoded()));
     }
 

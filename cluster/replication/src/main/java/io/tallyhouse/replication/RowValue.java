@@ -5,7 +5,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import org.jspecify.annotations.Nullable;
 
-/** A row's value on the heap: its bytes, the message that they encode, or neither if there is no such row. */
+/** A row's value on the heap: its bytes, the message that they encode, both, or neither if there is no such row. */
 @SuppressWarnings("ArrayRecordComponent")
 record RowValue(byte @Nullable [] bytes, @Nullable MessageLite message, int size) {
     static final RowValue ABSENT = new RowValue(null, null, 0);
@@ -37,7 +37,11 @@ record RowValue(byte @Nullable [] bytes, @Nullable MessageLite message, int size
     }
 
     byte @Nullable [] encoded() {
-        return message == null ? bytes : message.toByteArray();
+        return bytes != null || message == null ? bytes : message.toByteArray();
+    }
+
+    RowValue withBytes() {
+        return bytes != null || message == null ? this : new RowValue(message.toByteArray(), message, size);
     }
 
     /** Null unless it is already a message of the parser's type. */

@@ -17,6 +17,11 @@ public interface StateMachine {
     /** Runs on any thread, beside commands and other queries. An exception fails only this query. */
     ByteString query(ByteString query, LogPosition position, Rows rows);
 
+    /** Whether the command is a small one that readers cannot do without. Full disks keep some room for those. */
+    default boolean servesReaders(ByteString command) {
+        return false;
+    }
+
     /**
      * Runs like a command, before any other, when the group goes on from a copy that may lack acknowledged commands:
      * after a rebuild, or from a backup. Whatever the rows count must jump past all that those commands could have issued.

@@ -47,7 +47,7 @@ class BadDiskTest {
     void aDamagedReplicaKeepsTheCommandsThatOnlyItHas(String fileEnding) throws IOException {
         c.pause();
         cluster.fill("a", 20);
-        eventually().until(() -> b.commandsApplied.get() == 20);
+        b.awaitCommandsInRows(20);
         a.crash();
         c.crash();
         b.stop();
@@ -158,6 +158,7 @@ class BadDiskTest {
     /** Only B can win, since C lacks the last commands. B would need minutes to apply them. */
     @Test
     void aNewLeaderThatHasMuchLeftToApplyHandsOver() throws IOException {
+        a.losesSharedRows = true;
         b.commandDelay = Duration.ofMillis(500);
         cluster.fill("a", 300);
         c.pause();

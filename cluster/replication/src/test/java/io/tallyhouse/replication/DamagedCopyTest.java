@@ -127,7 +127,7 @@ class DamagedCopyTest {
                         .filter(status -> status.learners().contains("c"))
                         .isPresent());
         cluster.fill("a", ALL - EARLY);
-        eventually().until(() -> cluster.node("b").commandsApplied.get() == ALL);
+        cluster.node("b").awaitCommandsInRows(ALL);
         if (settings.equals(ReplicaCluster.SMALL_LOG)) {
             eventually().until(() -> cluster.node("b").logBytes() < 400_000);
         }

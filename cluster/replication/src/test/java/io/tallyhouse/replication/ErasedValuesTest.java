@@ -133,7 +133,7 @@ class ErasedValuesTest {
                             .isPresent());
             cluster.fill("b", 20);
             assertThat(cluster.countOn("b")).isEqualTo(41);
-            eventually().until(() -> cluster.node("b").commandsApplied.get() >= 20);
+            cluster.node("b").awaitCommandsInRows(41);
             cluster.running().forEach(ReplicaNode::stop);
             // A start records how far the rows were flushed.
             cluster.start("a", "b");

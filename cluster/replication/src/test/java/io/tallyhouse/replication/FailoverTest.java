@@ -85,6 +85,8 @@ class FailoverTest {
 
     @Test
     void aCommandThatADeposedLeaderTookIsAppliedOnceByItsSuccessor() {
+        cluster.propose("a", "past the founding");
+        cluster.propose("a", "and the entries that follow it");
         cluster.node("a").pause();
         cluster.network.isolate("a");
         ReplicaCluster.eventually().ignoreExceptions().until(() -> cluster.propose("b", "new"), _ -> true);

@@ -1,15 +1,21 @@
 package io.tallyhouse.replication;
 
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** Drops the one-way messages for which {@code losing} holds. */
-record LossyTransport(Transport real, Predicate<ByteString> losing) implements Transport {
+record LossyTransport(Transport real, BiPredicate<Service, ByteString> losing) implements Transport {
+    @Override
+    public Level level() {
+        return real.level();
+    }
+
     @Override
     public String self() {
         return real.self();
@@ -27,7 +33,7 @@ record LossyTransport(Transport real, Predicate<ByteString> losing) implements T
 
     @Override
     public void send(String node, Service service, ByteString message) {
-        if (!losing.test(message)) {
+        if (!losing.test(service, message)) {
             real.send(node, service, message);
         }
     }

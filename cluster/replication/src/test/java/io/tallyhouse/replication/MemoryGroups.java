@@ -3,6 +3,7 @@ package io.tallyhouse.replication;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.upgrade.Level;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -25,13 +26,14 @@ public final class MemoryGroups implements Groups {
         private boolean entryIsOpen;
 
         Group(StateMachine machine) {
-            this.machine = machine;
+            this.machine = CommandTape.ifAskedFor(machine);
         }
     }
 
     private final Map<Integer, Group> groups = new ConcurrentHashMap<>();
     private final AtomicLong logTimeMs = new AtomicLong();
     private final AtomicLong wallTimeAheadMs;
+    private volatile Level level = Level.NEWEST;
 
     /** Starts at the real time, so that keys made from the system clock look fresh. */
     public MemoryGroups() {
@@ -45,6 +47,11 @@ public final class MemoryGroups implements Groups {
     public MemoryGroups host(int group, StateMachine machine) {
         groups.put(group, new Group(machine));
         return this;
+    }
+
+    /** The level at which commands are proposed from now on. A shard that has seen a higher one keeps it. */
+    public void setLevel(Level active) {
+        level = active;
     }
 
     /** The group has no leader until the result is run. */
@@ -112,6 +119,11 @@ public final class MemoryGroups implements Groups {
         return () -> Instant.ofEpochMilli(wallTimeAheadMs.get() + logTimeMs.get());
     }
 
+    @Override
+    public Level level() {
+        return level;
+    }
+
     /** An exception from the state machine, which would halt a real replica, fails the test. */
     @Override
     public CompletableFuture<ByteString> propose(int group, ByteString command) {
@@ -148,6 +160,11 @@ public final class MemoryGroups implements Groups {
                 return CompletableFuture.failedFuture(Failure.UNKNOWN.because("the query failed", problem));
             }
         }
+    }
+
+    @Override
+    public void pause(Duration wait) {
+        advance(wait);
     }
 
     @Override

@@ -4,18 +4,19 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tallyhouse.replication.export.ReplicaDigests;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.rows.RocksTuning;
 import io.tallyhouse.runtime.DiskMark;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.transport.InProcessNetwork;
+import io.tallyhouse.transport.Service;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -34,12 +35,12 @@ final class ReplicaNode {
     /** Probes and other calls still get through. */
     volatile boolean losesRaftMessages;
 
+    volatile boolean losesSharedRows;
+
     volatile Predicate<ByteString> loses = _ -> false;
 
     /** Its state machines take this long for each command. */
     volatile Duration commandDelay = Duration.ZERO;
-
-    final AtomicInteger commandsApplied = new AtomicInteger();
 
     /** A crash is acted out by copying the files, so only {@link #restoreBackup} changes it. */
     private long filesId = 1;
@@ -56,7 +57,7 @@ final class ReplicaNode {
         metrics = new SimpleMeterRegistry();
         service = ReplicationService.start(
                 directory,
-                new LossyTransport(network.join(id), message -> losesRaftMessages || loses.test(message)),
+                new LossyTransport(network.join(id), this::losesMessage),
                 settings,
                 metrics,
                 platform,
@@ -65,9 +66,24 @@ final class ReplicaNode {
         losesRaftMessages = false;
     }
 
+    private boolean losesMessage(Service kind, ByteString message) {
+        return kind == Service.SHARED_ROWS ? losesSharedRows : losesRaftMessages || loses.test(message);
+    }
+
     void beforeCommand() {
         Uninterruptibles.sleepUninterruptibly(commandDelay);
-        commandsApplied.incrementAndGet();
+    }
+
+    /** In its own replica, whether it has run them or taken its leader's rows. A short stall fails one reading. */
+    void awaitCommandsInRows(long count) {
+        ReplicaCluster.eventually().ignoreExceptions().until(this::commandsInRows, found -> found == count);
+    }
+
+    private long commandsInRows() {
+        return LedgerMachine.Receipt.of(((ReplicaDigests.EachReplica) groups())
+                        .ask(id, ReplicaCluster.GROUP, ByteString.EMPTY)
+                        .join())
+                .number();
     }
 
     boolean isRunning() {

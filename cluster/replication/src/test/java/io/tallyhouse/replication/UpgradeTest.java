@@ -49,7 +49,7 @@ class UpgradeTest {
         cluster.node("c").stop();
         cluster.fill("a", COMMANDS);
         // Until a follower has applied them, it has no rows to damage.
-        eventually().until(() -> cluster.node("b").commandsApplied.get() == COMMANDS);
+        cluster.node("b").awaitCommandsInRows(COMMANDS);
         for (String id : NODES) {
             cluster.node(id).stop();
             makeOutdated(cluster.node(id));

@@ -1,10 +1,13 @@
 package io.tallyhouse.s3;
 
 import com.google.common.io.ByteSource;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.s3.payload.TailStream;
 import io.tallyhouse.s3.payload.VerifiedStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,7 +28,10 @@ import org.slf4j.LoggerFactory;
 record Assembly(ObjectStore store, Completion completion, boolean wantsNewKey) {
     private static final Logger LOG = LoggerFactory.getLogger(Assembly.class);
 
-    StoredObject run() throws IOException {
+    /** @param tail the object's last bytes, if they passed through */
+    record Joined(StoredObject object, ByteString tail) {}
+
+    Joined run() throws IOException {
         List<String> keys = new ArrayList<>();
         completion.parts().forEach(part -> keys.add(part.key()));
         keys.add(completion.key());
@@ -38,19 +44,21 @@ record Assembly(ObjectStore store, Completion completion, boolean wantsNewKey) {
         List<StoredObject> parts = found.subList(0, completion.parts().size()).stream()
                 .flatMap(Optional::stream)
                 .toList();
-        StoredObject object = parts.size() == completion.parts().size() ? join(parts) : earlierResult();
+        Joined joined = parts.size() == completion.parts().size() ? join(parts) : earlierResult();
         try {
             store.deleteAll(parts.stream().map(StoredObject::version).toList());
         } catch (RequestException failed) {
-            LOG.debug("Left the parts of {} to the orphan sweep: {}", object.key(), failed.getMessage());
+            LOG.debug("Left the parts of {} to the orphan sweep: {}", completion.key(), failed.getMessage());
         }
-        return object;
+        return joined;
     }
 
-    private StoredObject join(List<StoredObject> parts) throws IOException {
+    private Joined join(List<StoredObject> parts) throws IOException {
         try (InputStream content = verified(
                 index -> store.read(parts.get(index), 0, parts.get(index).size()))) {
-            return store.put(completion.key(), content);
+            TailStream watched = new TailStream(content);
+            StoredObject object = store.put(completion.key(), watched);
+            return new Joined(object, UnsafeByteOperations.unsafeWrap(watched.tail()));
         } catch (RequestException failed) {
             if (failed.failure() == Failure.ALREADY_EXISTS) {
                 throw keyTaken();
@@ -64,7 +72,7 @@ record Assembly(ObjectStore store, Completion completion, boolean wantsNewKey) {
     }
 
     /** Without the parts, the object is ours if its bytes are those that their tags describe. */
-    private StoredObject earlierResult() throws IOException {
+    private Joined earlierResult() throws IOException {
         StoredObject object = store.stat(completion.key())
                 .orElseThrow(
                         () -> S3Error.INVALID_PART.because("a part was never uploaded, or the upload was aborted"));
@@ -81,7 +89,7 @@ record Assembly(ObjectStore store, Completion completion, boolean wantsNewKey) {
         } catch (S3Exception otherBytes) {
             throw keyTaken();
         }
-        return object;
+        return new Joined(object, ByteString.EMPTY);
     }
 
     private S3Exception keyTaken() {

@@ -43,9 +43,9 @@ record MultipartUploads(ObjectStore store, ObjectWrites writes, RandomGenerator 
         Completion completion = Completion.read(call, upload);
         Payload.checkSize(completion.size(), maxObjectBytes);
         Assembly assembly = new Assembly(store, completion, ObjectWrites.wantsNewKey(call));
-        SlowReply.send(call.exchange(), assembly::run, object -> {
-            ObjectWrites.giveReceipt(call, writes.receipts().issue(object));
-            return result("CompleteMultipartUploadResult", upload).add("ETag", ETags.of(object));
+        SlowReply.send(call.exchange(), assembly::run, joined -> {
+            writes.announce(call, joined.object(), joined.tail().toByteArray());
+            return result("CompleteMultipartUploadResult", upload).add("ETag", ETags.of(joined.object()));
         });
     }
 

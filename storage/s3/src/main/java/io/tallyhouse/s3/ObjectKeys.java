@@ -24,8 +24,11 @@ public final class ObjectKeys {
         if (Utf8.encodedLength(text) > ObjectStore.MAX_KEY_BYTES) {
             throw S3Error.INVALID_ARGUMENT.because("a key has at most " + ObjectStore.MAX_KEY_BYTES + " bytes");
         }
-        if (text.codePoints().anyMatch(point -> Character.isISOControl(point) || (point & 0xFFFE) == 0xFFFE)) {
-            throw S3Error.INVALID_ARGUMENT.because("a key cannot hold control characters or Unicode noncharacters");
+        for (int position = 0; position < text.length(); position++) {
+            int point = text.codePointAt(position);
+            if (Character.isISOControl(point) || (point & 0xFFFE) == 0xFFFE) {
+                throw S3Error.INVALID_ARGUMENT.because("a key cannot hold control characters or Unicode noncharacters");
+            }
         }
     }
 

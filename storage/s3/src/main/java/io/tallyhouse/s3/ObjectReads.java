@@ -73,10 +73,11 @@ record ObjectReads(ObjectStore store, RenderedObjects rendered) {
             return Optional.empty();
         }
         if (path.startsWith(RenderedObjects.DIRECTORY)) {
-            return rendered.resolve(
-                    call.grant().table(),
-                    path,
-                    Objects.requireNonNullElse(call.exchange().header(HttpHeaderNames.USER_AGENT), ""));
+            return rendered.on(call.grant().visitNode())
+                    .resolve(
+                            call.grant().table(),
+                            path,
+                            Objects.requireNonNullElse(call.exchange().header(HttpHeaderNames.USER_AGENT), ""));
         }
         return withContent
                 ? store.findToRead(call.key())

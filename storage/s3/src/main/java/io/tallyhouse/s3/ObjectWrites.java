@@ -1,20 +1,21 @@
 package io.tallyhouse.s3;
 
 import com.google.common.base.Suppliers;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.AsciiString;
 import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.UploadReceipts;
-import io.tallyhouse.s3.payload.ChecksumAlgorithm;
+import io.tallyhouse.s3.digest.Digests;
 import io.tallyhouse.s3.payload.Payload;
 import io.tallyhouse.s3.payload.TailStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +24,12 @@ import java.util.function.Supplier;
 
 /** PutObject. */
 record ObjectWrites(ObjectStore store, RenderedObjects iceberg, UploadReceipts receipts, long maxObjectBytes) {
+    private static final AsciiString RECEIPT = AsciiString.cached(UploadReceipts.HEADER);
+
     void put(Call call) throws IOException {
         call.grant().checkWrite(call.key());
         Payload payload = call.payload(maxObjectBytes);
-        MessageDigest digest = ChecksumAlgorithm.messageDigest("MD5");
+        MessageDigest digest = Digests.MD5.start();
         Supplier<ByteString> md5 = Suppliers.memoize(() -> ByteString.copyFrom(digest.digest()));
         if (ObjectKeys.isDirectoryMarker(call.key())) {
             if (payload.content().read() >= 0) {
@@ -36,11 +39,7 @@ record ObjectWrites(ObjectStore store, RenderedObjects iceberg, UploadReceipts r
             checkConditions(call);
             TailStream content = new TailStream(new DigestInputStream(payload.content(), digest));
             StoredObject object = store.put(call.key(), content, md5);
-            byte[] tail = content.tail();
-            if (tail.length == object.size()) {
-                iceberg.noteUpload(call.key(), tail);
-            }
-            giveReceipt(call, receipts.issue(object, tail));
+            announce(call, object, content.tail());
         }
         acknowledge(call, payload, md5.get());
     }
@@ -55,23 +54,16 @@ record ObjectWrites(ObjectStore store, RenderedObjects iceberg, UploadReceipts r
     }
 
     /** {@link #put} without blocking, for a body that has arrived. */
-    CompletableFuture<?> beginPut(Call call, Executor replying) {
+    CompletableFuture<Void> beginPut(Call call, Executor replying) {
         call.grant().checkWrite(call.key());
         Payload payload = call.payload(maxObjectBytes);
-        byte[] content;
-        try {
-            // One more than there is, since only the end of the stream verifies it.
-            content = payload.content().readNBytes(Ints.saturatedCast(payload.lengthBytes() + 1));
-        } catch (IOException problem) {
-            throw new UncheckedIOException(problem);
-        }
-        ByteString md5 =
-                ByteString.copyFrom(ChecksumAlgorithm.messageDigest("MD5").digest(content));
+        byte[] content =
+                payload.readAll(HttpUtil.getContentLength(call.exchange().request(), 0));
+        ByteString md5 = UnsafeByteOperations.unsafeWrap(Digests.MD5.start().digest(content));
         return store.beginPut(call.key(), content, md5)
                 .thenAcceptAsync(
                         object -> {
-                            iceberg.noteUpload(call.key(), content);
-                            giveReceipt(call, receipts.issue(object, content));
+                            announce(call, object, content);
                             acknowledge(call, payload, md5);
                         },
                         replying);
@@ -87,10 +79,25 @@ record ObjectWrites(ObjectStore store, RenderedObjects iceberg, UploadReceipts r
         call.exchange().send(HttpResponseStatus.OK);
     }
 
-    /** A slow reply's headers have gone already, so it has no receipt. */
-    static void giveReceipt(Call call, String receipt) {
+    /**
+     * Gives the writer its receipt. An engine would not pass that on, so the node that will get its commit is told.
+     *
+     * @param tail some of the object's last bytes, which must not change
+     */
+    void announce(Call call, StoredObject object, byte[] tail) {
+        String receipt = receipts.issue(object, tail);
+        String visitNode = call.grant().visitNode();
+        if (!visitNode.isEmpty()) {
+            boolean mayBeManifest = tail.length == object.size() && call.key().endsWith(".avro");
+            iceberg.on(visitNode)
+                    .noteUpload(
+                            call.key(),
+                            receipt,
+                            mayBeManifest ? UnsafeByteOperations.unsafeWrap(tail) : ByteString.EMPTY);
+        }
+        // A slow reply's headers have gone already.
         if (call.exchange().status() == null) {
-            call.exchange().replyHeaders().set(UploadReceipts.HEADER, receipt);
+            call.exchange().replyHeaders().set(RECEIPT, new AsciiString(receipt));
         }
     }
 

@@ -2,9 +2,11 @@ package io.tallyhouse.s3;
 
 import com.google.common.collect.ImmutableSet;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.AsciiString;
 import io.tallyhouse.s3.http.RequestTarget;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that we answer. Each lists its query parameters, so that {@code PUT ?acl} is never taken for an upload. */
@@ -36,13 +38,15 @@ public enum Operation {
     private static final String NAME_PARAMETER = "x-id";
 
     /** Ignoring one of these would store other bytes than the client meant, or guard them less. */
-    private static final List<String> UNSUPPORTED_HEADERS = List.of(
-            "x-amz-copy-source",
-            "x-amz-rename-source",
-            "x-amz-write-offset-bytes",
-            "x-amz-object-lock-mode",
-            "x-amz-server-side-encryption",
-            "x-amz-server-side-encryption-customer-algorithm");
+    private static final List<AsciiString> UNSUPPORTED_HEADERS = Stream.of(
+                    "x-amz-copy-source",
+                    "x-amz-rename-source",
+                    "x-amz-write-offset-bytes",
+                    "x-amz-object-lock-mode",
+                    "x-amz-server-side-encryption",
+                    "x-amz-server-side-encryption-customer-algorithm")
+            .map(AsciiString::cached)
+            .toList();
 
     private final String method;
     private final boolean onObject;
@@ -57,7 +61,7 @@ public enum Operation {
     }
 
     static Operation of(HttpRequest request, RequestTarget target) {
-        for (String header : UNSUPPORTED_HEADERS) {
+        for (AsciiString header : UNSUPPORTED_HEADERS) {
             if (request.headers().contains(header)) {
                 throw S3Error.NOT_IMPLEMENTED.because("the header " + header + " is not supported");
             }
@@ -72,9 +76,11 @@ public enum Operation {
 
     private boolean accepts(RequestTarget target) {
         Set<String> given = target.query().keySet();
-        return onObject != target.key().isEmpty()
-                && (marker == null || given.contains(marker))
-                && given.stream()
-                        .allMatch(name -> name.equals(marker) || options.contains(name) || name.equals(NAME_PARAMETER));
+        for (String name : given) {
+            if (!name.equals(marker) && !options.contains(name) && !name.equals(NAME_PARAMETER)) {
+                return false;
+            }
+        }
+        return onObject != target.key().isEmpty() && (marker == null || given.contains(marker));
     }
 }

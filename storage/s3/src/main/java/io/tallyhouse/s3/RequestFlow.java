@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,8 @@ public final class RequestFlow {
             // All credentials come with a pin or a hold. A node that is cut off reads nothing, for want of a majority.
             Runnable confirm = readsObject(call) ? permit::confirmForPin : permit::confirm;
             confirm.run();
-            Pass pass = admit(call, isRendered(call) ? Work.RENDERING : Work.STORE);
+            Work work = isRendered(call) ? Work.RENDERING : Work.STORE;
+            Pass pass = admit(call, call.grant().writable() ? work : work.ofReader());
             exchange.moveBytesUnder(pass, confirm);
             failure = (pass.isLong() ? Futures.await(pass.submit(() -> serve(call))) : serve(call)).orElse(null);
         } catch (RuntimeException | Error problem) {
@@ -89,9 +91,11 @@ public final class RequestFlow {
             }
             Pass pass = admit(call, Work.UPLOAD);
             takeMemory();
-            served = payForBody(pass, loop)
-                    .thenCompose(
-                            _ -> pass.inTurn(loop, () -> dispatcher.writes().beginPut(call, onLoop)));
+            Supplier<CompletableFuture<Void>> put = () -> dispatcher.writes().beginPut(call, onLoop);
+            long pauseNanos = pass.moved(bodyBytes());
+            served = pauseNanos > 0
+                    ? after(pauseNanos, loop).thenCompose(_ -> pass.inTurn(loop, put))
+                    : pass.inTurn(loop, put);
         } catch (RuntimeException problem) {
             served = CompletableFuture.failedFuture(problem);
         }
@@ -176,16 +180,10 @@ public final class RequestFlow {
         }
     }
 
-    /** Completes, on the loop, once the tenant's limit on bytes allows the body. */
-    private CompletableFuture<?> payForBody(Pass pass, EventLoop loop) {
-        CompletableFuture<Void> paid = new CompletableFuture<>();
-        long pauseNanos = pass.moved(bodyBytes());
-        if (pauseNanos > 0) {
-            var _ = loop.schedule(() -> paid.complete(null), pauseNanos, NANOSECONDS);
-        } else {
-            paid.complete(null);
-        }
-        return paid;
+    private static CompletableFuture<?> after(long nanos, EventLoop loop) {
+        CompletableFuture<Void> passed = new CompletableFuture<>();
+        var _ = loop.schedule(() -> passed.complete(null), nanos, NANOSECONDS);
+        return passed;
     }
 
     private long bodyBytes() {

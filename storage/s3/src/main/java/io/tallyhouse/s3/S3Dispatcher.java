@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations, and what else every {@link RequestFlow} shares. */
 public final class S3Dispatcher {
-    private record Result(String operation, String status) {}
+    private record Result(
+            @Nullable Operation operation, @Nullable HttpResponseStatus status) {}
 
     private final Authenticator authenticator;
     private final RequestMemory memory;
@@ -75,13 +76,16 @@ public final class S3Dispatcher {
 
     /** Either is null if the request did not get so far. */
     void record(@Nullable Operation operation, @Nullable HttpResponseStatus status, long nanos) {
-        timers.computeIfAbsent(
-                        new Result(
-                                operation == null ? "UNKNOWN" : operation.name(),
-                                status == null ? "none" : status.codeAsText().toString()),
-                        result ->
-                                meters.timer("s3.requests", "operation", result.operation(), "status", result.status()))
-                .record(nanos, TimeUnit.NANOSECONDS);
+        timers.computeIfAbsent(new Result(operation, status), this::newTimer).record(nanos, TimeUnit.NANOSECONDS);
+    }
+
+    private Timer newTimer(Result result) {
+        return meters.timer(
+                "s3.requests",
+                "operation",
+                result.operation() == null ? "UNKNOWN" : result.operation().name(),
+                "status",
+                result.status() == null ? "none" : result.status().codeAsText().toString());
     }
 
     void run(Operation operation, Call call) throws IOException {

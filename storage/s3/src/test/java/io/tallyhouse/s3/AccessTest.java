@@ -10,7 +10,7 @@ import static software.amazon.awssdk.core.sync.RequestBody.fromBytes;
 
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.store.CredentialIssuer.Access;
+import io.tallyhouse.model.access.CredentialIssuer.Access;
 import io.tallyhouse.model.store.StorageCredentials;
 import io.tallyhouse.s3.auth.SignedCredentials;
 import java.time.Instant;

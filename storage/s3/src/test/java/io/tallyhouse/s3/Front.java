@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static software.amazon.awssdk.core.sync.RequestBody.fromBytes;
 
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.admission.Admission;
@@ -14,8 +15,8 @@ import io.tallyhouse.http.HttpPort;
 import io.tallyhouse.http.HttpServer;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.CredentialIssuer.Access;
 import io.tallyhouse.model.access.SecretId;
-import io.tallyhouse.model.store.CredentialIssuer.Access;
 import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;
@@ -41,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -72,6 +74,9 @@ public final class Front implements AutoCloseable {
 
     final S3Client client;
     private final AdmissionTimers pulse;
+    /** The node that was told, and the key, receipt and content of each upload that one was told of. */
+    final List<List<String>> notedUploads = new CopyOnWriteArrayList<>();
+
     private final HttpServer server = new HttpServer(Tls.NONE);
     private final HttpPort port;
     private final List<S3Client> clients = new ArrayList<>();
@@ -82,9 +87,7 @@ public final class Front implements AutoCloseable {
 
     public Front(ObjectStore store, Map<String, String> settings) {
         this.store = store;
-        RenderedObjects rendered = (table, path, _) -> Optional.ofNullable(renderings.get(table.keyPrefix() + path))
-                .flatMap(store::stat)
-                .map(FoundObject::stored);
+        RenderedObjects rendered = new Renderer("");
         Admission admission = new Admission(new Settings(settings), new Scheduler(), System::nanoTime, meters);
         pulse = new AdmissionTimers(admission);
         port = new S3Server(
@@ -103,6 +106,11 @@ public final class Front implements AutoCloseable {
 
     public static AwsSessionCredentials credentials(TableId table, Access access) {
         return forSdk(ISSUER.issue(HOLDER, table, access, Instant.now().plus(Duration.ofHours(1))));
+    }
+
+    S3Client engineThatLoadedFrom(String node) {
+        Instant expiry = Instant.now().plus(Duration.ofHours(1));
+        return client(forSdk(ISSUER.issue(HOLDER, TABLE, Access.READ_WRITE, expiry, node)), _ -> {});
     }
 
     static AwsSessionCredentials forSdk(StorageCredentials issued) {
@@ -168,5 +176,30 @@ public final class Front implements AutoCloseable {
         clients.forEach(S3Client::close);
         server.close();
         pulse.close();
+    }
+
+    private final class Renderer implements RenderedObjects {
+        private final String node;
+
+        Renderer(String node) {
+            this.node = node;
+        }
+
+        @Override
+        public Optional<FoundObject> resolve(TableId table, String path, String userAgent) {
+            return Optional.ofNullable(renderings.get(table.keyPrefix() + path))
+                    .flatMap(store::stat)
+                    .map(FoundObject::stored);
+        }
+
+        @Override
+        public void noteUpload(String key, String receipt, ByteString content) {
+            notedUploads.add(List.of(node, key, receipt, content.toStringUtf8()));
+        }
+
+        @Override
+        public RenderedObjects on(String visitNode) {
+            return new Renderer(visitNode);
+        }
     }
 }

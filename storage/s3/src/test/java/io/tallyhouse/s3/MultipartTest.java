@@ -14,7 +14,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.store.CredentialIssuer.Access;
+import io.tallyhouse.model.access.CredentialIssuer.Access;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;

@@ -13,7 +13,7 @@ import static software.amazon.awssdk.core.sync.RequestBody.fromBytes;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Longs;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.store.CredentialIssuer.Access;
+import io.tallyhouse.model.access.CredentialIssuer.Access;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
-import io.tallyhouse.model.store.CredentialIssuer.Access;
+import io.tallyhouse.model.access.CredentialIssuer.Access;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;

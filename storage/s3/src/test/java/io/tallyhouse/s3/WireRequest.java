@@ -4,7 +4,7 @@ import static io.tallyhouse.model.TableId.BUCKET;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.primitives.Bytes;
-import io.tallyhouse.model.store.CredentialIssuer.Access;
+import io.tallyhouse.model.access.CredentialIssuer.Access;
 import io.tallyhouse.model.store.StorageCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;

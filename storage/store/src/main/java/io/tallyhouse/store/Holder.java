@@ -9,6 +9,7 @@ import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.store.agreement.Acceptor;
 import io.tallyhouse.store.agreement.Coordinator;
+import io.tallyhouse.store.agreement.WriteRelay;
 import io.tallyhouse.store.bucket.BucketClient;
 import io.tallyhouse.store.bucket.BucketCollector;
 import io.tallyhouse.store.bucket.BucketDuties;
@@ -98,7 +99,7 @@ final class Holder {
         Supplier<BucketTitle> title = bucket.map(
                         client -> keepBucket(new BucketDuties(disk, coordinator, poller, client), settings, meters))
                 .orElse(() -> BucketOwnership.titleWithoutMark(disk));
-        reporter = new Reporter(disk, coordinator, poller, recovery, absences, title);
+        reporter = new Reporter(disk, coordinator, poller, recovery, absences, title, placeOf(bucket));
         Requests requests = new Requests(
                 disk,
                 coordinator,
@@ -113,6 +114,8 @@ final class Holder {
                 indexThreads,
                 fileThreads,
                 packThreads);
+        String self = coordinator.peers().self();
+        coordinator.relay().promiseWith(new NewKeyPromises(self, disk.index(), holdings, recovery, acceptor));
         coordinator.peers().serve(requests::answer);
 
         TombstoneSweeper sweeper = new TombstoneSweeper(disk, acknowledgements);
@@ -130,7 +133,7 @@ final class Holder {
         jobs.repeat("evict", pause, new Evictor(disk, coordinator, holdings, acceptor, movedRows)::evictAll);
         onceCaughtUp("arrivals", arrivals::copyRows);
         onceCaughtUp("review", arrivals::review);
-        keepStanding(poller);
+        keepStanding(poller, coordinator.relay());
         keepDisk(refiller, sweeper);
         keepPacks(copies, coordinator, strained, settings);
         if (bucket.isEmpty()) {
@@ -144,6 +147,7 @@ final class Holder {
 
     private void keepDisk(Refiller refiller, TombstoneSweeper sweeper) {
         jobs.repeat("space", pause, disk.space()::refresh);
+        jobs.repeat("filter", pause, disk.index()::renewFilterIfDue);
         jobs.repeat("write", pause, disk.writer()::retryIfFailing);
         onceCaughtUp("refill", refiller::refillAll);
         onceCaughtUp("purge", sweeper::purgeTombstones);
@@ -164,6 +168,10 @@ final class Holder {
         onceCaughtUp("bucket-delete", collector::collectDropped);
         onceCaughtUp("bucket-sweep", collector::sweepIfDue);
         return ownership::title;
+    }
+
+    private static String placeOf(Optional<BucketClient> bucket) {
+        return bucket.map(client -> client.address().toString()).orElse("");
     }
 
     /** Repair reads the partners' disks, and writes this one. */
@@ -238,10 +246,11 @@ final class Holder {
         });
     }
 
-    private void keepStanding(PartnerPoller poller) {
+    private void keepStanding(PartnerPoller poller, WriteRelay relay) {
         jobs.repeat("poll", PartnerPoller.PAUSE, () -> {
             poller.callAll();
             reporter.refresh();
+            relay.setFit(isCaughtUp());
         });
         jobs.repeat("recovery", RECOVERY_PAUSE, recovery::catchUp);
         onceCaughtUp("identity", PartnerPoller.PAUSE, identity::checkCurrentPartners);

@@ -131,14 +131,19 @@ public final class ReplicatedStore implements ObjectStore {
                 position -> writes.set(
                         position,
                         writes.get(position)
-                                .filter(write -> TieredReader.hasSoundCopy(
-                                        bucket, coordinator.placement(), keys.get(position), write))));
+                                .filter(write ->
+                                        TieredReader.hasSoundCopy(bucket, coordinator, keys.get(position), write))));
         return writes;
     }
 
     @Override
     public InputStream read(StoredObject object, long offset, long length) {
         return read(object, offset, length, false);
+    }
+
+    @Override
+    public Optional<String> urlInBucket(StoredObject object) {
+        return TieredReader.urlOfCopy(bucket, coordinator.placement(), object.key(), requireExists(object));
     }
 
     @Override

@@ -40,6 +40,7 @@ public final class Reporter {
     private final AbsenceRecords absences;
     private final DiskSpace space;
     private final Supplier<BucketTitle> bucketTitle;
+    private final String bucketPlace;
     private final String self;
     private volatile Stop stop = Stop.getDefaultInstance();
 
@@ -49,9 +50,11 @@ public final class Reporter {
             PartnerPoller poller,
             StoreRecovery recovery,
             AbsenceRecords absences,
-            Supplier<BucketTitle> bucketTitle) {
+            Supplier<BucketTitle> bucketTitle,
+            String bucketPlace) {
         this.space = disk.space();
         this.bucketTitle = bucketTitle;
+        this.bucketPlace = bucketPlace;
         this.index = disk.index();
         this.health = disk.health();
         this.coordinator = coordinator;
@@ -83,6 +86,7 @@ public final class Reporter {
                 .setWaiting(recovery.waiting().isPresent())
                 .setNewestWriteMs(state.getNewestWriteMs())
                 .setBucketTitle(title)
+                .setBucketPlace(bucketPlace)
                 .setHasMovedObjects(state.getMovedBytes() > 0)
                 .setNearlyFull(space.isNearlyFull())
                 .setHasVoted(state.getVotes() > 0);

@@ -3,6 +3,7 @@ package io.tallyhouse.store;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.runtime.scheduler.Payer;
 import io.tallyhouse.store.agreement.Acceptor;
 import io.tallyhouse.store.agreement.Coordinator;
@@ -18,6 +19,7 @@ import io.tallyhouse.store.format.Append;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Feed;
 import io.tallyhouse.store.format.FeedEntry;
+import io.tallyhouse.store.format.Fingerprints;
 import io.tallyhouse.store.format.Outcome;
 import io.tallyhouse.store.format.Pact;
 import io.tallyhouse.store.format.Read;
@@ -34,11 +36,13 @@ import io.tallyhouse.store.repair.StoreRecovery;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -164,19 +168,17 @@ record Requests(
                 throw Failure.UNAVAILABLE.because(from + " may have forgotten the promise that it relayed");
             }
         });
-        BiPredicate<String, Pact> binding =
-                (key, pact) -> coordinator.placement().holders(key).areBoundBy(pact);
+        BiPredicate<String, Pact> binding = (key, pact) -> pact.getAbsentee().equals(from)
+                && coordinator.placement().holders(key).areBoundBy(pact);
         return acceptor.accept(accept, admitted, binding);
     }
 
-    /** A node that would have to wait for its disk declines, since the other two need not wait for it. */
     private CompletableFuture<Response> relay(Request request) {
         Accept offer = request.getOffer();
         Holders holders = coordinator.placement().holders(offer.getProposals(0).getKey());
-        CompletableFuture<Outcome> outcome =
-                holders.epoch() == request.getEpoch() && acceptor.canPromiseAtOnce(offer.getBallot())
-                        ? coordinator.relay().relay(holders, offer)
-                        : CompletableFuture.completedFuture(Outcome.DECLINED);
+        CompletableFuture<Outcome> outcome = holders.epoch() == request.getEpoch()
+                ? coordinator.relay().relay(holders, offer.getBallot(), offer.getProposals(0))
+                : CompletableFuture.completedFuture(Outcome.DECLINED);
         return outcome.thenApply(known -> Response.newBuilder()
                 .setOutcome(known)
                 .setClock(coordinator.ballots().next())
@@ -236,7 +238,7 @@ record Requests(
 
     private Response append(Append append) {
         disk.space().refresh();
-        disk.space().requireRoom(append.getCompleting());
+        disk.space().requireRoomForLarge(append.getKey(), append.getCompleting());
         Blocks.requireIntact(append.getKey(), append.getFirstBlock(), append.getBlocks());
         try {
             disk.files().append(append, file -> disk.writer().commit(batch -> batch.setLoose(file, true)));
@@ -250,20 +252,26 @@ record Requests(
     private Response feed(Placement placement, String partner, Feed feed) {
         recovery.requireFreeOfDeletedRows();
         DiskState state = disk.index().state();
-        List<FeedEntry> entries =
-                disk.index().entries(Section.FEED, feed.getAfter(), feed.getThrough(), Placement.BATCH_KEYS);
+        IntPredicate shared =
+                placement.heldByAll(List.of(partner, coordinator.peers().self()));
+        long through = Math.min(feed.getThrough(), state.getLastSequence());
+        Optional<Fingerprints> fingerprints = feed.getFingerprintsWillDo()
+                ? disk.index().recentVotes().between(feed.getAfter(), through, shared)
+                : Optional.empty();
+        List<FeedEntry> entries = fingerprints.isPresent()
+                ? List.of()
+                : disk.index().entries(Section.FEED, feed.getAfter(), feed.getThrough(), Placement.BATCH_KEYS);
         boolean more = entries.size() == Placement.BATCH_KEYS;
         Response.Builder page = Response.newBuilder()
                 .setMore(more)
-                .setReached(
-                        more ? entries.getLast().getSequence() : Math.min(feed.getThrough(), state.getLastSequence()))
+                .setReached(more ? entries.getLast().getSequence() : through)
                 .setHead(state.getLastSequence())
                 .setCursor(state.getRecovering() ? 0 : state.getCursorsOrDefault(partner, 0))
                 .setClock(coordinator.ballots().next());
         Set<Integer> asked = Set.copyOf(feed.getGroupsList());
-        List<String> both = List.of(partner, coordinator.peers().self());
+        fingerprints.ifPresent(page::setFingerprints);
         entries.stream()
-                .filter(entry -> placement.holders(entry.getKey()).all().containsAll(both))
+                .filter(entry -> shared.test(HomeGroups.hashOf(entry.getKey())))
                 .filter(entry -> asked.isEmpty() || asked.contains(placement.groupOf(entry.getKey())))
                 .filter(entry -> !feed.hasMovedFrom()
                         || (entry.getFirstSequence() != 0 && entry.getFirstSequence() <= feed.getMovedFrom()))

@@ -20,13 +20,13 @@ public final class StoreSettings {
             1_500,
             "How long a node is down before it is recorded as out; 6 times that if it only hangs");
     public static final Setting<Duration> RELAY_GAP = Setting.millis(
-            "store.relay-gap-ms", 2, "The least time between a node's sends of small uploads, so that more share each");
+            "store.relay-gap-ms", 2, "The time between a node's sends of small uploads, unless many are waiting");
     public static final Setting<Long> RESERVED_BYTES =
             Setting.bytes("store.reserved-bytes", 1L << 30, "Free disk space below which a node takes no new objects");
     public static final Setting<Long> LOG_BYTES =
             Setting.bytes("store.log-bytes", 128L << 20, "The size of the redo log, which a restart replays up to");
     public static final Setting<Duration> SYNC_SPACING = Setting.millis(
-            "store.sync-spacing-ms", 1, "The least time between a busy store's syncs, so that more uploads share each");
+            "store.sync-spacing-ms", 1, "The time between a busy store's syncs, unless many uploads are waiting");
     public static final Setting<Duration> MAINTENANCE_INTERVAL = Setting.millis(
             "store.maintenance-interval-ms", 500, "The pause between rounds of repair, purging and compaction");
     public static final Setting<Long> REPAIR_RATE = Setting.bytes(

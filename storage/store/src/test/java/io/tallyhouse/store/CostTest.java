@@ -81,6 +81,43 @@ class CostTest extends ThreeNodeTest {
     }
 
     @Test
+    void partnersThatMissNothingFollowEachOtherWithoutReadingEntries() {
+        AtomicInteger rounds = new AtomicInteger();
+
+        // On a stalled machine a vote may come after its fingerprint.
+        StoreCluster.eventually(() -> {
+            cluster.feedEntriesRead.set(0);
+            putMany("a", rounds.incrementAndGet() + "/", 3);
+            cluster.awaitRepaired();
+            assertThat(cluster.feedEntriesRead).hasValue(0);
+        });
+    }
+
+    @Test
+    void oneThatMissesAVoteReadsOnlyItsEntry() {
+        cluster.keepNobodyOut();
+        AtomicInteger rounds = new AtomicInteger();
+
+        StoreCluster.eventually(() -> {
+            String missed = "missed/" + rounds.incrementAndGet();
+            cluster.awaitRepaired();
+            cluster.feedEntriesRead.set(0);
+            cluster.refuse((to, request) -> request.hasFeed()
+                    || (to.equals("c")
+                            && request.getAccept().getProposalsList().stream()
+                                    .anyMatch(proposal -> proposal.getKey().equals(missed))));
+            cluster.put("a", missed, bytes(1, SMALL));
+            putMany("a", rounds + "/", 50);
+            cluster.refuse((to, request) -> request.hasFeed() && !to.equals("a"));
+
+            StoreCluster.eventually(
+                    () -> assertThat(cluster.metric("c", "store.objects")).isEqualTo(51 * rounds.get()));
+            cluster.heal();
+            assertThat(cluster.feedEntriesRead).hasValueLessThan(50);
+        });
+    }
+
+    @Test
     void aPageOfAListingScansOnlyThatManyRows() {
         putMany("a", "other/", 500);
         List<StoredObject> objects = putMany("a", "table/", 500);

@@ -16,10 +16,9 @@ import io.tallyhouse.store.agreement.Placement;
 import io.tallyhouse.store.disk.Blocks;
 import io.tallyhouse.store.disk.LocalCopies;
 import io.tallyhouse.store.disk.PackCompactor;
-import io.tallyhouse.store.disk.Section;
+import io.tallyhouse.store.disk.RecentVotes;
 import io.tallyhouse.store.disk.StoreDisk;
 import io.tallyhouse.store.disk.Syncer;
-import io.tallyhouse.store.format.FeedEntry;
 import io.tallyhouse.store.format.Payload;
 import io.tallyhouse.store.format.Proposal;
 import io.tallyhouse.store.format.Read;
@@ -110,6 +109,7 @@ final class DiskBenchmark {
 
     private void start(Jobs jobs, int perSecond) {
         jobs.repeat("checkpoint", Duration.ofMillis(100), disk.log()::keepUp);
+        jobs.repeat("filter", PAUSE, disk.index()::renewFilterIfDue);
         jobs.repeat("upload", PAUSE, () -> keepUploading(perSecond));
         jobs.repeat("read", Duration.ofMillis(50), this::read);
         jobs.repeat("delete", Duration.ofMillis(50), this::delete);
@@ -182,7 +182,7 @@ final class DiskBenchmark {
         while (isDue(undeleted)) {
             keys.addAll(Lists.transform(undeleted.remove().objects(), Read::getKey));
         }
-        assertThat(keys).allMatch(key -> disk.index().row(key).getVote().getHeld());
+        assertThat(disk.index().rows(keys)).allMatch(row -> row.getVote().getHeld());
         long ballot = coordinator.ballots().next();
         batches.add(Futures.await(disk.writer()
                         .submit(
@@ -194,15 +194,13 @@ final class DiskBenchmark {
         deletes.addAndGet(keys.size());
     }
 
-    /** Serves the feed twice and looks up two partners' entries, which name the same keys. */
+    /** Serves its fingerprints twice and looks up two partners', which are the same. */
     private void follow() {
         long through = coordinator.ballots().next() - PAUSE.toNanos();
+        RecentVotes recent = disk.index().recentVotes();
         for (int partner = 0; partner < 2; partner++) {
-            List<FeedEntry> page = disk.index().entries(Section.FEED, followed, through, Placement.BATCH_KEYS);
-            while (!page.isEmpty()) {
-                assertThat(disk.index().missed(page)).isEmpty();
-                page = disk.index().entries(Section.FEED, page.getLast().getSequence(), through, Placement.BATCH_KEYS);
-            }
+            recent.between(followed, through, _ -> true)
+                    .ifPresent(votes -> assertThat(votes.getHashesList()).allMatch(recent::has));
         }
         acknowledgements.record("b", followed, through);
         followed = Math.max(followed, through);

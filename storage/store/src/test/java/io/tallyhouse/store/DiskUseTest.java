@@ -176,8 +176,11 @@ class DiskUseTest extends ThreeNodeTest {
 
         assertThat(cluster.metric("c", "store.disk.full")).isEqualTo(1);
         assertThat(cluster.read("a", object)).isEqualTo(bytes(1, size));
-        StoredObject result = cluster.put("a", ObjectStore.QUERY_RESULTS + "page", bytes(2, SMALL));
-        assertThat(cluster.read("c", result)).isEqualTo(bytes(2, SMALL));
+        StoredObject result = cluster.put("a", ObjectStore.QUERY_RESULTS + "page", bytes(2, size));
+        assertThat(cluster.read("c", result)).isEqualTo(bytes(2, size));
+        cluster.put("a", "table/rendered/manifest", bytes(3, size));
+        assertFails(
+                Failure.UNAVAILABLE, "disk is full", () -> cluster.put("a", "table/data/rendered/x", bytes(3, size)));
         assertFails(Failure.UNAVAILABLE, "disk is full", () -> cluster.put("a", "refused", bytes(2, SMALL)));
     }
 

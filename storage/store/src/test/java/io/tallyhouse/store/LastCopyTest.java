@@ -36,8 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one bad disk has lost, forgotten or cannot do costs no other node its copy. */
 class LastCopyTest extends ThreeNodeTest {
-    /** Enough objects for two laps of the redo log, and so for a checkpoint. */
-    private static final int LAPS = 250;
+    /** Enough objects for two laps of the redo log that each overshoot by a batch of 64, and so for a checkpoint. */
+    private static final int LAPS = 400;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -20,6 +21,7 @@ import io.tallyhouse.store.disk.Index;
 import io.tallyhouse.store.disk.IndexDatabase;
 import io.tallyhouse.store.disk.LocalCopies;
 import io.tallyhouse.store.disk.PackCompactor;
+import io.tallyhouse.store.disk.RecentVotes;
 import io.tallyhouse.store.disk.Section;
 import io.tallyhouse.store.disk.StoreDisk;
 import io.tallyhouse.store.disk.Syncer;
@@ -117,6 +119,22 @@ class PowerLossTest {
         vote(List.of(put("a", 1_000), put("b", 1_000)));
 
         assertThat(image.syncs()).isEqualTo(before + 1);
+    }
+
+    @Test
+    void soDoesABurstOfThemWhichOutgrowsTheLogsBuffer() throws IOException {
+        open(image);
+        int before = image.syncs();
+
+        vote(IntStream.range(0, 500)
+                .mapToObj(number -> put("k" + number, 5_000))
+                .toList());
+
+        assertThat(image.syncs()).isEqualTo(before + 1);
+        disk.close();
+        image.cutPower(directory(), () -> 0);
+        open(image);
+        assertThat(contents()).isEqualTo(acknowledged);
     }
 
     @Test
@@ -293,6 +311,38 @@ class PowerLossTest {
     }
 
     @Test
+    void aDiskWithRoomMovesALargePackOnlyOnceThreeQuartersAreGarbage() throws IOException {
+        open(Syncer.REAL);
+        List<String> keys =
+                IntStream.range(0, 80).mapToObj(number -> "k" + number).toList();
+        vote(Lists.transform(keys, key -> put(key, 250_000)).stream().toList());
+        Path pack = MoreFiles.listFiles(directory().resolve("packs")).getFirst();
+
+        deleteAndCompact(keys.subList(0, 59));
+        assertThat(pack).exists();
+
+        deleteAndCompact(keys.subList(59, 61));
+        assertThat(pack).doesNotExist();
+        assertThat(contents()).isEqualTo(acknowledged);
+    }
+
+    @Test
+    void aVoteThatWasGivenUpOrNeverSyncedHasNoFingerprint() {
+        open(image);
+        long start = disk.index().state().getLastSequence();
+        vote(List.of(put("a", 1_000)));
+        failToSync(() -> vote(List.of(put("failed", 1_000))));
+        RecentVotes recent = disk.index().recentVotes();
+        List<Long> cast =
+                recent.between(start, Long.MAX_VALUE, _ -> true).orElseThrow().getHashesList();
+        assertThat(cast).hasSize(1).allMatch(recent::has);
+
+        disk.writer().commit(batch -> batch.forget("a", batch.row("a").getSequence()));
+
+        assertThat(cast).noneMatch(recent::has);
+    }
+
+    @Test
     void aFullDiskMovesNothingOutOfAPackThatItCannotEmpty() throws IOException {
         open(image);
         vote(List.of(put("deleted", 5_000), put("intact", 1_000), put("damaged", 1_000)));
@@ -355,6 +405,11 @@ class PowerLossTest {
                 .allSatisfy(file -> assertThat(file).content(ISO_8859_1).doesNotContain("secret"));
     }
 
+    private void deleteAndCompact(List<String> keys) throws IOException {
+        vote(Lists.transform(keys, key -> Proposal.newBuilder().setKey(key).build()));
+        new PackCompactor(disk, copies(), coordinator.clock(), Duration.ofDays(1)).compactAll();
+    }
+
     private void failToSync(ThrowingCallable call) {
         image.failAfter(0);
         assertThatThrownBy(call).hasMessageContaining("cannot write");
@@ -412,6 +467,11 @@ class PowerLossTest {
                 page = index.rows("", page.getLast().getKey(), 3)) {
             rows.addAll(page);
         }
+        List<String> anyKeys =
+                IntStream.range(0, 40).mapToObj(number -> "k" + number).toList();
+        Map<String, Row> byKey = ImmutableMap.copyOf(rows);
+        assertThat(index.rows(anyKeys))
+                .isEqualTo(Lists.transform(anyKeys, key -> byKey.getOrDefault(key, Row.getDefaultInstance())));
         Map<String, Proposal> found = new TreeMap<>();
         for (Map.Entry<String, Row> row : rows) {
             assertThat(index.row(row.getKey())).isEqualTo(row.getValue());

@@ -150,16 +150,54 @@ class RelayTest extends ThreeNodeTest {
 
     @Test
     void aNodeThatIsKeptOutMakesNoQuorumWithEitherOfTheOthers() throws Exception {
-        cluster.settings.put(StoreSettings.ABSENCE.key(), "100");
-        cluster.holders.forEach(cluster::restart);
-        cluster.holders.forEach(cluster::awaitCaughtUp);
-        cluster.intercept((from, to, request) ->
-                request.hasRollCall() && List.of(from, to).contains("c") ? lost() : AT_ONCE);
-        cluster.awaitPact("a", "b");
+        keepOutC();
 
-        for (String relay : List.of("a", "c")) {
-            assertThat(offer(relay, freshBallot()).get(30, SECONDS)).isEqualTo(Outcome.DECLINED);
+        assertThat(offer("c", freshBallot()).get(30, SECONDS)).isEqualTo(Outcome.DECLINED);
+        long ballot = freshBallot();
+        promise("b", ballot).get(30, SECONDS);
+        assertThat(offer("a", ballot).get(30, SECONDS)).isEqualTo(Outcome.DECLINED);
+        assertThat(cluster.holders)
+                .map(node -> cluster.metric(node, "store.objects"))
+                .containsOnly(0.0);
+    }
+
+    @Test
+    void theOtherTwoGoOnRelayingMeanwhile() throws Exception {
+        keepOutC();
+
+        // An idle node declines.
+        eventually(() -> assertThat(offer("a", freshBallot()).get(30, SECONDS)).isEqualTo(Outcome.DECIDED));
+
+        for (String node : List.of("a", "b")) {
+            assertThat(cluster.metric(node, "store.objects")).isEqualTo(1);
         }
+        cluster.heal();
+        eventually(() -> assertThat(cluster.metric("c", "store.objects")).isEqualTo(1));
+    }
+
+    @Test
+    void aNodeThatIsCatchingUpOffersItsWritesToAnother() throws IOException {
+        cluster.put("a", "old", bytes(1, SMALL));
+        cluster.awaitRepaired();
+        cluster.stop("c");
+        cluster.wipe("c");
+        Queue<Request> sent = new ConcurrentLinkedQueue<>();
+        cluster.intercept((from, _, request) -> {
+            if (from.equals("c") && (request.hasOffer() || request.hasPrepare())) {
+                sent.add(request);
+            }
+            return from.equals("c") && request.hasFeed() ? lost() : AT_ONCE;
+        });
+        cluster.start("c");
+
+        // An idle node declines, and a slow one is overtaken.
+        eventually(() -> {
+            sent.clear();
+            cluster.put("c", "k" + ballots.next(), bytes(1, SMALL));
+            assertThat(sent).singleElement().matches(Request::hasOffer);
+        });
+
+        assertThat(cluster.service("c").isCaughtUp()).isFalse();
     }
 
     @ParameterizedTest
@@ -252,6 +290,16 @@ class RelayTest extends ThreeNodeTest {
         cluster.intercept((_, _, request) -> request.hasOffer() ? new CompletableFuture<>() : AT_ONCE);
 
         assertThat(cluster.read("a", cluster.put(CLIENT, "k", bytes(1, SMALL)))).isEqualTo(bytes(1, SMALL));
+    }
+
+    /** It still answers everything but roll calls, and does not learn that it is out. */
+    private void keepOutC() {
+        cluster.settings.put(StoreSettings.ABSENCE.key(), "100");
+        cluster.holders.forEach(cluster::restart);
+        cluster.holders.forEach(cluster::awaitCaughtUp);
+        cluster.intercept((from, to, request) ->
+                request.hasRollCall() && List.of(from, to).contains("c") ? lost() : AT_ONCE);
+        cluster.awaitPact("a", "b");
     }
 
     private static CompletableFuture<?> lost() {

@@ -16,6 +16,7 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.runtime.DiskMark;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.transport.NettyTransport;
@@ -34,6 +35,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -46,9 +48,11 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
@@ -58,7 +62,7 @@ import java.util.stream.Stream;
 /**
  * Times the store alone: three holders in this process, with real sockets and disks and default settings. Arguments:
  * an empty directory, the number of small objects, the MiB of the large one, and the puts a second at which to follow
- * small objects from put to purge; zero skips any of them.
+ * small objects from put to purge; zero skips any of them. Each further one is a window, through which ticks are timed.
  */
 final class StoreBenchmark {
     private static final List<String> NODES = List.of("a", "b", "c");
@@ -66,6 +70,11 @@ final class StoreBenchmark {
     private static final String OUTSIDER = "outsider";
 
     private static final ClusterSecret SECRET = new ClusterSecret("the secret of a benchmark's cluster");
+
+    /** What a third of the writers upload at once, at 5,000 writes a second. */
+    private static final int TICK_OBJECTS = 2_700;
+
+    private static final int TICKS = 15;
 
     private final Path root;
     private final Map<String, NettyTransport> transports = new HashMap<>();
@@ -84,6 +93,7 @@ final class StoreBenchmark {
         try {
             benchmark.run(
                     Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]) << 20, Integer.parseInt(arguments[3]));
+            Stream.of(arguments).skip(4).map(Integer::parseInt).forEach(benchmark::drainTicks);
         } finally {
             for (String node : List.copyOf(benchmark.services.keySet())) {
                 benchmark.wipe(node);
@@ -111,6 +121,57 @@ final class StoreBenchmark {
         }
     }
 
+    /** Each node has one thread in place of its front, which keeps so many puts under way. */
+    private void drainTicks(int window) {
+        List<ExecutorService> fronts = NODES.stream()
+                .map(_ -> Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("front").factory()))
+                .toList();
+        long[] millis = new long[TICKS];
+        timed("ticks, window of " + window, (long) TICKS * TICK_OBJECTS, () -> {
+            for (int tick = 0; tick < TICKS; tick++) {
+                long startNanos = System.nanoTime();
+                List<CompletableFuture<?>> writers = new ArrayList<>();
+                for (int node = 0; node < NODES.size(); node++) {
+                    AtomicInteger left = new AtomicInteger(TICK_OBJECTS / NODES.size());
+                    for (int place = 0; place < window; place++) {
+                        writers.add(
+                                putAfter(CompletableFuture.completedFuture(null), left, via(node), fronts.get(node)));
+                    }
+                }
+                writers.forEach(Futures::await);
+                millis[tick] = (System.nanoTime() - startNanos) / 1_000_000;
+                LockSupport.parkNanos(100_000_000);
+            }
+        });
+        fronts.forEach(ExecutorService::close);
+        Arrays.sort(millis);
+        System.out.printf(
+                "%26s a tick: least %d ms, median %d, most %d%n", "", millis[0], millis[TICKS / 2], millis[TICKS - 1]);
+    }
+
+    private CompletableFuture<?> putAfter(
+            CompletableFuture<?> previous, AtomicInteger left, ObjectStore store, Executor front) {
+        return previous.thenComposeAsync(
+                _ -> {
+                    int number = left.decrementAndGet();
+                    if (number < 0) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    Random random = ThreadLocalRandom.current();
+                    int start = random.nextInt(1 << 19);
+                    byte[] content = Arrays.copyOfRange(noise, start, start + random.nextInt(2_000, 8_000));
+                    return putAfter(store.beginPut(newKey(number), content, ByteString.EMPTY), left, store, front);
+                },
+                front);
+    }
+
+    private String newKey(int number) {
+        Random random = ThreadLocalRandom.current();
+        UUID file = new UUID(random.nextLong(), random.nextLong());
+        return tables.get(number % tables.size()) + "data/" + file + ".parquet";
+    }
+
     /** Reads and deletes 64 at a time, as compaction and collection do for one table. */
     private void followLives(String node, int perSecond) {
         ObjectStore store = services.get(node).objects();
@@ -134,9 +195,8 @@ final class StoreBenchmark {
 
     private StoredObject putSmall(ObjectStore store, int number) {
         Random random = ThreadLocalRandom.current();
-        UUID file = new UUID(random.nextLong(), random.nextLong());
-        String key = tables.get(number % tables.size()) + "data/" + file + ".parquet";
-        return store.put(key, new ByteArrayInputStream(noise, random.nextInt(1 << 19), random.nextInt(3_000, 8_000)));
+        return store.put(
+                newKey(number), new ByteArrayInputStream(noise, random.nextInt(1 << 19), random.nextInt(3_000, 8_000)));
     }
 
     private static void readThrough(ObjectStore store, StoredObject object) {
@@ -254,6 +314,7 @@ final class StoreBenchmark {
     private void start(String node) throws IOException {
         NettyTransport transport =
                 new NettyTransport(node, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), SECRET);
+        transport.setLevel(Level.NEWEST);
         transport.onCall(Service.QUERY, (_, request) -> CompletableFuture.completedFuture(request));
         transports.put(node, transport);
         Map<String, String> addresses = new HashMap<>();

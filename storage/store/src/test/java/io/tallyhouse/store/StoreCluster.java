@@ -17,6 +17,7 @@ import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.runtime.DiskMark;
 import io.tallyhouse.runtime.Setting;
 import io.tallyhouse.runtime.Settings;
@@ -51,6 +52,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -83,6 +85,7 @@ public final class StoreCluster implements AutoCloseable {
             StoreSettings.LOG_BYTES.key(), "1000000",
             StoreSettings.RESERVED_BYTES.key(), "1"));
     public final Map<String, Duration> clockErrors = new ConcurrentHashMap<>();
+    final AtomicInteger feedEntriesRead = new AtomicInteger();
 
     private final Path root;
     private volatile ClusterMap map;
@@ -422,6 +425,11 @@ public final class StoreCluster implements AutoCloseable {
         }
 
         @Override
+        public Level level() {
+            return real.level();
+        }
+
+        @Override
         public CompletableFuture<ByteString> call(String node, Service service, ByteString request, Duration timeout) {
             Request parsed = Formats.parse(Request.parser(), request);
             if (!relaying && (parsed.hasOffer() || parsed.getAccept().getRelayed())) {
@@ -433,6 +441,10 @@ public final class StoreCluster implements AutoCloseable {
                     .thenApply(answer -> {
                         if (unanswered.test(parsed)) {
                             throw Failure.UNKNOWN.because("lost by the test");
+                        }
+                        if (parsed.hasFeed()) {
+                            feedEntriesRead.addAndGet(
+                                    Formats.parse(Response.parser(), answer).getEntriesCount());
                         }
                         if (parsed.hasRollCall()) {
                             reports.put(

@@ -25,11 +25,19 @@ public record DeleteTargets(Function<FileScan, FilePage> files, long snapshotId)
         forEach(wholeSnapshot().build(), deletes, action);
     }
 
-    /** Passes each later data file, with its statistics. */
-    public void forEachAddedAfter(long earlierId, Consumer<FileEntry> action) {
-        list(wholeSnapshot().setDataAddedAfter(earlierId), file -> {
-            if (file.getKind() == FileKind.DATA) {
-                action.accept(file);
+    /** Passes each data file, with its statistics, and those of the deletes that have another spec than it. */
+    public void forEachInAnotherSpec(List<FileEntry> deletes, BiConsumer<FileEntry, List<FileEntry>> action) {
+        FileScan.Builder scan = wholeSnapshot();
+        int first = deletes.getFirst().getSpecId();
+        if (deletes.stream().allMatch(delete -> delete.getSpecId() == first)) {
+            scan.setDataOutsideSpec(first);
+        }
+        list(scan, file -> {
+            List<FileEntry> others = deletes.stream()
+                    .filter(delete -> delete.getSpecId() != file.getSpecId())
+                    .toList();
+            if (file.getKind() == FileKind.DATA && !others.isEmpty()) {
+                action.accept(file, others);
             }
         });
     }

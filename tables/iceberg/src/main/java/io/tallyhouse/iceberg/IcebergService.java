@@ -1,7 +1,8 @@
 package io.tallyhouse.iceberg;
 
 import io.tallyhouse.iceberg.commit.ImportMemory;
-import io.tallyhouse.iceberg.commit.RecentManifests;
+import io.tallyhouse.iceberg.commit.RecentUploads;
+import io.tallyhouse.iceberg.commit.RetryTurns;
 import io.tallyhouse.iceberg.commit.TableCommitter;
 import io.tallyhouse.iceberg.metadata.DefinitionJson;
 import io.tallyhouse.iceberg.metadata.Histories;
@@ -22,6 +23,8 @@ import java.util.function.LongSupplier;
 
 /** Tables as Iceberg, in both directions. One serves a whole node. */
 public final class IcebergService {
+    /** An engine's job may write for minutes before it commits, and no orphan is swept so soon. */
+    private static final int UPLOAD_LIVES_PER_HOLD = 100;
 
     private final TableLoader loader;
     private final TableCommitter committer;
@@ -43,10 +46,11 @@ public final class IcebergService {
         ManifestLists lists = new ManifestLists(catalog, renderings, layouts, histories, nanos, cacheBytes);
         ImportMemory memory = new ImportMemory(settings.get(IcebergSettings.IMPORT_BYTES));
         Duration hold = catalog.pins().holdDuration();
-        RecentManifests uploads = new RecentManifests(RecentHolds.moment(hold), nanos, cacheBytes / 2);
+        RecentUploads uploads = new RecentUploads(hold.dividedBy(UPLOAD_LIVES_PER_HOLD), nanos, cacheBytes / 2);
         RecentHolds holds = new RecentHolds(hold, nanos, cacheBytes / 8);
         loader = new TableLoader(catalog, listings, lists, holds);
-        committer = new TableCommitter(catalog, store, listings, layouts, lists, holds, uploads, memory);
+        committer = new TableCommitter(
+                catalog, store, listings, layouts, lists, holds, uploads, memory, new RetryTurns(catalog, nanos));
         views = new Views(catalog);
         planner = new ScanPlanner(catalog, listings, layouts, cacheBytes);
         renderedObjects = new PromisedFiles(catalog, loader, renderings, listings, lists, holds, uploads);

@@ -2,9 +2,10 @@ package io.tallyhouse.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.iceberg.avro.AvroOutput;
 import io.tallyhouse.iceberg.avro.AvroOutput.Packing;
-import io.tallyhouse.iceberg.commit.RecentManifests;
+import io.tallyhouse.iceberg.commit.RecentUploads;
 import io.tallyhouse.iceberg.compat.ListReader;
 import io.tallyhouse.iceberg.compat.NullPartitionLists;
 import io.tallyhouse.iceberg.compat.SparkGuards;
@@ -45,7 +46,7 @@ final class PromisedFiles implements RenderedObjects {
     private final TableListings listings;
     private final ManifestLists lists;
     private final RecentHolds holds;
-    private final RecentManifests uploads;
+    private final RecentUploads uploads;
 
     PromisedFiles(
             Catalog catalog,
@@ -54,7 +55,7 @@ final class PromisedFiles implements RenderedObjects {
             TableListings listings,
             ManifestLists lists,
             RecentHolds holds,
-            RecentManifests uploads) {
+            RecentUploads uploads) {
         this.catalog = catalog;
         this.loader = loader;
         this.renderings = renderings;
@@ -65,8 +66,8 @@ final class PromisedFiles implements RenderedObjects {
     }
 
     @Override
-    public void noteUpload(String key, byte[] content) {
-        uploads.offer(key, content);
+    public void noteUpload(String key, String receipt, ByteString content) {
+        uploads.note(key, receipt, content);
     }
 
     @Override

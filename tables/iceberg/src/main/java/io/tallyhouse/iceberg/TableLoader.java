@@ -31,6 +31,7 @@ public final class TableLoader {
     private static final int LISTED_TABLES = 20_000;
     private static final KnownTable UNKNOWN = KnownTable.newBuilder()
             .setRenderingName(ManifestLists.FIRST_NOTE_NAME)
+            .setWantsFiles(true)
             .build();
 
     private record Listed(TableEra era, long definitionVersion, int schemaId, String noteName) {}
@@ -55,6 +56,7 @@ public final class TableLoader {
         holds.remember(table.id(), loaded.table());
         TableListing listing = listings.of(table.id(), loaded);
         loaded.rendering().ifPresent(note -> lists.expect(listing, note));
+        loaded.files().ifPresent(files -> lists.expect(table.id(), files));
         return noted(listing);
     }
 
@@ -69,6 +71,7 @@ public final class TableLoader {
                     Definition definition = loaded.table().getDefinition();
                     listings.expect(table, loaded);
                     loaded.rendering().ifPresent(note -> lists.expect(table, definition, name, note));
+                    loaded.files().ifPresent(files -> lists.expect(table, files));
                     note(table, definition, known.getRenderingName());
                     return loaded.table();
                 })
@@ -81,6 +84,7 @@ public final class TableLoader {
                 ? UNKNOWN
                 : listings.known(last.era(), last.definitionVersion(), last.schemaId())
                         .setRenderingName(last.noteName())
+                        .setWantsFiles(true)
                         .build();
     }
 

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
-import io.tallyhouse.model.KnownBug;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileScan;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -206,19 +208,6 @@ class AncestryTest {
         assertThatThrownBy(unchecked::commit).hasMessageContaining("moved");
     }
 
-    @Test
-    void whereItsPartitionKeepsOtherRowsOnlyADeleteThatWasWrittenBeforeTheMoveIsRefused() {
-        DataFile file = lake.append(table, 0);
-        DataFile staying = lake.append(table, 0);
-        lake.engine(table).updateSpec().removeField("day").commit();
-        RowDelta early = lake.engine(table).newRowDelta().addDeletes(deletesOf(file, "keys"));
-        lake.commit(table, Operation.OVERWRITE, List.of(lake.dataFile(table, 0)), List.of(file));
-        lake.memory.advance(Duration.ofSeconds(1));
-
-        assertThatThrownBy(early::commit).hasMessageContaining("moved");
-        lake.engine(table).newRowDelta().addDeletes(deletesOf(staying, "keys")).commit();
-    }
-
     /** These files have no rows to search. */
     @Test
     void aWriterThatReadBeforeTheMoveAndWroteAfterItIsRefusedThereToo() {
@@ -230,12 +219,11 @@ class AncestryTest {
         lake.memory.advance(Duration.ofSeconds(1));
         delete.addDeletes(deletesOf(file, "keys"));
 
-        KnownBug.stillFails(
-                "to raise a throwable", () -> assertThatThrownBy(delete::commit).hasMessageContaining("moved"));
+        assertThatThrownBy(delete::commit).hasMessageContaining("moved").hasMessageContaining("unreadable");
     }
 
     @Test
-    void aDeleteLandsIfItsCommitAlsoReachesTheMovedRows() {
+    void soIsOneWhoseCommitAlsoReachesThoseFilesForItMayHaveOtherKeys() {
         DataFile file = lake.append(table, 0);
         lake.engine(table).updateSpec().removeField("day").commit();
         DataFile moved = lake.dataFile(table, 0);
@@ -245,11 +233,96 @@ class AncestryTest {
                 .addDeletes(deletesOf(moved, "keys"));
         lake.commit(table, Operation.OVERWRITE, List.of(moved), List.of(file));
 
-        both.commit();
+        assertThatThrownBy(both::commit).hasMessageContaining("write the delete for an unpartitioned spec");
+        lake.engine(table).newRowDelta().addDeletes(deletesOf(moved, "keys")).commit();
 
         assertThat(MemoryLake.tasks(lake.engine(table).newScan()))
                 .singleElement()
                 .satisfies(task -> assertThat(task.deletes()).hasSize(1));
+    }
+
+    @Test
+    void aDeleteNeedsNoSearchOfAppendedFilesOrOnceAllHaveBeenRewritten() {
+        DataFile moved = lake.append(table, 0);
+        DataFile staying = lake.append(table, 0);
+        lake.engine(table).updateSpec().addField(Expressions.bucket("id", 1)).commit();
+        DataFile copy = lake.dataFile(table, 0);
+        lake.commit(table, Operation.OVERWRITE, List.of(copy), List.of(moved));
+        lake.engine(table).newRowDelta().addDeletes(deletesOf(copy, "keys")).commit();
+
+        expireAll();
+        RowDelta inDoubt = lake.engine(table).newRowDelta().addDeletes(deletesOf(copy, "keys"));
+        assertThatThrownBy(inDoubt::commit).hasMessageContaining("moved to partition spec 0");
+
+        lake.commit(table, Operation.OVERWRITE, List.of(lake.dataFile(table, 0)), List.of(staying));
+        lake.engine(table).newRowDelta().addDeletes(deletesOf(copy, "keys")).commit();
+    }
+
+    /** PyIceberg overwrites with a delete and an append. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true"})
+    void anAppendHoldsMovedRowsIfItsCommitAlsoRemovedSome(boolean deletesFirst, boolean hasTheDeleteExpired) {
+        DataFile file = lake.append(table, 0);
+        lake.engine(table).updateSpec().removeField("day").commit();
+        lake.memory.advance(Duration.ofSeconds(1));
+        Transaction overwrite = lake.engine(table).newTransaction();
+        List<Runnable> steps = List.of(
+                () -> overwrite.newDelete().deleteFile(file).commit(),
+                () -> overwrite.newAppend().appendFile(lake.dataFile(table, 0)).commit());
+        (deletesFirst ? steps : steps.reversed()).forEach(Runnable::run);
+        overwrite.commitTransaction();
+        if (hasTheDeleteExpired) {
+            IntStream.range(0, 4).forEach(id -> lake.append(table, id));
+            lake.collectAfter(Duration.ofDays(2), table);
+            assertThat(SnapshotUtil.oldestAncestor(lake.engine(table)).sequenceNumber())
+                    .isEqualTo(3);
+        }
+
+        RowDelta delete = lake.engine(table).newRowDelta().addDeletes(deletesOf(file, "keys"));
+        assertThatThrownBy(delete::commit).hasMessageContaining("moved");
+    }
+
+    @Test
+    void soDoesAnOverwriteThatHasAStreamingWritersKeys() {
+        DataFile file = lake.append(table, 0);
+        lake.engine(table).updateSpec().removeField("day").commit();
+        lake.engine(table)
+                .newReplacePartitions()
+                .addFile(lake.dataFile(table, 0))
+                .set("flink.job-id", "job")
+                .set("flink.operator-id", "sink")
+                .set("flink.max-committed-checkpoint-id", "1")
+                .commit();
+
+        RowDelta delete = lake.engine(table).newRowDelta().addDeletes(deletesOf(file, "keys"));
+        assertThatThrownBy(delete::commit).hasMessageContaining("moved");
+    }
+
+    @Test
+    void aRowMovesTooIfItIsDeletedByKeyAndWrittenInAnotherSpec() {
+        DataFile file = lake.append(table, 0);
+        lake.engine(table).updateSpec().removeField("day").commit();
+        lake.commit(table, Operation.OVERWRITE, List.of(deletesOf(file, "keys"), lake.dataFile(table, 0)), List.of());
+
+        RowDelta delete = lake.engine(table).newRowDelta().addDeletes(deletesOf(file, "keys"));
+        assertThatThrownBy(delete::commit).hasMessageContaining("moved");
+    }
+
+    @Test
+    void theSearchListsNoFileOfTheDeletesOwnSpec() {
+        DataFile first = lake.append(table, 0);
+        deleteFrom(first);
+        lake.engine(table).updateSpec().addField(Expressions.bucket("id", 1)).commit();
+        DataFile second = lake.append(table, 0);
+        lake.engine(table)
+                .updateSpec()
+                .removeField("day")
+                .removeField("id_bucket_1")
+                .commit();
+        DataFile unpartitioned = lake.append(table, 0);
+
+        assertThat(specsOutside(first.specId())).containsExactlyInAnyOrder(second.specId(), unpartitioned.specId());
+        assertThat(specsOutside(second.specId())).containsExactlyInAnyOrder(first.specId(), unpartitioned.specId());
     }
 
     @Test
@@ -376,6 +449,13 @@ class AncestryTest {
         assertThat(MemoryLake.tasks(engine.newScan()))
                 .singleElement()
                 .satisfies(task -> assertThat(task.deletes()).isEmpty());
+    }
+
+    private List<Integer> specsOutside(int specId) {
+        FileScan scan = FileScan.newBuilder().setDataOutsideSpec(specId).build();
+        return lake.catalog.tables().files(table, scan).getFilesList().stream()
+                .map(FileEntry::getSpecId)
+                .toList();
     }
 
     private DeleteFile deleteFrom(DataFile file) {

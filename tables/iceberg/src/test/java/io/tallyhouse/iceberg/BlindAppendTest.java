@@ -139,7 +139,8 @@ class BlindAppendTest {
             }
         });
         IcebergService node = lake.newNode(
-                new Catalog(real.shards(), real.tables(), overtaken, real.pins(), real.upkeep(), real.inventory()),
+                new Catalog(
+                        real, real.shards(), real.tables(), overtaken, real.pins(), real.upkeep(), real.inventory()),
                 lake.store,
                 Settings.DEFAULTS);
         Table engine = new BaseTable(new EngineOperations(node, lake.store, table), "engine");

@@ -8,6 +8,7 @@ import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.MetadataText;
 import io.tallyhouse.iceberg.metadata.SnapshotIds;
+import io.tallyhouse.iceberg.metadata.SnapshotLine;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.iceberg.metadata.TableVersion;
 import io.tallyhouse.iceberg.metadata.WriterKeys;
@@ -219,9 +220,9 @@ class CachedHistoryTest {
         return new TableListing(
                 busy.id(),
                 listing.definition(),
-                listing.line().stream().map(afresh).toList(),
+                SnapshotLine.unpacked(listing.line().stream().map(afresh).toList()),
                 listing.tagged().stream().map(afresh).toList(),
-                new WrittenBlocks(),
+                new WrittenBlocks(0),
                 listing.writerMarkers(),
                 listing.schemas(),
                 listing.specs(),

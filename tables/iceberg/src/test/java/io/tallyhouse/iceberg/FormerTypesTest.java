@@ -144,6 +144,25 @@ class FormerTypesTest {
         assertThatThrownBy(overtaken::commit).hasMessageContaining("code does not read as string");
     }
 
+    @Test
+    void ofUploadsThatLackSomeColumnsOneIsReadForAllThatHaveItsSchema() throws IOException {
+        create(NUMBER);
+        withText("note");
+        Commit misnumbered = ofOtherColumns(file(withId(2)), file(withId(2)));
+        Commit alike = ofOtherColumns(file(NUMBER), file(NUMBER));
+        String key =
+                TablePaths.key(table.id(), alike.getUploadsOfOtherColumns(1).getPath());
+        lake.store.deleteAll(List.of(lake.store.stat(key).orElseThrow().version()));
+
+        lake.catalog
+                .tables()
+                .layout(table.id(), lake.catalog.tables().head(table).getDefinitionVersion());
+        commitNow(alike);
+
+        assertThatThrownBy(() -> commitNow(misnumbered)).hasMessageContaining("in the table that name is field 1");
+        assertThat(MemoryLake.paths(lake.engine(table).newScan())).hasSize(2);
+    }
+
     @ParameterizedTest
     @MethodSource("replacements")
     void soIsAnAvroFile(Schema before, Schema after) throws IOException {
@@ -411,6 +430,21 @@ class FormerTypesTest {
                                 .setSchemaId(head.getSchemaId())
                                 .setLayoutVersion(head.getDefinitionVersion())
                                 .build());
+    }
+
+    private static Schema withId(int id) {
+        return new Schema(NestedField.optional(id, "code", Types.IntegerType.get()));
+    }
+
+    private Commit ofOtherColumns(DataFile... files) {
+        Commit.Builder commit = Commit.newBuilder();
+        SnapshotDraft.Builder append = commit.addSnapshotsBuilder();
+        for (DataFile file : files) {
+            Commit alone = known(file);
+            append.addAdd(alone.getSnapshots(0).getAdd(0));
+            commit.addUploadsOfOtherColumns(alone.getKnownUploads(0));
+        }
+        return commit.build();
     }
 
     private Commit known(DataFile file) {

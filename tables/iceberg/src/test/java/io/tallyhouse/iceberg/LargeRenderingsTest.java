@@ -220,6 +220,7 @@ class LargeRenderingsTest {
         Catalog real = lake.catalog;
         return lake.newNode(
                 new Catalog(
+                        real,
                         real.shards(),
                         watched(Tables.class, real.tables(), beforeCall),
                         watched(Commits.class, real.commits(), beforeCall),

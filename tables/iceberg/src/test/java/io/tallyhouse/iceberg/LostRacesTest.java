@@ -16,18 +16,22 @@ import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.runtime.Settings;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.Transactions;
+import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +65,32 @@ class LostRacesTest {
         DataFile later = lake.append(table, 3);
         assertThat(MemoryLake.paths(lake.engine(table).newScan()))
                 .containsExactlyInAnyOrder(wanted.location(), later.location());
+    }
+
+    @Test
+    void aDeleteThatAWriterKeepsOvertakingGetsATurnAfterItsSecondLoss() {
+        DataFile deleted = lake.append(table, 0);
+        List<String> appended = new ArrayList<>();
+        IcebergService node =
+                overtakenUnlessPaused(() -> appended.add(lake.append(table, 1).location()));
+
+        new BaseTable(new EngineOperations(node, lake.store, table), "engine")
+                .newDelete()
+                .deleteFile(deleted)
+                .commit();
+
+        assertThat(appended).as("one for each lost attempt").hasSize(2);
+        appended.add(lake.append(table, 2).location());
+        assertThat(MemoryLake.paths(lake.engine(table).newScan())).containsExactlyInAnyOrderElementsOf(appended);
+    }
+
+    @Test
+    void anAppendNeverHoldsWritersUp() {
+        IcebergService node = overtakenUnlessPaused(() -> lake.append(table, 1));
+        Table engine = new BaseTable(new EngineOperations(node, lake.store, table), "engine");
+
+        assertThatThrownBy(engine.newAppend().appendFile(lake.dataFile(table, 0))::commit)
+                .isInstanceOf(CommitFailedException.class);
     }
 
     @Test
@@ -111,7 +141,7 @@ class LostRacesTest {
             }
         });
         return lake.newNode(
-                new Catalog(real.shards(), real.tables(), commits, real.pins(), real.upkeep(), real.inventory()),
+                new Catalog(real, real.shards(), real.tables(), commits, real.pins(), real.upkeep(), real.inventory()),
                 lake.store,
                 Settings.DEFAULTS);
     }

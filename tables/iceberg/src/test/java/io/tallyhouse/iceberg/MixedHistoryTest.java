@@ -33,6 +33,7 @@ import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotChanges;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -104,13 +105,8 @@ class MixedHistoryTest {
                         .dataSequenceNumber(id - 1)
                         .commit();
             case 9 ->
-                lake.engine(table)
-                        .newRowDelta()
-                        .addDeletes(add(
-                                live,
-                                lake.deleteFile(table, old).ofEqualityDeletes(1).build(),
-                                id))
-                        .commit();
+                deleteByKey(add(
+                        live, lake.deleteFile(table, old).ofEqualityDeletes(1).build(), id));
             case 10 -> {
                 target = Math.max(1, id - 1 - random.nextInt(10));
                 lake.catalog.commits().restore(table, target, List.of());
@@ -128,6 +124,17 @@ class MixedHistoryTest {
             forgetDeletesThatTheEngineDropped(live);
         }
         states.add(new State(live, kind <= 5, (int) target));
+    }
+
+    /** These files have no rows to search, so once some have moved, only a writer that says what it read can delete. */
+    private void deleteByKey(DeleteFile keys) {
+        try {
+            lake.engine(table).newRowDelta().addDeletes(keys).commit();
+        } catch (CommitFailedException refusal) {
+            assertThat(refusal).hasMessageContaining("may have moved");
+            assertThat(lake.catalog.tables().describe(table).getLastMove()).isPositive();
+            lake.commit(table, Operation.DELETE, List.of(keys), List.of());
+        }
     }
 
     private RewriteFiles rewrite() {

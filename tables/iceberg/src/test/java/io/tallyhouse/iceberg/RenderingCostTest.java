@@ -1,30 +1,42 @@
 package io.tallyhouse.iceberg;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import io.tallyhouse.data.columns.Numbering;
 import io.tallyhouse.iceberg.commit.CommitRequest;
+import io.tallyhouse.iceberg.compat.EngineProfile;
+import io.tallyhouse.iceberg.metadata.MetadataText;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
+import io.tallyhouse.iceberg.metadata.TableListing;
+import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.model.store.StoredObject;
+import io.tallyhouse.model.store.UploadReceipts;
 import io.tallyhouse.runtime.Settings;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataUpdate;
@@ -35,6 +47,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -46,6 +59,7 @@ class RenderingCostTest {
 
     private final MemoryLake lake = new MemoryLake();
     private final TableRef table = lake.create(Map.of());
+    private final List<Commit> commits = new CopyOnWriteArrayList<>();
 
     @Test
     void aReadAfterSomeCommitsWritesNothing() {
@@ -77,7 +91,7 @@ class RenderingCostTest {
 
         Table engine = new BaseTable(new EngineOperations(node, lake.store, table), "engine");
         engine.currentSnapshot().allManifests(engine.io());
-        assertThat(calls).as("on a node that has never seen the table").containsExactly("load", "names", "changes");
+        assertThat(calls).as("on a node that has never seen the table").containsExactly("load", "names");
 
         calls.clear();
         engine.newAppend().appendFile(lake.dataFile(table, 1)).commit();
@@ -92,19 +106,48 @@ class RenderingCostTest {
     void norForTheManifestsThatItUploadedThroughTheSameNode() {
         List<String> calls = new CopyOnWriteArrayList<>();
         IcebergService node = countingNode(calls);
+        UploadReceipts receipts = new UploadReceipts(
+                new ClusterSecret("x".repeat(32)), (_, receipt) -> receipt.setNumbering(Numbering.NONE));
         DataFile file = lake.dataFile(table, 0);
         Transaction append = new BaseTable(new EngineOperations(node, lake.store, table), "engine").newTransaction();
         append.newAppend().appendFile(file).commit();
         for (StoredObject object : lake.store.list(table.id().keyPrefix(), "", 100)) {
             SizedVersion version = new SizedVersion(object.key(), object.writeId(), object.size());
             node.renderedObjects()
-                    .noteUpload(object.key(), lake.store.readWhole(version).toByteArray());
+                    .noteUpload(
+                            object.key(),
+                            receipts.issue(object),
+                            object.key().endsWith(".avro") ? lake.store.readWhole(version) : ByteString.EMPTY);
         }
 
         append.commitTransaction();
+        assertThat(commits.getLast().getKnownUploadsList())
+                .extracting(known -> TablePaths.uri(table.id(), known.getPath()))
+                .containsExactly(file.location());
 
         assertThat(calls).contains("commit").doesNotContain("find", "readAll");
         assertThat(MemoryLake.paths(lake.engine(table).newScan())).containsExactly(file.location());
+    }
+
+    @Test
+    void aLoadBringsTheFilesOfItsListToANodeThatHasNeverSeenTheTable() {
+        Commit empty = Commit.newBuilder()
+                .addSnapshots(SnapshotDraft.getDefaultInstance())
+                .build();
+        IntStream.range(0, 100).forEach(_ -> lake.catalog.commits().commit(table, empty));
+        List<String> paths = new ArrayList<>();
+        for (int id = 0; id < 40; id++) {
+            paths.add(lake.append(table, id).location());
+            // The first finds no note of the head, and the second does.
+            for (int visit = 0; visit < 2; visit++) {
+                List<String> calls = new CopyOnWriteArrayList<>();
+                Table engine = new BaseTable(new EngineOperations(countingNode(calls), lake.store, table), "engine");
+                engine.currentSnapshot().allManifests(engine.io());
+
+                assertThat(calls).as("file %d, visit %d", id, visit).doesNotContain("changes");
+                assertThat(MemoryLake.paths(engine.newScan())).containsExactlyInAnyOrderElementsOf(paths);
+            }
+        }
     }
 
     @Test
@@ -142,6 +185,7 @@ class RenderingCostTest {
         Catalog real = lake.catalog;
         IcebergService node = lake.newNode(
                 new Catalog(
+                        real,
                         real.shards(),
                         noting(Tables.class, real.tables(), calls),
                         real.commits(),
@@ -162,6 +206,24 @@ class RenderingCostTest {
         }
 
         assertThat(calls).doesNotContain("snapshots", "encodedSnapshots");
+    }
+
+    @Test
+    void onlyTheLoadOfALargeTableTellsItsClientToWaitForTheFirstList() {
+        Map<String, String> config = new HashMap<>();
+        lake.append(table, 0);
+        EngineProfile.PLAIN.configureStorage(config, lake.node.loader().load(table));
+        assertThat(config).isEmpty();
+
+        List<DataFile> files = IntStream.range(0, 10_000)
+                .mapToObj(id -> lake.dataFile(table, id))
+                .toList();
+        lake.commit(table, Operation.APPEND, files, List.of());
+        EngineProfile.PLAIN.configureStorage(config, lake.node.loader().load(table));
+
+        assertThat(config)
+                .containsEntry("s3.request-timeout", "122")
+                .containsEntry("http-client.apache.socket-timeout-ms", "122000");
     }
 
     @Test
@@ -239,6 +301,31 @@ class RenderingCostTest {
     }
 
     @Test
+    void theSchemasOfATableThatKeepsGainingColumnsAreReadInBatchesAndCompressed() throws IOException {
+        List<NestedField> columns = new ArrayList<>(MemoryLake.SCHEMA.columns());
+        for (int change = 0; change < 100; change++) {
+            for (int added = 0; added < 3; added++) {
+                columns.add(NestedField.optional(columns.size() + 1, "é" + columns.size(), Types.StringType.get()));
+            }
+            List<MetadataUpdate> updates = List.of(new AddSchema(new Schema(columns)), new SetCurrentSchema(-1));
+            lake.node.committer().commit(table, new CommitRequest(List.of(), updates, List.of()));
+            lake.append(table, change);
+        }
+        List<String> calls = new CopyOnWriteArrayList<>();
+        TableListing listing = countingNode(calls).loader().load(table);
+        MetadataText text = new MetadataText(true);
+        listing.writeMetadata(text);
+        ByteString reply = text.finish();
+
+        assertThat(calls).hasSizeLessThan(20);
+        assertThat(new String(new GZIPInputStream(reply.newInput()).readAllBytes(), UTF_8))
+                .isEqualTo(listing.metadataJson())
+                .hasSizeGreaterThan(5 * reply.size());
+        assertThat(TableMetadataParser.fromJson(listing.metadataJson()).schemas())
+                .hasSize(100);
+    }
+
+    @Test
     void aHistoryOfHugeSummariesIsCutToFitAndIsTheSameOnEveryNode() {
         Settings small = new Settings(Map.of(IcebergSettings.CACHE_BYTES.key(), "8000000"));
         IcebergService warm = lake.newNode(lake.catalog, lake.store, small);
@@ -305,9 +392,12 @@ class RenderingCostTest {
                 .hasSize(Math.ceilDiv(MANY_FILES, 8192));
     }
 
-    private static <T> T noting(Class<T> type, T real, List<String> calls) {
+    private <T> T noting(Class<T> type, T real, List<String> calls) {
         return Reflection.newProxy(type, (_, method, arguments) -> {
             calls.add(method.getName());
+            if (method.getName().equals("commit")) {
+                commits.add((Commit) arguments[1]);
+            }
             return method.invoke(real, arguments);
         });
     }
@@ -315,6 +405,7 @@ class RenderingCostTest {
     private IcebergService countingNode(List<String> calls) {
         Catalog real = lake.catalog;
         Catalog counted = new Catalog(
+                real,
                 real.shards(),
                 noting(Tables.class, real.tables(), calls),
                 noting(Commits.class, real.commits(), calls),

@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.upgrade.Level;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,8 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Engines resume and list changes by walking parents, so these must not mislead them. */
 class ShownHistoryTest {
@@ -303,7 +306,7 @@ class ShownHistoryTest {
     }
 
     @Test
-    void noChangelogPassesOverRemovalsThatExpiredWithTheirParent() throws IOException {
+    void noChangelogPassesOverRemovalsThatExpiredWithTheirParent() {
         DataFile file = lake.append(table, 0);
         lake.commit(table, Operation.OVERWRITE, List.of(lake.dataFile(table, 3)), List.of(file));
         IntStream.range(0, 4).forEach(id -> lake.append(table, id));
@@ -312,6 +315,45 @@ class ShownHistoryTest {
 
         assertThatThrownBy(() -> changes(engine.newIncrementalChangelogScan().fromSnapshotExclusive(1)))
                 .hasMessageContaining("not a parent ancestor");
+        for (var filter : List.of(Expressions.alwaysTrue(), Expressions.equal("day", 0))) {
+            assertThatThrownBy(
+                            () -> changes(engine.newIncrementalChangelogScan().filter(filter)))
+                    .hasMessageContaining("not supported in changelog scans");
+        }
+        assertThat(MemoryLake.paths(engine.newScan().useSnapshot(2))).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneOfAPartitionThatGotNoNewFile(boolean loadsBeforeTheExpiry) throws IOException {
+        DataFile file = lake.append(table, 0);
+        lake.commit(table, Operation.DELETE, List.of(), List.of(file));
+        IntStream.range(0, 3).forEach(id -> lake.append(table, id));
+        Table early = lake.engine(table);
+        lake.append(table, 3);
+        lake.collectAfter(Duration.ofHours(1), table);
+        IncrementalChangelogScan changelog = loadsBeforeTheExpiry
+                ? early.newIncrementalChangelogScan().fromSnapshotExclusive(1)
+                : lake.engine(table).newIncrementalChangelogScan();
+
+        assertThatThrownBy(() -> changes(changelog.filter(Expressions.equal("day", 0))))
+                .hasMessageContaining("not supported in changelog scans");
+        assertThat(MemoryLake.paths(early.newScan().useSnapshot(2))).isEmpty();
+        assertThat(changes(early.newIncrementalChangelogScan().fromSnapshotExclusive(2)))
+                .hasSize(3);
+    }
+
+    @Test
+    void beforeTheUpgradeIsFinalItFailsOnAFileThatStandsInForThem() throws IOException {
+        MemoryLake old = new MemoryLake();
+        old.memory.groups().setLevel(Level.FIVE);
+        TableRef events = old.create(Map.of("history.expire.max-snapshots-to-keep", "5"));
+        DataFile file = old.append(events, 0);
+        old.commit(events, Operation.OVERWRITE, List.of(old.dataFile(events, 3)), List.of(file));
+        IntStream.range(0, 4).forEach(id -> old.append(events, id));
+        old.collectAfter(Duration.ofHours(1), events);
+        Table engine = old.engine(events);
+
         for (var filter : List.of(Expressions.alwaysTrue(), Expressions.equal("day", 0))) {
             assertThat(Iterables.filter(
                             changes(engine.newIncrementalChangelogScan().filter(filter)),
@@ -322,7 +364,6 @@ class ShownHistoryTest {
                                     .newStream())
                             .isInstanceOf(NotFoundException.class));
         }
-        assertThat(MemoryLake.paths(engine.newScan().useSnapshot(2))).hasSize(1);
     }
 
     @Test

@@ -324,7 +324,8 @@ class TailsTest {
             return notHeld;
         });
         IcebergService node = lake.newNode(
-                new Catalog(real.shards(), real.tables(), real.commits(), racing, real.upkeep(), real.inventory()),
+                new Catalog(
+                        real, real.shards(), real.tables(), real.commits(), racing, real.upkeep(), real.inventory()),
                 lake.store,
                 Settings.DEFAULTS);
         assertThat(node.renderedObjects().resolve(table.id(), PromisedNames.list(3, 0), ""))

@@ -52,7 +52,7 @@ final class ArrowHints {
     }
 
     static boolean arePlain(PostedFooter footer) {
-        ArrowHints hints = new ArrowHints(footer.schema().size());
+        ArrowHints hints = new ArrowHints(footer.nodeCount());
         try {
             return footer.notes(KEY).stream().allMatch(note -> columns(note).allMatch(hints::isPlain));
         } catch (RuntimeException | StackOverflowError undecodable) {

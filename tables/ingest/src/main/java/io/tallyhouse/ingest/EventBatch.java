@@ -19,6 +19,7 @@ import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.TableFileIO;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,20 +51,24 @@ record EventBatch(
             TableLayout layout,
             Columns present,
             List<WaitingPost> posts,
-            Encoders.Allowance memory) {
+            Encoders.Allowance memory,
+            Duplicates duplicates) {
         Map<WaitingPost, LongFunction<Receipt>> receipts = new LinkedHashMap<>();
         Map<WaitingPost, RequestException> refusals = new LinkedHashMap<>();
-        Map<Partition, List<StructLike>> partitions = new LinkedHashMap<>();
+        Map<WaitingPost, Map<Partition, List<StructLike>>> lots = new LinkedHashMap<>();
+        Set<Partition> partitions = new HashSet<>();
         Set<String> keys = new HashSet<>();
         Commit.Builder commit = Commit.newBuilder()
                 .addSnapshots(SnapshotDraft.getDefaultInstance())
                 .setSchemaId(layout.definition().getCurrentSchemaId());
         int replyBytes = 0;
         Columns columns = present;
-        EventRows inLots = null;
+        long events = 0;
+        Map.Entry<WaitingPost, EventRows> inLots = null;
         for (WaitingPost post : posts) {
             if (inLots != null
                     || memory.isSpent()
+                    || duplicates.isFullWith(events)
                     || partitions.size() >= FULL_PARTITIONS
                     || replyBytes >= FULL_REPLY_BYTES) {
                 break;
@@ -75,16 +80,19 @@ record EventBatch(
                 memory.beginPost();
                 EventRows rows = EventRows.read(post.post, columns, layout.defaultSpec(), memory::useInTurns);
                 RequestKey key = KeptReceipts.keyToCommit(post, rows.receipt());
-                commit.addKeys(key);
+                KeptReceipts.requireShort(key);
+                duplicates.requireRoomFor(rows.count());
+                events += rows.count();
                 replyBytes += key.getReply().size() + key.getLastingReply().size();
                 columns = rows.columns();
                 receipts.put(post, rows.receipt());
                 if (rows.isOneLot()) {
-                    rows.forEachLot(lot -> lot.forEach((partition, more) -> partitions
-                            .computeIfAbsent(partition, _ -> new ArrayList<>())
-                            .addAll(more)));
+                    rows.forEachLot(lot -> {
+                        lots.put(post, lot);
+                        partitions.addAll(lot.keySet());
+                    });
                 } else {
-                    inLots = rows;
+                    inLots = Map.entry(post, rows);
                 }
             } catch (RequestException refusal) {
                 refusals.put(post, refusal);
@@ -93,22 +101,22 @@ record EventBatch(
         Schema schema = columns.schema();
         TableLayout next =
                 new TableLayout(layout.definition(), schema, layout.specs(), TableLayout.measuredColumns(schema));
-        Consumer<Map<Partition, List<StructLike>>> write = lot -> lot.forEach((partition, rows) -> {
-            memory.giveWayIfOverdue();
-            writeFile(store, table, next, partition, rows, commit);
-        });
-        write.accept(partitions);
+        Consumer<Map<WaitingPost, Map<Partition, List<StructLike>>>> write = some -> {
+            duplicates.removeFrom(some);
+            joined(some.values()).forEach((partition, rows) -> {
+                memory.giveWayIfOverdue();
+                writeFile(store, table, next, partition, rows, commit);
+            });
+        };
+        write.accept(lots);
         if (inLots != null) {
-            inLots.forEachLot(write);
+            WaitingPost large = inLots.getKey();
+            inLots.getValue().forEachLot(lot -> write.accept(Map.of(large, lot)));
         }
-        if (commit.getSnapshots(0).getAddCount() == 0) {
-            // The keys are still committed, or a late copy could land an event that was said to be left out.
-            commit.clearSnapshots();
-        }
-        if (schema.columns().size() > layout.schema().columns().size()) {
-            commit.setDefinitionVersion(layout.definition().getVersion())
-                    .setDefinitionChange(EventDefinitions.widened(layout, schema));
-        }
+        duplicates.addIdsTo(commit);
+        receipts.replaceAll(duplicates::counted);
+        addKeys(commit, receipts);
+        addNewColumns(commit, layout, schema);
         return new EventBatch(commit.build(), receipts, refusals);
     }
 
@@ -116,6 +124,29 @@ record EventBatch(
     EventBatch requiring(long definitionVersion) {
         return new EventBatch(
                 commit.toBuilder().setDefinitionVersion(definitionVersion).build(), receipts, refusals);
+    }
+
+    private static void addKeys(Commit.Builder commit, Map<WaitingPost, LongFunction<Receipt>> receipts) {
+        receipts.forEach((post, receipt) -> commit.addKeys(KeptReceipts.keyToCommit(post, receipt)));
+        if (commit.getSnapshots(0).getAddCount() == 0) {
+            // The keys are still committed, or a late copy could land an event that was said to be left out.
+            commit.clearSnapshots();
+        }
+    }
+
+    private static void addNewColumns(Commit.Builder commit, TableLayout layout, Schema schema) {
+        if (schema.columns().size() > layout.schema().columns().size()) {
+            commit.setDefinitionVersion(layout.definition().getVersion())
+                    .setDefinitionChange(EventDefinitions.widened(layout, schema));
+        }
+    }
+
+    private static Map<Partition, List<StructLike>> joined(Collection<Map<Partition, List<StructLike>>> lots) {
+        Map<Partition, List<StructLike>> partitions = new LinkedHashMap<>();
+        lots.forEach(lot -> lot.forEach((partition, rows) ->
+                partitions.computeIfAbsent(partition, _ -> new ArrayList<>()).addAll(rows)));
+        partitions.values().removeIf(List::isEmpty);
+        return partitions;
     }
 
     private static void writeFile(

@@ -3,6 +3,7 @@ package io.tallyhouse.ingest;
 import com.google.common.collect.Iterables;
 import io.tallyhouse.ingest.rows.Columns;
 import io.tallyhouse.ingest.rows.EventTime;
+import io.tallyhouse.ingest.rows.FirstColumns;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.DefinitionChange;
@@ -21,12 +22,14 @@ import org.apache.iceberg.SortOrder;
 public final class EventDefinitions {
     private EventDefinitions() {}
 
-    static DefinitionChange first(Schema schema, Optional<String> partitionBy) {
+    static DefinitionChange first(FirstColumns columns, Optional<String> partitionBy) {
+        Schema schema = columns.schema();
         if (schema.columns().isEmpty()) {
             throw Failure.INVALID.because("the events have no values to make columns from");
         }
-        return Definitions.first(
-                schema, byDay(schema, partitionBy), SortOrder.unsorted(), Definitions.DEFAULT_PROPERTIES);
+        Map<String, String> properties = new HashMap<>(Definitions.DEFAULT_PROPERTIES);
+        properties.putAll(columns.properties());
+        return Definitions.first(schema, byDay(schema, partitionBy), SortOrder.unsorted(), properties);
     }
 
     /** @param partitionBy a time column, or {@code none}; if absent, the one that says when an event happened */
@@ -47,7 +50,11 @@ public final class EventDefinitions {
     static DefinitionChange widened(TableLayout layout, Schema columns) {
         Definition present = layout.definition();
         int id = Collections.max(present.getSchemaIdsList()) + 1;
-        Schema schema = new Schema(id, columns.columns(), columns.identifierFieldIds());
+        Schema schema = new Schema(
+                id,
+                FirstColumns.inTheirPlaces(
+                        columns.columns(), layout.schema().columns().size(), present.getPropertiesMap()),
+                columns.identifierFieldIds());
         Definition.Builder next = present.toBuilder()
                 .setCurrentSchemaId(id)
                 .setLastColumnId(schema.highestFieldId())

@@ -53,10 +53,11 @@ public final class FileIngest implements FileSink, AutoCloseable {
     private final PostedFiles posted;
     private final WritableTables writable;
 
-    public FileIngest(Catalog catalog, ObjectStore store, Scheduler scheduler, MeterRegistry metrics) {
+    public FileIngest(
+            Catalog catalog, ObjectStore store, Scheduler scheduler, FileDecoders decoders, MeterRegistry metrics) {
         this.catalog = catalog;
         this.store = store;
-        this.posted = new PostedFiles(store::homeGroups, scheduler, metrics);
+        this.posted = new PostedFiles(store::homeGroups, scheduler, decoders, metrics);
         // It keeps a dropped table's tombstone, and should not keep it longer than a load does.
         Duration writingTime =
                 Collections.min(List.of(LONGEST_WRITING_TIME, catalog.pins().holdDuration()));

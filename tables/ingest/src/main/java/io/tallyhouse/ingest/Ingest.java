@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.ingest.rows.Columns;
 import io.tallyhouse.ingest.rows.EventRows;
+import io.tallyhouse.ingest.rows.FirstColumns;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
@@ -30,7 +31,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.Schema;
 
 /** Lands each table's posts in batches. A post is answered only by a commit that holds its key, or by a refusal. */
 public final class Ingest implements EventSink, AutoCloseable {
@@ -50,6 +50,7 @@ public final class Ingest implements EventSink, AutoCloseable {
     private final Lanes lanes;
     private final Counter committedEvents;
     private final Counter committedBatches;
+    private final Counter rejectedEvents;
 
     public Ingest(Catalog catalog, ObjectStore store, Scheduler scheduler, Settings settings, MeterRegistry metrics) {
         this.catalog = catalog;
@@ -58,6 +59,7 @@ public final class Ingest implements EventSink, AutoCloseable {
         encoders = new Encoders(settings.get(IngestSettings.THREADS), scheduler);
         committedEvents = metrics.counter("tallyhouse.ingest.events");
         committedBatches = metrics.counter("tallyhouse.ingest.batches");
+        rejectedEvents = metrics.counter("tallyhouse.ingest.rejected.events");
         lanes = new Lanes(
                 settings.get(IngestSettings.BATCH_INTERVAL),
                 (table, posts) -> new Payer(table.id().tenant(), false).run(() -> land(table, posts)));
@@ -67,7 +69,9 @@ public final class Ingest implements EventSink, AutoCloseable {
     public Receipt append(TableRef table, EventPost post) {
         WaitingPost waiting = new WaitingPost(post);
         try {
-            return await(table, waiting);
+            Receipt receipt = await(table, waiting);
+            rejectedEvents.increment(receipt.rejected().size());
+            return receipt;
         } catch (RequestException refusal) {
             // A post that has landed gets its first answer, whatever would be wrong with it now.
             CommitResult first = catalog.commits()
@@ -80,9 +84,9 @@ public final class Ingest implements EventSink, AutoCloseable {
 
     @Override
     public DefinitionChange firstDefinition(int tenant, EventPost post, Optional<String> partitionBy) {
-        Schema schema = encoders.run(tenant, memory -> EventRows.guess(post, partitionBy, memory::use));
-        DefinitionChange definition = EventDefinitions.first(schema, partitionBy);
-        PartitionSpec spec = EventDefinitions.byDay(schema, partitionBy);
+        FirstColumns columns = encoders.run(tenant, memory -> EventRows.guess(post, partitionBy, memory::use));
+        DefinitionChange definition = EventDefinitions.first(columns, partitionBy);
+        PartitionSpec spec = EventDefinitions.byDay(columns.schema(), partitionBy);
         encoders.run(tenant, memory -> EventRows.rehearse(post, spec, memory::use));
         return definition;
     }
@@ -126,7 +130,8 @@ public final class Ingest implements EventSink, AutoCloseable {
     private void landTogether(TableRef table, List<WaitingPost> posts) {
         for (int conflicts = 0; posts.stream().noneMatch(post -> post.answer.isDone()); conflicts++) {
             if (conflicts == MAX_CONFLICTS) {
-                throw Failure.UNAVAILABLE.because("the table's definition keeps changing");
+                throw Failure.UNAVAILABLE.because(
+                        "the table's definition keeps changing, or other posts keep landing the same events");
             }
             Optional<Long> remembered = conflicts == 0 ? writable.rememberedVersion(table) : Optional.empty();
             try {
@@ -165,7 +170,15 @@ public final class Ingest implements EventSink, AutoCloseable {
                     List.copyOf(layout.specs().values()),
                     Suppliers.memoize(() -> EventDefinitions.formerIds(definition)));
             Supplier<EventBatch> encode = () -> encoders.run(
-                    id.tenant(), memory -> EventBatch.write(store, id, layout, columns.get(), posts, memory));
+                    id.tenant(),
+                    memory -> EventBatch.write(
+                            store,
+                            id,
+                            layout,
+                            columns.get(),
+                            posts,
+                            memory,
+                            new Duplicates(catalog, id, layout, memory)));
             EventBatch batch = layouts.holding(
                     id.tenant(), layout, () -> WaitingPost.patienceOfAny(posts).call(encode));
             return rememberedVersion.isPresent() ? batch.requiring(definition.getVersion()) : batch;
@@ -201,8 +214,7 @@ public final class Ingest implements EventSink, AutoCloseable {
                 committedEvents.increment((double) receipt.rows());
                 post.answer.complete(receipt);
             } else if (result.containsKnownKeys(post.key.getKey())) {
-                post.answer.complete(KeptReceipts.find(result, post.key)
-                        .orElseGet(() -> receiptFor.apply(result.getKnownKeysOrThrow(post.key.getKey()))));
+                post.answer.complete(KeptReceipts.first(result, post.key, receiptFor));
             }
         });
         committedBatches.increment(landed ? 1 : 0);

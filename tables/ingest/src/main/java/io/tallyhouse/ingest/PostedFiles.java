@@ -2,6 +2,7 @@ package io.tallyhouse.ingest;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.data.decoder.ReaderProcesses;
@@ -19,7 +20,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.StructLike;
-import org.apache.parquet.format.SchemaElement;
 
 /** Checks posted Parquet against its table, and gives the files to store: the same bytes, if the footer allows. */
 final class PostedFiles implements AutoCloseable {
@@ -27,39 +27,43 @@ final class PostedFiles implements AutoCloseable {
     private static final int CHECKING_THREADS = 8;
 
     /** Each may have a process that decodes for it. */
-    private static final int REWRITING_THREADS = 4;
+    static final int REWRITING_THREADS = 4;
 
     private static final long SHAPES_BYTES = 96 << 20;
     private static final int SHAPE_BYTES_PER_COLUMN = 450;
 
-    private record Columns(TableId table, long definitionVersion, List<SchemaElement> stored) {
+    private record Columns(TableId table, long definitionVersion, ByteString stored, int nodes) {
         static Columns of(TableId table, TableLayout layout, PostedFooter footer) {
-            return new Columns(table, layout.definition().getVersion(), footer.schema());
+            return new Columns(table, layout.definition().getVersion(), footer.schemaBytes(), footer.nodeCount());
+        }
+
+        /** A key that is kept must not hold on to its file. */
+        Columns detached() {
+            return new Columns(table, definitionVersion, ByteString.copyFrom(stored.asReadOnlyByteBuffer()), nodes);
         }
 
         int estimatedBytes() {
-            return stored.stream()
-                    .mapToInt(column -> SHAPE_BYTES_PER_COLUMN + column.name.length())
-                    .sum();
+            return SHAPE_BYTES_PER_COLUMN * nodes + 2 * stored.size();
         }
     }
 
     /** @param isSettled its rows have been checked, or need not be */
     private record Described(DataFile file, boolean isSettled) {}
 
-    private final Cache<Columns, FileShape> shapes = Caffeine.newBuilder()
+    private final Cache<Columns, KnownShape> shapes = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(SHAPES_BYTES)
-            .weigher((Columns columns, FileShape _) -> columns.estimatedBytes())
+            .weigher((Columns columns, KnownShape _) -> columns.estimatedBytes())
             .build();
     private final Encoders checkers;
     private final Encoders rewriters;
-    private final ReaderProcesses readers = ReaderProcesses.forSingleFiles(REWRITING_THREADS + 1);
+    private final ReaderProcesses readers;
     private final Supplier<HomeGroups> homeGroups;
     private final Counter kept;
     private final Counter rewritten;
 
-    PostedFiles(Supplier<HomeGroups> homeGroups, Scheduler scheduler, MeterRegistry metrics) {
+    PostedFiles(Supplier<HomeGroups> homeGroups, Scheduler scheduler, FileDecoders decoders, MeterRegistry metrics) {
+        readers = decoders.readers();
         checkers = new Encoders(CHECKING_THREADS, scheduler);
         rewriters = new Encoders(REWRITING_THREADS, scheduler);
         this.homeGroups = homeGroups;
@@ -77,7 +81,7 @@ final class PostedFiles implements AutoCloseable {
         }
         PostedFooter footer = PostedFooter.of(content);
         Optional<NewObject> whole = Optional.ofNullable(shapes.getIfPresent(Columns.of(table, layout, footer)))
-                .filter(shape -> shape.isTiny(footer))
+                .filter(known -> known.shape().isTiny(footer))
                 // It will be attached to its commit, so its name need not suit the store.
                 .flatMap(shape ->
                         describe(layout, shape, footer, NewObject.newLocation(table, HomeGroups.ALL), trustFooter))
@@ -112,17 +116,16 @@ final class PostedFiles implements AutoCloseable {
     public void close() {
         checkers.close();
         rewriters.close();
-        readers.close();
     }
 
     /** Empty if the footer shows that the file must be rewritten. */
     private static Optional<Described> describe(
-            TableLayout layout, FileShape shape, PostedFooter footer, String location, boolean trustFooter) {
-        WriterNotes notes = new WriterNotes(footer::notes);
-        notes.requireDispensable(footer.columnNames()::contains, _ -> true);
+            TableLayout layout, KnownShape known, PostedFooter footer, String location, boolean trustFooter) {
+        FileShape shape = known.shape();
+        KnownShape.Notes notes = known.notesOf(footer);
         // The Java client writes narrow columns until it has seen a widening, and a rewrite's limits could refuse its
         // file.
-        if (shape.hasNarrowColumn() && !(trustFooter && footer.isByJava())) {
+        if (!notes.arePlain() || (shape.hasNarrowColumn() && !(trustFooter && footer.isByJava()))) {
             return Optional.empty();
         }
         boolean isTrusted = trustFooter
@@ -130,8 +133,13 @@ final class PostedFiles implements AutoCloseable {
                 && !footer.mayHideNans()
                 && !footer.mayRepeatKeys()
                 && !notes.hasOldTimestamps();
+        Optional<DataFile> flat = isTrusted || notes.hasOldTimestamps()
+                ? Optional.empty()
+                : shape.describeIfFlatAndTrue(footer, location);
+        if (flat.isPresent()) {
+            return Optional.of(new Described(flat.get(), true));
+        }
         return shape.describe(footer, location)
-                .filter(_ -> ArrowHints.arePlain(footer))
                 .map(file -> isTrusted
                         ? new Described(file, true)
                         : shape.rowsIfSmall(footer)
@@ -169,13 +177,14 @@ final class PostedFiles implements AutoCloseable {
     private Optional<DataFile> audit(
             TableId table, TableLayout layout, byte[] content, String location, Encoders.Allowance memory) {
         PostedRows rows = new PostedRows(content, layout, memory);
-        FileShape shape = shape(table, layout, rows.footer());
+        FileShape shape = shape(table, layout, rows.footer()).shape();
         FooterAudit audit = shape.audit(rows.footer(), memory::use);
         rows.forEach(readers, (row, _) -> audit.add(row));
         return shape.describeIfTrue(rows.footer(), location, audit);
     }
 
-    private FileShape shape(TableId table, TableLayout layout, PostedFooter footer) {
-        return shapes.get(Columns.of(table, layout, footer), _ -> new FileShape(footer, layout));
+    private KnownShape shape(TableId table, TableLayout layout, PostedFooter footer) {
+        return shapes.get(
+                Columns.of(table, layout, footer).detached(), _ -> new KnownShape(new FileShape(footer, layout)));
     }
 }

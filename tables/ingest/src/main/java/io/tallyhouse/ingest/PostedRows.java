@@ -1,10 +1,10 @@
 package io.tallyhouse.ingest;
 
+import io.tallyhouse.data.columns.HeapBytes;
 import io.tallyhouse.data.decoder.HeldFile;
 import io.tallyhouse.data.decoder.ReaderProcesses;
 import io.tallyhouse.data.decoder.UnreadableFileException;
 import io.tallyhouse.data.parquet.FileShape;
-import io.tallyhouse.data.parquet.HeapBytes;
 import io.tallyhouse.data.parquet.PostedFooter;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;

@@ -158,13 +158,34 @@ class ExportedFilesTest {
         sender.refuses(table, "id,region\n1,'red\n2,big, blue\n3,27'", "line 2", "quote=none");
     }
 
-    @Test
-    void aFileThatHasShownThatItQuotesCellsIsBelieved() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "region,note\neu,'Paris,FR'\nus,'5 stars\nuk,a 27'",
+                "region,note\neu,'27'''\nus,'Works well, I think\nuk,slow\nfr,big, at 27'",
+                "'region','note'\nus,'great\nuk,bad'",
+                "region,note\n1,'Paris,FR'\n2,'Works, I think\n3,a 27'",
+                "region,note\n1,'Paris,FR'\n2,'great\n,bad'",
+                "region,note\n'Paris,FR',a\n'great,b\nbad',c"
+            })
+    void norOfAFileThatQuotesOtherCells(String events) {
         StockTable regions = regions();
 
-        sender.send(regions, "region,note\neu,'Paris,FR'\nus,'1 Main St\nBoston,MA'");
+        sender.refuses(regions, events, "look like records", "quote=double", "double them");
 
-        assertThat(Sender.rows(regions)).containsExactly("eu|Paris,FR", "us|1 Main St\nBoston,MA");
+        assertThat(sender.send(regions, Sender.bytes(events), "quote=double").rows())
+                .isLessThan(events.lines().count() - 1);
+    }
+
+    @Test
+    void proseOfSeveralLinesNeedsNoOptionThereIfItCannotBeRecords() {
+        StockTable regions = regions();
+
+        sender.send(
+                regions, "region,note\neu,'Paris,FR'\nus,'Hello\nwell, well\nBob'\n17,'1 Main St\nBoston, MA 02134'");
+
+        assertThat(Sender.rows(regions))
+                .containsExactly("eu|Paris,FR", "us|Hello\nwell, well\nBob", "17|1 Main St\nBoston, MA 02134");
     }
 
     @ParameterizedTest
@@ -224,7 +245,7 @@ class ExportedFilesTest {
                 "5 kg",
                 "1 200",
                 "1\u00A0234,5",
-                "1,234.5",
+                "1,234",
                 "about 7",
                 "1/5/27",
                 "5-Jan-27"
@@ -259,7 +280,7 @@ class ExportedFilesTest {
 
     @Test
     void theOtherMarkDoesNotTurnNumbersToText() {
-        sender.refuses(table, Sender.bytes("id;n\n1;5\n2;1.200"), "decimal-mark=comma", "line 3", "cannot be grouped");
+        sender.refuses(table, Sender.bytes("id;n\n1;5\n2;1.200"), "decimal-mark=comma", "line 3", "thousands=point");
         sender.refuses(table, Sender.bytes("id;n\n1;5\n2;9,99"), "decimal-mark=point", "line 3", "decimal mark");
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.ingest.rows.EventRows;
+import io.tallyhouse.ingest.rows.FirstColumns;
 import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.events.EventPost;
@@ -42,6 +43,34 @@ class NewColumnsTest {
         assertThat(Sender.rows(table))
                 .containsExactly("1|null|10.0|7|{\"a\":1}|null", "2|null|9.99|9007199254740993|none|true");
         assertThat(table.head().getSnapshotId()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,From,to\n1,,Porto\n2,Turku,Lyon",
+                "{'id':1,'from':null,'to':'Porto'}{'id':2,'From':'Turku','to':'Lyon'}"
+            })
+    void newColumnsKeepThePostsOrderThoughOneStartsWithNoValue(String events) {
+        sender.send(table, events);
+
+        assertThat(Sender.columns(table)).endsWith("From string", "to string");
+    }
+
+    @Test
+    void aFieldThatHadNoValueWhenItsTableWasMadeTakesItsPlaceLater() {
+        EventPost first = Sender.post(Sender.bytes("A,b,c,d,e\n,,1,,x"), "", "");
+        FirstColumns columns = EventRows.guess(first, Optional.of("none"), _ -> {});
+        StockTable made =
+                sender.warehouse.createTable(columns.schema(), PartitionSpec.unpartitioned(), columns.properties());
+
+        sender.send(made, "other,d,b,c,e\nnew,4,2,3,five");
+        sender.send(made, "{'a':'one'}");
+
+        assertThat(Sender.columns(made))
+                .containsExactly("a string", "b double", "c double", "d double", "e string", "other string");
+        assertThat(Sender.rows(made))
+                .containsExactlyInAnyOrder("null|2.0|3.0|4.0|five|new", "one|null|null|null|null|null");
     }
 
     @Test
@@ -131,7 +160,7 @@ class NewColumnsTest {
         byte[] events = Sender.bytes("id;n\n1;,097\n2;1,5E+03\n3;9");
         assertThatThrownBy(() -> sender.send(table, events, "")).hasMessageContaining("ambiguous");
         assertThatThrownBy(() -> sender.send(table, Sender.bytes("id;n\n1;1.234,5\n2;9"), "decimal-mark=comma"))
-                .hasMessageContaining("thousands cannot be grouped");
+                .hasMessageContaining("thousands=point");
         sender.send(table, events, "decimal-mark=comma");
         assertThat(Sender.rows(table)).containsExactly("1|null|0.097", "2|null|1500.0", "3|null|9.0");
     }
@@ -160,6 +189,19 @@ class NewColumnsTest {
         sender.send(table, "id,User ID,ratio\n2,8,0.5");
         assertThat(Sender.rows(table)).containsExactly("1|null|7|NaN", "2|null|8|0.5");
         sender.refuses(table, "id,day\n3,01/02/2027", "field 'day'", "ambiguous");
+    }
+
+    @Test
+    void aNestedFieldThatShouldBeIgnoredRefusesThePostInsteadOfLanding() {
+        byte[] nested = Sender.bytes("{'id':1}{'id':2,'Context':{'device':{'IP':'10.0.0.1'}}}");
+
+        sender.refuses(table, nested, "ignore=context.device.ip", "field 'Context'", "ignore=Context");
+        sender.refuses(table, nested, "ignore=context.device&on-error=skip", "field 'Context'");
+        sender.send(table, nested, "ignore=context.device.ip,Context");
+        sender.send(table, Sender.bytes("{'id':3,'user.email':'a@b','user':{'plan':'pro'}}"), "ignore=user.email");
+
+        assertThat(Sender.rows(table))
+                .containsExactlyInAnyOrder("1|null|null", "2|null|null", "3|null|{\"plan\":\"pro\"}");
     }
 
     @Test
@@ -271,7 +313,7 @@ class NewColumnsTest {
         AtomicLong held = new AtomicLong();
         LongConsumer memory = bytes -> assertThat(held.addAndGet(bytes)).isLessThan(4 << 20);
 
-        Schema schema = EventRows.guess(post, Optional.empty(), memory);
+        Schema schema = EventRows.guess(post, Optional.empty(), memory).schema();
 
         assertThat(EventRows.rehearse(post, PartitionSpec.builderFor(schema).build(), memory))
                 .isEqualTo(200_000);

@@ -44,6 +44,7 @@ final class Sender implements AutoCloseable {
         this.warehouse = warehouse;
         Catalog real = warehouse.catalog;
         Catalog watched = new Catalog(
+                real,
                 real.shards(),
                 withOwnLayouts(real.tables()),
                 calls.watch(Commits.class, real.commits()),

@@ -173,6 +173,7 @@ class SkippedEventsTest {
         String options = SKIP + "&types=at:timestamptz";
 
         assertThat(EventRows.guess(Sender.post(Sender.bytes(events), "", options), Optional.empty(), _ -> {})
+                        .schema()
                         .columns())
                 .extracting(column -> column.name() + " " + column.type())
                 .endsWith("at timestamptz", "n double");

@@ -83,11 +83,27 @@ class SmallFilesTest {
         byte[] content = fromJava(CompressionCodecName.SNAPPY, true);
         List<ProcessHandle> before = ProcessHandle.current().children().toList();
         SimpleMeterRegistry metrics = new SimpleMeterRegistry();
-        try (PostedFiles posted = new PostedFiles(() -> HomeGroups.ALL, new Scheduler(), metrics)) {
+        try (FileDecoders decoders = new FileDecoders();
+                PostedFiles posted = new PostedFiles(() -> HomeGroups.ALL, new Scheduler(), decoders, metrics)) {
             assertThat(posted.prepare(table.id, layout, content, false)).hasSize(1);
 
             assertThat(metrics.counter("tallyhouse.ingest.files.kept").count()).isOne();
             assertThat(ProcessHandle.current().children()).isSubsetOf(before);
+        }
+    }
+
+    @Test
+    void afterTheRehearsalAFileThatMustBeDecodedStartsNoProcess() throws IOException, SQLException {
+        byte[] content = fromDuckDb("SELECT 1::BIGINT AS id FROM range(8000)");
+        try (FileDecoders decoders = new FileDecoders();
+                PostedFiles posted =
+                        new PostedFiles(() -> HomeGroups.ALL, new Scheduler(), decoders, new SimpleMeterRegistry())) {
+            decoders.copySample(new Scheduler());
+            List<ProcessHandle> rehearsed = ProcessHandle.current().children().toList();
+
+            assertThat(posted.prepare(table.id, layout, content, false)).hasSize(1);
+
+            assertThat(ProcessHandle.current().children()).isSubsetOf(rehearsed);
         }
     }
 
@@ -143,7 +159,7 @@ class SmallFilesTest {
         assertThat(decoded).isBetween(MUTATIONS / 10, MUTATIONS * 9 / 10);
     }
 
-    private static byte[] mutate(byte[] sound, Random random) {
+    static byte[] mutate(byte[] sound, Random random) {
         byte[] mutant = sound.clone();
         for (int changes = 1 + random.nextInt(2); changes > 0; changes--) {
             int at = random.nextInt(sound.length - Long.BYTES);

@@ -83,7 +83,7 @@ class TextTest {
         sender.refuses(table, "id;price\n1;9,99", "line 2, field 'price'", "decimal-mark");
         sender.refuses(table, "id;price\n1;1.234", "decimal-mark");
         sender.refuses(table, "id;tax\n1;9,99", "field 'tax'", "decimal-mark");
-        sender.refuses(table, Sender.bytes("id;price\n1;1.234"), "decimal-mark=comma", "cannot be grouped");
+        sender.refuses(table, Sender.bytes("id;price\n1;1.234"), "decimal-mark=comma", "thousands=point");
         sender.send(table, Sender.bytes("id;price;tax\n1;9,99;0,5"), "decimal-mark=comma");
         assertThat(Sender.rows(table)).containsExactly("1|null|9.99|0.5");
     }

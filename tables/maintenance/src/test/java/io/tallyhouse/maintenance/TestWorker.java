@@ -47,6 +47,7 @@ public final class TestWorker {
     public TestWorker(Catalog real, ObjectStore realStore, InstantSource clock, Settings settings) {
         this.clock = clock;
         catalog = new Catalog(
+                real,
                 real.shards(),
                 calls.watch(Tables.class, real.tables()),
                 calls.watch(Commits.class, real.commits()),

@@ -2,8 +2,8 @@ package io.tallyhouse.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhouse.catalog.client.TableShards;
 import io.tallyhouse.catalog.table.MemoryCatalog;
-import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.DefinitionChange;
 import io.tallyhouse.model.catalog.Definitions;

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
         name = "incident",
         sortOptions = false,
         description = {
-            "Time the Java client's writes while a node is slow or dead, a link is cut, each node restarts, or the cluster triples.",
+            "Time the Java client's writes while a node is slow or dead, a link is cut, or each node restarts.",
             "--seconds is the length of the windows before and after (default: 10). It needs Linux and a C compiler."
         },
         footerHeading = "%nExample:%n",

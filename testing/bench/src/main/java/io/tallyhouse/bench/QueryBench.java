@@ -58,8 +58,6 @@ final class QueryBench extends Benchmark {
     private static final int EVENTS_PER_RESULT_ROW = 26;
 
     private static final int MODELS = 12;
-    private static final int CLIENTS = 8;
-    private static final Duration CROWD_TIME = Duration.ofSeconds(10);
 
     enum Case {
         TPCH,
@@ -86,6 +84,18 @@ final class QueryBench extends Benchmark {
 
     @Option(names = "--tenants", paramLabel = "N", description = "(default: ${DEFAULT-VALUE})")
     int tenants = 50;
+
+    @Option(
+            names = "--clients",
+            paramLabel = "N",
+            description = "That send the tenants' queries (default: ${DEFAULT-VALUE}).")
+    int clients = 8;
+
+    @Option(
+            names = "--crowd-seconds",
+            paramLabel = "N",
+            description = "For each kind of the tenants' queries (default: ${DEFAULT-VALUE}).")
+    int crowdSeconds = 10;
 
     @Option(names = "--scale", paramLabel = "N", description = "TPC-H's scale factor (default: ${DEFAULT-VALUE}).")
     double scale = 10;
@@ -180,8 +190,21 @@ final class QueryBench extends Benchmark {
                 line(out, "its first", "%.0f ms", small.firstMs());
             }
             if (crowd != null) {
-                line(out, "tenants", "%d, with %.1f queries a second", crowd.tenants(), crowd.perSecond());
+                line(
+                        out,
+                        "tenants",
+                        "%d, with %.1f new queries a second beside writers",
+                        crowd.tenants(),
+                        crowd.perSecond());
                 WriterReport.line(out, "each", crowd.warm());
+                line(
+                        out,
+                        "repeated",
+                        "%.1f a second beside writers",
+                        crowd.besideWriters().perSecond());
+                WriterReport.line(out, "each", crowd.besideWriters().each());
+                line(out, "unchanged", "%.1f a second", crowd.unchanged().perSecond());
+                WriterReport.line(out, "each", crowd.unchanged().each());
                 WriterReport.line(out, "their first", crowd.first());
             }
             if (besideModels != null) {
@@ -194,14 +217,22 @@ final class QueryBench extends Benchmark {
     @Override
     Workload workload() {
         checkArgument(
-                scale > 0 && threads > 0 && rounds > 0 && smallQueries > 0 && events > 0 && tenants > 0,
+                scale > 0
+                        && threads > 0
+                        && rounds > 0
+                        && smallQueries > 0
+                        && events > 0
+                        && tenants > 0
+                        && clients > 0
+                        && crowdSeconds > 0,
                 "each number must be above zero");
         return new Workload(1, rounds, 0, 1, 1, 0, 16, 16, 1, 0, 1, 0, 86_400, 0);
     }
 
     @Override
     Map<String, String> defaultSettings() {
-        return Map.of("sql.threads", Integer.toString(threads));
+        // The busiest tenant sends more than one may by default.
+        return Map.of("sql.threads", Integer.toString(threads), "limit.queries", "10000");
     }
 
     @Override
@@ -238,7 +269,9 @@ final class QueryBench extends Benchmark {
                                 .run(rounds)
                         : null,
                 cases.contains(Case.SMALL) ? small.alone(target.createTenant(), smallQueries) : null,
-                cases.contains(Case.TENANTS) ? small.inACrowd(newTenants.apply(tenants), CLIENTS, CROWD_TIME) : null,
+                cases.contains(Case.TENANTS)
+                        ? small.inACrowd(newTenants.apply(tenants), clients, Duration.ofSeconds(crowdSeconds))
+                        : null,
                 cases.contains(Case.MODELS)
                         ? small.besideModels(target.createTenant(), newTenants.apply(MODELS), smallQueries)
                         : null);

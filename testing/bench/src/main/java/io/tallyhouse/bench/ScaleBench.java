@@ -194,7 +194,9 @@ final class ScaleBench extends Benchmark {
         }
         IdleTables.Result idleResult = idle.result(idleCommits);
         Everyday.Result everydayResult = everyday ? measureEveryday(target) : null;
-        LargestTable largest = largestTable ? LargestTable.measure(target, growth, workload, factor) : null;
+        LargestTable largest = largestTable
+                ? LargestTable.measure(target, growth, workload, Math.ceilDiv(workload.rate(), 10), factor)
+                : null;
         return ScaleResults.of(
                 ScaleResults.Seeding.of(growth, bytesOfTables),
                 stages,

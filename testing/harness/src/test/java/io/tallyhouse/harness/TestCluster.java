@@ -251,8 +251,10 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
         return new TestNode(cluster, entry);
     }
 
+    /** A slow node is the preferred leader of nothing, so the leaders alone do not show one. */
     private static boolean isSettled(ClusterStatus status) {
         return status.allHealthy()
+                && status.nodes().stream().allMatch(node -> node.figures().getOrDefault("cluster.node.slow", 0.0) == 0)
                 && status.shards().stream()
                         .allMatch(shard -> shard.replicas().getFirst().equals(shard.leader()));
     }

@@ -37,8 +37,9 @@ class PlantedBugsTest {
                 "QueryPolicy.LINEARIZABLE",
                 "QueryPolicy.EVENTUAL_CONSISTENCY",
                 "a read was stale"),
+        TAKES_A_SECOND_FOR_GIVEN("replication/raft/LinearizableReads", "(isSeconded ? 2 : 1)", "2", "a read was stale"),
         COLLECTS_PINNED_FILES(
-                "catalog/retention/Garbage",
+                "catalog/machine/retention/Garbage",
                 "return holder;",
                 "return OptionalLong.empty();",
                 "a pinned snapshot lost|snapshot \\d+ (held|lacks)"),
@@ -57,13 +58,18 @@ class PlantedBugsTest {
                 "lost.size() + knownOld.size() + Math.min(doubtful.size(), minority)",
                 "Math.min(lost.size() + knownOld.size() + doubtful.size(), minority)",
                 "replicas of group . disagree|an acknowledged command was lost|a read was stale"),
+        TAKES_ONLY_SOME_OF_ITS_LEADERS_ROWS(
+                "replication/rows/RowStore",
+                "int row = 0; row < changes.getKeysCount()",
+                "int row = 1; row < changes.getKeysCount()",
+                "replicas of group . disagree"),
         FORGETS_THE_NEWEST_REQUEST_KEY(
-                "catalog/commit/RequestKeys",
+                "catalog/machine/retention/RequestKeys",
                 "> table.row.getNewestKeyMs()",
                 ">= table.row.getNewestKeyMs()",
                 "a resend got another answer"),
         COMMITS_BESIDE_A_STAGED_COMMIT(
-                "catalog/table/TableEdit",
+                "catalog/machine/files/TableEdit",
                 "throw TryAgain.afterLanding(row.getLandingStage());",
                 "return;",
                 "one snapshot id went to both|snapshot \\d+ (held|lacks|has)"),
@@ -78,7 +84,7 @@ class PlantedBugsTest {
                 """,
                 "snapshot \\d+ lacks row"),
         FREES_THE_BUFFER_BEFORE_THE_PACK_IS_STORED(
-                "catalog/buffer/BufferPacker",
+                "catalog/client/buffer/BufferPacker",
                 "StoredObject stored = store.put(key, files.concat(index).newInput());",
                 """
                 StoredObject stored = new StoredObject(key, 1, files.size() + index.size(), clock.millis(), 0);
@@ -89,10 +95,20 @@ class PlantedBugsTest {
                 """,
                 "snapshot lost an attached file"),
         FREES_FILES_THAT_CAME_DURING_PACKING(
-                "catalog/buffer/WriteBuffer",
+                "catalog/machine/files/WriteBuffer",
                 "head().setBufferedFrom(file.getNumber() + 1);",
                 "head().setBufferedFrom(head().getNextNumber());",
                 "snapshot lost an attached file"),
+        FORGETS_WRITES_WHILE_IT_IS_COPIED(
+                "catalog/machine/split/ShareGate",
+                "ChangedKeys.note(rows, departure.getSplit(), key)",
+                "{}",
+                "the head went back|one snapshot id went to both|snapshot \\d+ (held|lacks|has)|a resend got another answer"),
+        SERVES_TABLES_THAT_IT_HAS_HANDED_OVER(
+                "catalog/machine/split/ShareGate",
+                "!Shares.owns(share, Shares.hash(table))",
+                "share.hasArrival()",
+                "a table vanished"),
         TAKES_AN_UNANSWERED_UPLOAD_FOR_DONE(
                 "model/store/UploadStream",
                 "stored = store.put(key, new ByteArrayInputStream(whole));",
@@ -145,9 +161,10 @@ class PlantedBugsTest {
         bug.compileInto(directory);
         Pattern report = Pattern.compile(bug.report);
         try (Reloaded buggy = new Reloaded(List.of(directory))) {
-            long seed = 1;
+            long first = bug.type.contains("/split/") ? Simulation.FIRST_SPLITTING_SEED : 1;
+            long seed = first;
             while (!report.matcher(buggy.run(seed)).find()) {
-                assertThat(seed++).as("seeds that missed the bug").isLessThan(MOST_SEEDS);
+                assertThat(seed++ - first + 1).as("seeds that missed the bug").isLessThan(MOST_SEEDS);
             }
             System.out.println(bug + " was caught by seed " + seed);
             assertThat(Simulation.run(seed, _ -> {}).violation())

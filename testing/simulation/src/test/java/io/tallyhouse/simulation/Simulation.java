@@ -13,6 +13,9 @@ import java.util.function.Consumer;
 
 /** One seed's run: clients work while faults strike, and once those end the cluster must recover by itself. */
 public final class Simulation {
+    /** From this seed on, shards split during the run. Lower ones draw what they always did. */
+    static final long FIRST_SPLITTING_SEED = 1_000_000_001;
+
     private static final Duration FAULTS = Duration.ofSeconds(12);
     private static final Duration RECOVERY = Duration.ofSeconds(90);
 
@@ -21,11 +24,12 @@ public final class Simulation {
     private String awaited = "the faults to end";
     private int limits;
 
-    private Simulation(World world) {
+    private Simulation(World world, boolean splits) {
         this.world = world;
         this.cluster = new SimulatedCluster(
                 world,
                 world.chance().oneIn(5) ? 5 : 3,
+                splits ? 2 : 0,
                 Map.of(
                         "replication.log-retained-bytes",
                         world.chance().pick(List.of("8192", "32768", "262144")),
@@ -44,11 +48,13 @@ public final class Simulation {
     /** Fastest on a virtual thread, which hands over to the run's fibers without leaving its carrier. */
     public static RunOutcome run(long seed, Consumer<String> trace) {
         World world = new World(seed, trace);
-        return world.run(new Simulation(world)::scenario);
+        return world.run(new Simulation(world, seed >= FIRST_SPLITTING_SEED)::scenario);
     }
 
     private void scenario() {
-        if (cluster.replicas() == 3 && world.chance().oneIn(4)) {
+        if (cluster.families() == cluster.shards()
+                && cluster.replicas() == 3
+                && world.chance().oneIn(4)) {
             awaited = "a struck pair to be judged and mended";
             limitTheWait();
             new PairStrike(world, cluster).run();

@@ -40,6 +40,21 @@ class SimulationTest {
                         event -> assertThat(seeds.counts().get(event)).as(event).isGreaterThan(10));
     }
 
+    @Test
+    void noSeedBreaksAPromiseWhileShardsSplit() {
+        Seeds seeds = new Seeds(
+                Simulation.FIRST_SPLITTING_SEED,
+                40,
+                Math.min(8, Runtime.getRuntime().availableProcessors()));
+
+        assertThat(seeds.violations())
+                .as("replay one with scripts/simulate SEED")
+                .isEmpty();
+        assertThat(List.of("moved tables", "waits for a split", "crashes"))
+                .allSatisfy(
+                        event -> assertThat(seeds.counts().get(event)).as(event).isGreaterThan(30));
+    }
+
     /** Classes that are loaded anew have other identity hashes, as they would in another process. */
     @Test
     void aSeedReplaysExactly() throws Exception {

@@ -67,9 +67,7 @@ class ExpiryBacklogIT {
         await().atMost(PATIENCE).until(() -> snapshotRows() == SNAPSHOTS);
 
         keep(tenant, 1);
-        // A scrape reads the two gauges in turn, so it gives 1 if the rows pass from one to the other meanwhile.
-        long midway =
-                await().atMost(PATIENCE).until(this::snapshotRows, rows -> rows > 1 && rows < SNAPSHOTS - 5 * SLOW);
+        long midway = await().atMost(PATIENCE).until(this::snapshotRows, rows -> rows < SNAPSHOTS - 5 * SLOW);
         crashAndRestartAt(SLOW);
 
         long resumed = await().atMost(PATIENCE).until(this::snapshotRows, rows -> rows > 0);

@@ -4,20 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.tallyhouse.client.Admin;
+import io.tallyhouse.client.ClusterStatus;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.Usage;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.RawHttp;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
+import io.tallyhouse.tests.client.CommandRun;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -134,6 +139,70 @@ class LimitsIT {
         limit("ddl", 12_345, CLUSTER.nodes());
         assertThat(RawHttp.send("POST", events, tenant.token(), "{\"n\":1}").statusCode())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void aReservedWorkerRunsAllOfItsPoolsQueriesAndNoOthers() {
+        TestNode reserved = CLUSTER.nodes().getLast();
+        TestNode shared = CLUSTER.nodes().getFirst();
+        TenantCredentials large = CLUSTER.newTenant();
+        TenantCredentials small = CLUSTER.newTenant();
+        Admin admin = CLUSTER.admin();
+        assertThatThrownBy(() -> admin.changeLimits(large.name(), Map.of("pool", "big")))
+                .hasMessageContaining("no active worker");
+        admin.reserveNode(reserved.id(), "big");
+        admin.reserveNode(CLUSTER.nodes().get(1).id(), "other");
+        assertThatThrownBy(() -> admin.reserveNode(shared.id(), "big"))
+                .hasMessageContaining("no active worker outside");
+        awaitPools("big", "other");
+        assertThat(CommandRun.of(
+                                "tenant limits %s pool=big stored-bytes=2G --dir".formatted(large.name()),
+                                CLUSTER.directory())
+                        .json()
+                        .toString())
+                .contains("\"pool\":\"big\"", "\"stored-bytes\":2147483648");
+
+        for (TestNode through : CLUSTER.nodes()) {
+            awaitLimitOf(large, through);
+            assertThat(CLUSTER.signIn(large, through)
+                            .queries()
+                            .run("SELECT 1")
+                            .status()
+                            .worker())
+                    .isEqualTo(reserved.id());
+            assertThat(CLUSTER.signIn(small, through)
+                            .queries()
+                            .run("SELECT 1")
+                            .status()
+                            .worker())
+                    .isEqualTo(shared.id());
+        }
+
+        admin.releaseNode(CLUSTER.nodes().get(1).id());
+        admin.releaseNode(reserved.id());
+        awaitPools();
+        assertThat(CLUSTER.signIn(large, shared)
+                        .queries()
+                        .run("SELECT 1")
+                        .status()
+                        .state())
+                .isEqualTo("finished");
+    }
+
+    private static void awaitPools(String... pools) {
+        for (TestNode node : CLUSTER.nodes()) {
+            Admin there = CLUSTER.clientOf(List.of(node)).admin(CLUSTER.adminToken());
+            await().atMost(TestCluster.PATIENCE)
+                    .untilAsserted(() -> assertThat(there.cluster().nodes().stream()
+                                    .map(ClusterStatus.Node::pool)
+                                    .filter(Objects::nonNull))
+                            .containsExactlyInAnyOrder(pools));
+        }
+    }
+
+    private static void awaitLimitOf(TenantCredentials tenant, TestNode node) {
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> CLUSTER.signIn(tenant, node).usage().limits().containsKey("stored-bytes"));
     }
 
     private void limit(String name, long value, List<TestNode> nodes) {

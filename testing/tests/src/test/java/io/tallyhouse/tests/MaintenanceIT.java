@@ -88,7 +88,7 @@ class MaintenanceIT {
             TableIdentifier renamed = TableIdentifier.of(Clicks.NAMESPACE, "clicks");
             tenant.renameTable(table.name(), renamed);
             assertThat(ids(pin)).containsExactly(0L, 1L, 2L);
-            tenant.dropTable(renamed);
+            tenant.purgeTable(renamed);
             awaitDataFiles(pin.storage().keys(), 3);
             assertThat(ids(pin)).containsExactly(0L, 1L, 2L);
             assertThat(check().problemCount()).isZero();

@@ -4,14 +4,15 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.backup.ObjectParts;
 import io.tallyhouse.backup.wire.StepReply;
 import io.tallyhouse.backup.wire.StepRequest;
-import io.tallyhouse.catalog.CommandRules;
-import io.tallyhouse.catalog.home.Home;
-import io.tallyhouse.catalog.table.TableShards;
-import io.tallyhouse.catalog.tenants.AuditLog;
+import io.tallyhouse.catalog.client.Home;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.client.tenants.AuditLog;
 import io.tallyhouse.membership.ClusterService;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.upgrade.Change;
 import io.tallyhouse.replication.Groups;
+import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.util.function.Function;
 
@@ -21,6 +22,7 @@ public final class BackupService {
     private final CheckpointSteps checkpoints;
     private final AuditLog log;
     private final ObjectSteps objects;
+    private final PackSteps packs;
     private final RestoreSteps restore;
     private final NewTableSteps newTables;
 
@@ -30,14 +32,17 @@ public final class BackupService {
             Groups groups,
             Function<Groups, TableShards> clients,
             ObjectStore store,
-            Home home) {
+            Home home,
+            Settings settings) {
         TableShards live = clients.apply(groups);
         this.cluster = cluster;
         this.checkpoints = new CheckpointSteps(groups, live, clients, store);
         this.log = home.auditLog();
         this.newTables = new NewTableSteps(live.catalog().commits(), home, store);
         this.objects = new ObjectSteps(store);
-        this.restore = new RestoreSteps(groups, live.catalog().shards(), cluster.admin(), home.auditLog());
+        this.packs = new PackSteps(objects, settings);
+        this.restore = new RestoreSteps(
+                groups, live.catalog().shards(), cluster.admin(), cluster.splitting(), home.auditLog());
     }
 
     public byte[] answer(byte[] encoded) {
@@ -53,12 +58,16 @@ public final class BackupService {
         long id = step.getId();
         switch (step.getStepCase()) {
             case DESCRIBE_CLUSTER ->
-                restore.describe(reply.setClusterId(cluster.identity().id()).setRules(CommandRules.CURRENT));
+                restore.describe(reply.setClusterId(cluster.identity().id())
+                        .setRules(cluster.level().rules())
+                        .setWritingNodes(writingNodes()));
             case BEGIN_BACKUP_MS ->
                 reply.addAllShards(log.aroundOperator(
-                        new AuditLog.Act("begin-backup", "", ""),
-                        () -> checkpoints.begin(id, Duration.ofMillis(step.getBeginBackupMs()))));
-            case KEEP_HOLD_MS -> checkpoints.hold(id, Duration.ofMillis(step.getKeepHoldMs()));
+                                new AuditLog.Act("begin-backup", "", ""),
+                                () -> checkpoints.begin(id, Duration.ofMillis(step.getBeginBackupMs()))))
+                        // An upgrade may have been finalized since the backup asked for the cluster's level.
+                        .setRules(cluster.preparedLevel().rules());
+            case KEEP_HOLD_MS -> checkpoints.keepHold(step);
             case KEEP_CHECKPOINTS_MS -> checkpoints.keep(id, Duration.ofMillis(step.getKeepCheckpointsMs()));
             case ROWS_FROM -> reply.setRows(checkpoints.rows(step));
             case OBJECTS_AFTER -> reply.mergeFrom(checkpoints.objects(step));
@@ -70,6 +79,7 @@ public final class BackupService {
             case READ_OBJECTS ->
                 reply.mergeFrom(objects.read(step.getReadObjects().getObjectsList()));
             case READ_PART -> reply.mergeFrom(objects.readPart(step.getReadPart()));
+            case WRITE_PACK -> reply.mergeFrom(packs.write(shardOf(step), step.getWritePack()));
             case WRITE_OBJECTS -> objects.write(step.getWriteObjects().getObjectsList(), step.getContent());
             case WRITE_PART -> objects.writePart(step.getWritePart(), step.getContent());
             case JOIN_PARTS -> objects.joinParts(step.getJoinParts());
@@ -88,6 +98,12 @@ public final class BackupService {
                         "this node does not know that step; use the command line of the cluster's own release");
         }
         return reply.setContentChecksum(ObjectParts.checksum(reply.getContent()));
+    }
+
+    private int writingNodes() {
+        return packs.hasBucket() && cluster.level().has(Change.BACKUPS_BY_NODES)
+                ? cluster.map().nodes().size()
+                : 0;
     }
 
     /** The root group is the cluster's own, and is neither saved nor restored. */

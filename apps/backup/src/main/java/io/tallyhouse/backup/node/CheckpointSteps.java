@@ -4,23 +4,28 @@ import io.tallyhouse.backup.wire.SavedObject;
 import io.tallyhouse.backup.wire.SavedShard;
 import io.tallyhouse.backup.wire.StepReply;
 import io.tallyhouse.backup.wire.StepRequest;
-import io.tallyhouse.catalog.backups.HomeBackups;
-import io.tallyhouse.catalog.backups.ShardBackups;
-import io.tallyhouse.catalog.home.HomeShards;
-import io.tallyhouse.catalog.home.proto.TenantAccess;
-import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.catalog.client.HomeBackups;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.client.home.HomeShards;
+import io.tallyhouse.catalog.client.shard.ShardBackups;
+import io.tallyhouse.catalog.protocol.Shares;
+import io.tallyhouse.catalog.protocol.home.TenantAccess;
+import io.tallyhouse.catalog.protocol.tables.Share;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
+import io.tallyhouse.model.catalog.ShardSplit;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.export.GroupExport;
 import io.tallyhouse.replication.wire.ExportedRows;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -35,7 +40,7 @@ record CheckpointSteps(Groups groups, TableShards live, Function<Groups, TableSh
      */
     List<SavedShard> begin(long id, Duration lease) {
         List<Integer> shards = live.catalog().shards().get();
-        hold(id, lease);
+        onEveryShard(shard -> live.backups().hold(shard, id, lease));
         // This step may be sent twice, and one copy must not end the other's pause.
         long pause = ThreadLocalRandom.current().nextLong() | 1;
         long endNanos = System.nanoTime() + ShardBackups.LONGEST_PAUSE.toNanos();
@@ -48,10 +53,37 @@ record CheckpointSteps(Groups groups, TableShards live, Function<Groups, TableSh
             if (!live.catalog().shards().get().equals(shards)) {
                 throw Failure.UNAVAILABLE.because("shards were added while the checkpoints were taken");
             }
-            return all;
+            return withOrigins(all, id);
         } finally {
             onEveryShard(shard -> live.backups().pauseDrops(shard, id, pause, Duration.ZERO));
         }
+    }
+
+    /** Refuses checkpoints that a handover has come between, which would have its tables twice or not at all. */
+    private List<SavedShard> withOrigins(List<SavedShard> all, long id) {
+        List<ShardSplit> splits = live.splits().all().stream()
+                .filter(split -> split.getChild() <= all.size())
+                .toList();
+        IntFunction<Share> shareOf = shard -> clients.apply(new GroupExport(groups, shard, id)
+                        .asOf(all.get(shard - 1).getCheckpoint()))
+                .backups()
+                .shards()
+                .share(shard);
+        List<SavedShard> marked = new ArrayList<>(all);
+        for (ShardSplit split : splits) {
+            boolean serves = Shares.serves(shareOf.apply(split.getChild()));
+            if (serves != Shares.hasGiven(shareOf.apply(split.getParent()), split.getChild())) {
+                keep(id, Duration.ZERO);
+                throw Failure.UNAVAILABLE.because(
+                        "shard %d was split while the checkpoints were taken".formatted(split.getParent()));
+            }
+            ShardSplit.Builder origin =
+                    split.toBuilder().setStage(serves ? ShardSplit.Stage.DONE : ShardSplit.Stage.COPYING);
+            marked.set(
+                    split.getChild() - 1,
+                    all.get(split.getChild() - 1).toBuilder().setOrigin(origin).build());
+        }
+        return marked;
     }
 
     private List<SavedShard> takeAll(List<Integer> shards, long id, Duration lease) {
@@ -68,8 +100,19 @@ record CheckpointSteps(Groups groups, TableShards live, Function<Groups, TableSh
                 .toList();
     }
 
-    void hold(long id, Duration lease) {
-        onEveryShard(shard -> live.backups().hold(shard, id, lease));
+    void keepHold(StepRequest step) {
+        Duration lease = Duration.ofMillis(step.getKeepHoldMs());
+        onEveryShard(shard -> {
+            int family =
+                    live.splits().originOf(shard).map(ShardSplit::getFamily).orElse(shard);
+            if (step.getCopiedFamiliesList().contains(family)) {
+                live.backups().release(shard, step.getId(), 0);
+            } else if (step.getObjectsListed()) {
+                live.backups().holdListed(shard, step.getId(), lease);
+            } else {
+                live.backups().hold(shard, step.getId(), lease);
+            }
+        });
     }
 
     void keep(long id, Duration lease) {

@@ -3,8 +3,9 @@ package io.tallyhouse.backup.node;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.ObjectParts;
 import io.tallyhouse.backup.wire.StepReply;
-import io.tallyhouse.catalog.buffer.AttachedReader;
-import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.client.buffer.AttachedReader;
+import io.tallyhouse.catalog.client.shard.ShardInventory;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.AttachedName;
 import io.tallyhouse.model.catalog.Inventory;
@@ -33,7 +34,8 @@ record NamedObjects(TableShards checkpoint, ObjectStore store) {
         StepReply.Builder page = StepReply.newBuilder();
         Inventory inventory = checkpoint.catalog().inventory();
         Optional<TableId> begun = TableId.owningKey(start);
-        List<TableId> next = inventory.tables(shard, begun.or(() -> TableId.parse(start)), TABLES_PER_PAGE);
+        List<TableId> next = new ShardInventory(checkpoint.backups().shards())
+                .tablesIn(shard, begun.or(() -> TableId.parse(start)), TABLES_PER_PAGE);
         List<TableId> tables = Stream.concat(begun.stream(), next.stream()).toList();
         List<TableId> landing = checkpoint.backups().landingAmong(shard, tables);
         String after = begun.isPresent() ? start : "";

@@ -50,6 +50,19 @@ record ObjectSteps(ObjectStore store) {
         return contentOrLost(List.of(wanted.getObject()), () -> contentOf(wanted));
     }
 
+    ByteString partOfPack(List<SavedObject> objects, int part) {
+        return ObjectParts.totalBytes(objects) > ObjectParts.PART_BYTES
+                ? contentOf(ObjectPart.newBuilder()
+                        .setObject(objects.getFirst())
+                        .setPart(part)
+                        .build())
+                : contentOf(objects);
+    }
+
+    Optional<String> urlInBucket(SavedObject object) {
+        return store.urlInBucket(stored(object));
+    }
+
     /** The first read to meet damage fails as in an outage, and only then does the store know of it. */
     private StepReply contentOrLost(List<SavedObject> objects, Supplier<ByteString> read) {
         try {

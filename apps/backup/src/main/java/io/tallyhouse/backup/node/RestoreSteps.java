@@ -5,11 +5,13 @@ import io.tallyhouse.backup.ClusterRestore;
 import io.tallyhouse.backup.SideBySide;
 import io.tallyhouse.backup.wire.StepReply;
 import io.tallyhouse.backup.wire.StepRequest;
-import io.tallyhouse.catalog.backups.HomeBackups;
-import io.tallyhouse.catalog.home.HomeShards;
-import io.tallyhouse.catalog.tenants.AuditLog;
+import io.tallyhouse.catalog.client.HomeBackups;
+import io.tallyhouse.catalog.client.home.HomeShards;
+import io.tallyhouse.catalog.client.tenants.AuditLog;
 import io.tallyhouse.membership.ClusterAdmin;
+import io.tallyhouse.membership.MappedSplits;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.ShardSplits;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.export.GroupImport;
 import io.tallyhouse.replication.wire.ImportState;
@@ -24,7 +26,8 @@ import java.util.stream.Gatherers;
  * Replaces the rows of a cluster that never had a tenant. The registry's shard closes first and opens last, so its state alone
  * says whether a restore is under way, and no tenant can be made in the middle of one.
  */
-record RestoreSteps(Groups groups, Supplier<List<Integer>> shards, ClusterAdmin admin, AuditLog log) {
+record RestoreSteps(
+        Groups groups, Supplier<List<Integer>> shards, ClusterAdmin admin, MappedSplits splits, AuditLog log) {
     private static final int SHARDS_AT_ONCE = 32;
 
     void describe(StepReply.Builder reply) {
@@ -51,6 +54,9 @@ record RestoreSteps(Groups groups, Supplier<List<Integer>> shards, ClusterAdmin 
         if (newId == 0) {
             throw Failure.INVALID.because("a restore needs an id");
         }
+        if (GroupImport.stateOf(groups, HomeShards.REGISTRY).getPhase() == Phase.SERVING && !hasHadTenants()) {
+            splits.requireNone();
+        }
         ImportState registry = new GroupImport(groups, HomeShards.REGISTRY, newId)
                 .beginIf(begin.getSource(), HomeBackups.anyTenant(), ByteString.EMPTY);
         if (registry.getPhase() == Phase.SERVING) {
@@ -65,6 +71,7 @@ record RestoreSteps(Groups groups, Supplier<List<Integer>> shards, ClusterAdmin 
             admin.setShardCount(begin.getShards());
             throw Failure.UNAVAILABLE.because("the shards that the backup needs are being added");
         }
+
         // Once the registry has its rows, every shard has begun, and one that was added since must keep what it has.
         IntFunction<ImportState> joining = shard -> registry.getPhase() == Phase.FILLING
                 ? new GroupImport(groups, shard, registry.getId()).begin(begin.getSource())
@@ -73,6 +80,8 @@ record RestoreSteps(Groups groups, Supplier<List<Integer>> shards, ClusterAdmin 
                 .gather(Gatherers.mapConcurrent(SHARDS_AT_ONCE, shard -> Map.entry(shard, joining.apply(shard))))
                 .filter(begun -> begun.getValue().getPhase() == Phase.FILLING)
                 .forEach(begun -> reply.addShardsBuilder().setNumber(begun.getKey()));
+        // Only now, or a split that was under way would be carried out on the empty shards, and pass for done.
+        splits.restore(new ShardSplits(begin.getSplitsList()));
         reply.setRestoreId(registry.getId());
     }
 
@@ -84,7 +93,7 @@ record RestoreSteps(Groups groups, Supplier<List<Integer>> shards, ClusterAdmin 
         StepRequest.RestoreAccess access = step.getRestoreAccess();
         shard(step)
                 .adjust(access.getTenantsList().stream()
-                        .map(tenant -> HomeBackups.restoring(tenant, access.getSuspend()))
+                        .map(tenant -> HomeBackups.restoring(tenant, access.getSuspend(), groups.level()))
                         .toList());
     }
 

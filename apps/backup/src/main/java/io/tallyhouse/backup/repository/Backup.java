@@ -7,7 +7,7 @@ import io.tallyhouse.backup.wire.SavedAccess;
 import io.tallyhouse.backup.wire.SavedObject;
 import io.tallyhouse.backup.wire.SavedObjects;
 import io.tallyhouse.backup.wire.SavedShard;
-import io.tallyhouse.catalog.home.proto.TenantAccess;
+import io.tallyhouse.catalog.protocol.home.TenantAccess;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectVersion;
 import io.tallyhouse.replication.wire.ExportedRow;
@@ -62,13 +62,19 @@ public final class Backup {
     public void requireReadableBy(int rules) {
         if (manifest().getRules() > rules) {
             throw Failure.INVALID.because(
-                    "backup %s was made by a later release; restore it with that one".formatted(name));
+                    "backup %s was made by a later release; restore it with that one, into a cluster whose upgrade to it has been finalized"
+                            .formatted(name));
         }
     }
 
     /** Everything else must have been written. */
     public void finish(BackupManifest manifest) {
         files.write(path(MANIFEST), manifest);
+    }
+
+    /** The first that a backup writes. */
+    String accessFile() {
+        return path(ACCESS);
     }
 
     public boolean hasAccess() {
@@ -123,6 +129,13 @@ public final class Backup {
     public void delete() {
         storage.delete(path(MANIFEST));
         storage.list(path("")).keySet().forEach(storage::delete);
+    }
+
+    /** Only for one that is unfinished. */
+    public void deleteAllButAccess() {
+        storage.list(path("")).keySet().stream()
+                .filter(file -> !file.equals(path(ACCESS)))
+                .forEach(storage::delete);
     }
 
     /** Runs work that reads this backup, and refuses the backup by name if that meets damage. */

@@ -5,56 +5,116 @@ import io.tallyhouse.store.bucket.BucketAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.MetadataDirective;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Backups under a prefix of an S3 bucket. The SDK finds the keys, in its usual places. */
 public final class BucketStorage implements FileStorage {
+    /** A socket's timeout bounds no write, and no answer that trickles. */
+    private static final Duration FIRST_LIMIT = Duration.ofMinutes(1);
+    /** Each has twice the time of the one before, so that a slow link still gets its files through. */
+    private static final int TRIES = 3;
+
+    private static final long SLOW_BYTES_PER_SECOND = 1 << 20;
+
+    private final Duration firstLimit;
     private final S3Client s3;
     private final String bucket;
     private final String prefix;
 
     /** @param endpoint of a server other than Amazon's, to which the region is us-east-1 unless one is given */
     public BucketStorage(String location, Optional<URI> endpoint, Optional<String> region) {
-        BucketAddress address;
-        try {
-            address = BucketAddress.parse(location);
-        } catch (IllegalArgumentException malformed) {
-            throw Failure.INVALID.because(
-                    location + " is neither a directory nor of the form s3://bucket/prefix", malformed);
-        }
+        this(location, endpoint, region, FIRST_LIMIT);
+    }
+
+    BucketStorage(String location, Optional<URI> endpoint, Optional<String> region, Duration firstLimit) {
+        this.firstLimit = firstLimit;
+        BucketAddress address = addressOf(location);
         bucket = address.bucket();
         prefix = address.prefix();
         try {
-            s3 = call("reach", "", BucketAddress.client(endpoint, region)::build);
+            s3 = call(
+                    "reach", "", 0, _ -> BucketAddress.client(endpoint, region).build());
         } catch (IllegalArgumentException malformed) {
             throw Failure.INVALID.because(String.valueOf(malformed.getMessage()), malformed);
         }
     }
 
-    @Override
-    public void put(String name, byte[] content) {
+    private BucketStorage(BucketStorage sharing, BucketAddress address) {
+        firstLimit = sharing.firstLimit;
+        s3 = sharing.s3;
+        bucket = address.bucket();
+        prefix = address.prefix();
+    }
+
+    /** Another place on the same server. It shares this one's connections, so do not close it. */
+    public BucketStorage beside(String location) {
+        return new BucketStorage(this, addressOf(location));
+    }
+
+    /** The server copies the object at that {@code s3://} URL, without its metadata. */
+    void copy(String url, String name, long bytes) {
+        String from = addressOf(url).bucket();
+        String key = url.substring(("s3://" + from + "/").length());
         call(
                 "write",
                 name,
-                () -> s3.putObject(
-                        request -> request.bucket(bucket).key(prefix + name), RequestBody.fromBytes(content)));
+                bytes,
+                limit -> s3.copyObject(request -> request.overrideConfiguration(limit)
+                        .sourceBucket(from)
+                        .sourceKey(key)
+                        .destinationBucket(bucket)
+                        .destinationKey(prefix + name)
+                        .metadataDirective(MetadataDirective.REPLACE)));
+    }
+
+    @Override
+    public void put(String name, byte[] content) {
+        // A bucket with Object Lock refuses an upload that has no checksum, and every server knows this one.
+        String md5 = Md5Utils.md5AsBase64(content);
+        call(
+                "write",
+                name,
+                content.length,
+                limit -> s3.putObject(
+                        request -> request.overrideConfiguration(limit)
+                                .bucket(bucket)
+                                .key(prefix + name)
+                                .contentMD5(md5),
+                        RequestBody.fromBytes(content)));
     }
 
     @Override
     public Optional<byte[]> get(String name) {
-        return call("read", name, () -> {
+        return get(name, 0, null);
+    }
+
+    @Override
+    public Optional<byte[]> get(String name, long offset, int length) {
+        return get(name, length, range(offset, length));
+    }
+
+    private Optional<byte[]> get(String name, int knownBytes, @Nullable String range) {
+        return call("read", name, knownBytes, limit -> {
             try {
-                return Optional.of(
-                        s3.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name))
-                                .asByteArrayUnsafe());
+                return Optional.of(s3.getObjectAsBytes(request -> request.overrideConfiguration(limit)
+                                .bucket(bucket)
+                                .key(prefix + name)
+                                .range(range))
+                        .asByteArrayUnsafe());
             } catch (NoSuchKeyException absent) {
                 return Optional.empty();
             }
@@ -65,10 +125,10 @@ public final class BucketStorage implements FileStorage {
     public record Version(long sizeBytes, String tag) {}
 
     public Optional<Version> find(String name) {
-        return call("read", name, () -> {
+        return call("read", name, 0, limit -> {
             try {
-                HeadObjectResponse head =
-                        s3.headObject(request -> request.bucket(bucket).key(prefix + name));
+                HeadObjectResponse head = s3.headObject(request ->
+                        request.overrideConfiguration(limit).bucket(bucket).key(prefix + name));
                 return Optional.of(new Version(head.contentLength(), head.eTag()));
             } catch (NoSuchKeyException absent) {
                 return Optional.empty();
@@ -81,18 +141,21 @@ public final class BucketStorage implements FileStorage {
         return call(
                 "read",
                 name,
-                () -> s3.getObjectAsBytes(request -> request.bucket(bucket)
+                length,
+                limit -> s3.getObjectAsBytes(request -> request.overrideConfiguration(limit)
+                                .bucket(bucket)
                                 .key(prefix + name)
                                 .ifMatch(version.tag())
-                                .range("bytes=" + offset + "-" + (offset + length - 1)))
+                                .range(range(offset, length)))
                         .asByteArrayUnsafe());
     }
 
     @Override
     public NavigableMap<String, Long> list(String directory) {
-        return call("list", directory, () -> {
+        return call("list", directory, 0, limit -> {
             NavigableMap<String, Long> sizes = new TreeMap<>();
-            s3.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix + directory))
+            s3.listObjectsV2Paginator(request ->
+                            request.overrideConfiguration(limit).bucket(bucket).prefix(prefix + directory))
                     .contents()
                     .forEach(object -> sizes.put(object.key().substring(prefix.length()), object.size()));
             return sizes;
@@ -104,7 +167,9 @@ public final class BucketStorage implements FileStorage {
         call(
                 "delete",
                 name,
-                () -> s3.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
+                0,
+                limit -> s3.deleteObject(request ->
+                        request.overrideConfiguration(limit).bucket(bucket).key(prefix + name)));
     }
 
     @Override
@@ -117,12 +182,33 @@ public final class BucketStorage implements FileStorage {
         s3.close();
     }
 
-    private <T> T call(String verb, String name, Supplier<T> request) {
+    private static String range(long offset, int length) {
+        return "bytes=" + offset + "-" + (offset + length - 1);
+    }
+
+    private static BucketAddress addressOf(String location) {
         try {
-            return request.get();
-        } catch (SdkException problem) {
-            throw new UncheckedIOException(new IOException(
-                    "cannot %s %s%s: %s".formatted(verb, location(), name, problem.getMessage()), problem));
+            return BucketAddress.parse(location);
+        } catch (IllegalArgumentException malformed) {
+            throw Failure.INVALID.because(
+                    location + " is neither a directory nor of the form s3://bucket/prefix", malformed);
+        }
+    }
+
+    /** Every request here is safe to repeat. The limit covers the SDK's own retries too. */
+    private <T> T call(String verb, String name, long bytes, Function<AwsRequestOverrideConfiguration, T> request) {
+        Duration limit = firstLimit.plusSeconds(bytes / SLOW_BYTES_PER_SECOND);
+        for (int tries = 1; ; tries++, limit = limit.multipliedBy(2)) {
+            try {
+                return request.apply(AwsRequestOverrideConfiguration.builder()
+                        .apiCallTimeout(limit)
+                        .build());
+            } catch (SdkException problem) {
+                if (!(problem instanceof ApiCallTimeoutException) || tries == TRIES) {
+                    throw new UncheckedIOException(new IOException(
+                            "cannot %s %s%s: %s".formatted(verb, location(), name, problem.getMessage()), problem));
+                }
+            }
         }
     }
 }

@@ -4,6 +4,8 @@ import com.google.common.primitives.Longs;
 import io.tallyhouse.membership.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -38,6 +40,17 @@ public record DirectoryStorage(Path root) implements FileStorage {
         try {
             Path file = root.resolve(name);
             return Optional.of(name.startsWith(RepositoryLock.LOCKS) ? readLock(file) : Files.readAllBytes(file));
+        } catch (NoSuchFileException absent) {
+            return Optional.empty();
+        } catch (IOException problem) {
+            throw failed("read", name, problem);
+        }
+    }
+
+    @Override
+    public Optional<byte[]> get(String name, long offset, int length) {
+        try (SeekableByteChannel file = Files.newByteChannel(root.resolve(name))) {
+            return Optional.of(Channels.newInputStream(file.position(offset)).readNBytes(length));
         } catch (NoSuchFileException absent) {
             return Optional.empty();
         } catch (IOException problem) {

@@ -10,6 +10,9 @@ public interface FileStorage extends AutoCloseable {
 
     Optional<byte[]> get(String name);
 
+    /** A range that starts within the file, and is cut short at its end. */
+    Optional<byte[]> get(String name, long offset, int length);
+
     /** The sizes, by name, of all files at any depth under a directory, which ends with a slash. */
     NavigableMap<String, Long> list(String directory);
 

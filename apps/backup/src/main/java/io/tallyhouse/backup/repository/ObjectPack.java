@@ -6,15 +6,20 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tallyhouse.backup.ObjectParts;
 import io.tallyhouse.backup.wire.PackIndex;
 import io.tallyhouse.backup.wire.SavedObject;
+import io.tallyhouse.store.disk.Blocks;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/** Many small objects in one file, or one large object in several. Its index is written last, and makes it count. */
+/**
+ * Many small objects in one file, or one large object in several, or in one if the bucket copied it. Its index is written
+ * last, and makes it count.
+ */
 public final class ObjectPack {
     static final String INDEX = ".index";
     private static final int PARTS_AT_ONCE = 2;
@@ -34,7 +39,7 @@ public final class ObjectPack {
                 .boxed()
                 .gather(Gatherers.mapConcurrent(PARTS_AT_ONCE, part -> {
                     ByteString content = parts.apply(part);
-                    files.storage().put(name + "." + part, content.toByteArray());
+                    files.storage().put(fileOf(name, part), content.toByteArray());
                     return ObjectParts.checksum(content);
                 }))
                 .toList();
@@ -55,10 +60,13 @@ public final class ObjectPack {
     }
 
     public int partCount() {
-        return index.getPartChecksumsCount();
+        return ObjectParts.count(ObjectParts.totalBytes(objects()));
     }
 
     public ByteString part(int part) {
+        if (index.getFramed()) {
+            return unframed(part);
+        }
         ByteString content = UnsafeByteOperations.unsafeWrap(files.require(partName(part)));
         if (ObjectParts.checksum(content) != index.getPartChecksums(part)) {
             throw SealedFiles.mismatch(partName(part));
@@ -80,14 +88,33 @@ public final class ObjectPack {
     /** What a listing of the files shows to be wrong with it. */
     Optional<String> flaw(Map<String, Long> sizes) {
         long totalBytes = ObjectParts.totalBytes(objects());
-        return IntStream.range(0, partCount())
-                .filter(part -> sizes.getOrDefault(partName(part), -1L) != ObjectParts.length(totalBytes, part))
-                .mapToObj(part ->
-                        partName(part) + (sizes.containsKey(partName(part)) ? " has the wrong size" : " is missing"))
+        IntToLongFunction length =
+                file -> index.getFramed() ? Blocks.framedSize(totalBytes) : ObjectParts.length(totalBytes, file);
+        return IntStream.range(0, index.getFramed() ? 1 : partCount())
+                .filter(file -> sizes.getOrDefault(partName(file), -1L) != length.applyAsLong(file))
+                .mapToObj(file ->
+                        partName(file) + (sizes.containsKey(partName(file)) ? " has the wrong size" : " is missing"))
                 .findFirst();
     }
 
+    private ByteString unframed(int part) {
+        SavedObject object = objects().getFirst();
+        long offset = ObjectParts.offset(part);
+        int length = (int) Blocks.framedSize(ObjectParts.length(object.getSize(), part));
+        ByteString blocks = UnsafeByteOperations.unsafeWrap(files.storage()
+                .get(partName(0), Blocks.framedSize(offset), length)
+                .orElseThrow(() -> new DamagedBackupException(partName(0) + " is missing")));
+        if (blocks.size() != length || !Blocks.areIntact(object.getKey(), Blocks.count(offset), blocks)) {
+            throw SealedFiles.mismatch(partName(0));
+        }
+        return Blocks.unframe(blocks);
+    }
+
+    static String fileOf(String pack, int part) {
+        return pack + "." + part;
+    }
+
     private String partName(int part) {
-        return name + "." + part;
+        return fileOf(name, part);
     }
 }

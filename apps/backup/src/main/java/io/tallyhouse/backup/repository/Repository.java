@@ -1,6 +1,7 @@
 package io.tallyhouse.backup.repository;
 
 import com.google.common.collect.Comparators;
+import io.tallyhouse.backup.wire.SavedShard;
 import io.tallyhouse.model.Failure;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -140,5 +141,14 @@ public final class Repository {
                 .filter(Matcher::matches)
                 .map(match -> match.group(1))
                 .distinct();
+    }
+
+    public ShardPacks packsFor(SavedShard shard) {
+        return packs(familyOf(shard));
+    }
+
+    /** The number in the UUIDs of the shard's tables. */
+    public static int familyOf(SavedShard shard) {
+        return shard.hasOrigin() ? shard.getOrigin().getFamily() : shard.getNumber();
     }
 }

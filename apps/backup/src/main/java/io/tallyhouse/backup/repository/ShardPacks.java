@@ -24,13 +24,14 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * The packs that hold the objects of one shard's tables, as they were when this was made. A table never changes its shard,
- * so only one shard's index need be in memory at a time.
+ * The packs that hold the objects of the tables that began in one shard, as they were when this was made. A split leaves
+ * them there, so it costs no new copies, and only one such index need be in memory at a time.
  */
 public final class ShardPacks {
     private static final int INDEXES_AT_ONCE = 16;
 
     private final SealedFiles files;
+    private final int shard;
     private final String directory;
     private final NavigableMap<String, Long> sizes;
     private final Queue<String> flaws = new ConcurrentLinkedQueue<>();
@@ -42,7 +43,8 @@ public final class ShardPacks {
     /** A pack that is plainly damaged is left out, so the next backup copies its objects again. */
     ShardPacks(FileStorage storage, int shard) {
         files = new SealedFiles(storage);
-        directory = Repository.PACKS + shard + "/";
+        this.shard = shard;
+        directory = directoryOf(shard);
         sizes = storage.list(directory);
         packs = sizes.keySet().stream()
                 .filter(file -> file.endsWith(ObjectPack.INDEX))
@@ -80,7 +82,15 @@ public final class ShardPacks {
 
     /** @param objects one of the groups that {@link ObjectParts#grouped} makes */
     public void write(List<SavedObject> objects, IntFunction<ByteString> parts) {
-        ObjectPack.write(files, directory + UUID.randomUUID(), objects, parts);
+        ObjectPack.write(files, newName(shard), objects, parts);
+    }
+
+    static String newName(int shard) {
+        return directoryOf(shard) + UUID.randomUUID();
+    }
+
+    private static String directoryOf(int shard) {
+        return Repository.PACKS + shard + "/";
     }
 
     /**

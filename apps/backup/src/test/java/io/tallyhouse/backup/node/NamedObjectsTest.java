@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.backup.wire.StepReply;
+import io.tallyhouse.catalog.client.TableShards;
 import io.tallyhouse.catalog.table.MemoryCatalog;
-import io.tallyhouse.catalog.table.TableShards;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
@@ -17,6 +17,7 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Upkeep;
 import io.tallyhouse.model.store.ObjectVersion;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.runtime.Settings;
 import java.io.ByteArrayInputStream;
@@ -206,6 +207,11 @@ class NamedObjectsTest {
 
         DyingOnceLanding(TableId table) {
             this.table = table;
+        }
+
+        @Override
+        public Level level() {
+            return Level.NEWEST;
         }
 
         @Override

@@ -5,6 +5,7 @@ import io.tallyhouse.cli.ClusterConnection;
 import io.tallyhouse.cli.ExitCodes;
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.CheckTotals;
+import io.tallyhouse.client.ClusterStatus;
 import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "check",
         description =
-                "Audit the catalog against the store while it serves. Exits with 1 if it finds a problem, and with 4 if it cannot finish.",
+                "Audit the catalog against the store, and compare its replicas, while it serves. Exits with 1 if it finds a problem, and with 4 if it cannot finish.",
         footerHeading = ClientCommand.EXAMPLES,
         footer = "  tallyhouse check --dir /tmp/warehouse")
 public final class CheckCommand extends ClientCommand {
@@ -50,12 +51,13 @@ public final class CheckCommand extends ClientCommand {
         try (Tallyhouse house = connection.open()) {
             Admin admin = house.admin(connection.cluster.adminToken());
             // The check itself would wait for minutes, without telling the operator what for.
-            List<String> stopped = admin.cluster().stopped();
+            ClusterStatus status = admin.cluster();
+            List<String> stopped = status.stopped();
             if (!stopped.isEmpty()) {
                 throw Failure.UNAVAILABLE.because(String.join("\n", stopped));
             }
             leaked.forEach(admin::eraseLeaked);
-            CheckTotals totals = check(admin);
+            CheckTotals totals = check(admin, status.shards().size());
             print(totals);
             return totals.problemCount() == 0 ? 0 : ExitCodes.FAILED;
         }
@@ -70,9 +72,14 @@ public final class CheckCommand extends ClientCommand {
         }
     }
 
-    private CheckTotals check(Admin admin) {
+    private CheckTotals check(Admin admin, int shards) {
         try {
-            return admin.check(rows, this::print, this::heldUp);
+            CheckTotals audited = admin.check(rows, this::print, this::heldUp);
+            List<CheckTotals.Problem> differences = new ReplicaCheck(
+                            new NewerNodes(connection), spec.commandLine().getErr()::println)
+                    .run(shards);
+            differences.forEach(this::print);
+            return audited.plus(new CheckTotals(0, 0, 0, 0, differences.size()));
         } catch (RequestException failed) {
             throw Failure.UNAVAILABLE.because("the check could not finish: " + failed.getMessage(), failed);
         }

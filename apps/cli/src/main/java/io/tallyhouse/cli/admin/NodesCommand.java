@@ -77,6 +77,17 @@ public final class NodesCommand extends ClientCommand {
         change(admin -> admin.resumeNode(node), status -> isIn("active", status, node));
     }
 
+    @Command(description = "Keep a node's worker for the tenants whose limit 'pool' has this name.")
+    void reserve(@Parameters(paramLabel = "NODE") String node, @Parameters(paramLabel = "POOL") String pool)
+            throws IOException, InterruptedException {
+        connection.asAdmin(admin -> admin.reserveNode(node, pool));
+    }
+
+    @Command(description = "Let all other tenants use a reserved worker again.")
+    void release(@Parameters(paramLabel = "NODE") String node) throws IOException, InterruptedException {
+        connection.asAdmin(admin -> admin.releaseNode(node));
+    }
+
     @Command(description = "Drain a node, which may be dead, and remove it for good. Its process then ends.")
     void remove(@Parameters(paramLabel = "NODE") String node) throws IOException, InterruptedException {
         change(

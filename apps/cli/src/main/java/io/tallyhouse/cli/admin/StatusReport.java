@@ -100,8 +100,22 @@ public record StatusReport(ClusterStatus status) {
         if (total("store.bucket.bytes") + total("store.bucket.backlog.bytes") > 0 && total("store.bucket.owned") == 0) {
             lines.addAll(List.of("", NO_OWNER));
         }
+        if (most("tallyhouse.slowed.tables") + most("tallyhouse.slowed.tenants") > 0) {
+            lines.addAll(List.of(
+                    "",
+                    "Writers are being slowed until maintenance catches up: at least %.0f tables and %.0f whole tenants."
+                            .formatted(most("tallyhouse.slowed.tables"), most("tallyhouse.slowed.tenants"))));
+        }
         status.stopped().forEach(explanation -> lines.addAll(List.of("", explanation)));
         return lines;
+    }
+
+    /** For what several nodes may each count. */
+    private double most(String figure) {
+        return status.nodes().stream()
+                .mapToDouble(node -> node.figures().getOrDefault(figure, 0.0))
+                .max()
+                .orElse(0);
     }
 
     private double total(String figure) {
@@ -118,7 +132,7 @@ public record StatusReport(ClusterStatus status) {
         return List.of(
                 node.id(),
                 Objects.toString(node.zone(), "-"),
-                node.state(),
+                node.pool() == null ? node.state() : "%s, pool %s".formatted(node.state(), node.pool()),
                 status.shards().stream()
                         .filter(shard -> node.id().equals(shard.leader()))
                         .count(),

@@ -1,18 +1,23 @@
 package io.tallyhouse.cli.admin;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.ClusterConnection;
 import io.tallyhouse.cli.SavedCredentials;
+import io.tallyhouse.client.Access;
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.TenantCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -64,9 +69,63 @@ public final class TenantCommand extends ClientCommand {
     @Command(description = "Show a tenant's limits, after changing any that are given. Zero means the default.")
     void limits(
             @Parameters(index = "0", paramLabel = "NAME") String name,
-            @Parameters(index = "1..*", arity = "0..*", paramLabel = "LIMIT=VALUE") @Nullable Map<String, Long> changes)
+            @Parameters(index = "1..*", arity = "0..*", paramLabel = "LIMIT=VALUE") @Nullable
+                    Map<String, String> changes)
             throws IOException, InterruptedException {
-        connection.asAdmin(admin -> print(changes == null ? admin.limits(name) : admin.changeLimits(name, changes)));
+        Map<String, Object> values = new HashMap<>();
+        if (changes != null) {
+            changes.forEach((limit, text) -> values.put(limit, limitValue(limit, text)));
+        }
+        connection.asAdmin(admin -> print(values.isEmpty() ? admin.limits(name) : admin.changeLimits(name, values)));
+    }
+
+    private Object limitValue(String limit, String text) {
+        if (limit.equals("pool")) {
+            return text;
+        }
+        int power = text.isEmpty() ? 0 : "KMGTP".indexOf(text.charAt(text.length() - 1)) + 1;
+        try {
+            return Math.multiplyExact(
+                    Long.parseLong(power == 0 ? text : text.substring(0, text.length() - 1)), 1L << (10 * power));
+        } catch (NumberFormatException | ArithmeticException malformed) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "%s must be a whole number, perhaps with K, M, G, T or P for a power of 1024".formatted(limit),
+                    malformed);
+        }
+    }
+
+    @Command(description = "Let an identity provider's users sign in to a tenant, and print the client id for that.")
+    void trust(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(
+                            names = "--issuer",
+                            required = true,
+                            paramLabel = "URL",
+                            description = "One that oidc.issuers lists.")
+                    String issuer,
+            @Option(
+                            names = "--audience",
+                            required = true,
+                            paramLabel = "A",
+                            description = "What its tokens must be for.")
+                    String audience,
+            @Option(
+                            names = "--group",
+                            required = true,
+                            paramLabel = "G=GRANTS",
+                            description = "A role, or grants with commas between. It can be repeated.")
+                    Map<String, String> groups,
+            @Option(
+                            names = "--credential",
+                            defaultValue = "sso",
+                            paramLabel = "NAME",
+                            description = "The trust's name (default: ${DEFAULT-VALUE}).")
+                    String credential)
+            throws IOException, InterruptedException {
+        Access.Provider provider =
+                new Access.Provider(issuer, audience, Maps.transformValues(groups, Splitter.on(',')::splitToList));
+        connection.asAdmin(admin -> print(admin.access(name).trust(credential, provider)));
     }
 
     @Command(description = "Lock a tenant out of every port within a minute. It keeps all that it has.")

@@ -20,7 +20,7 @@ final class StorageOptions {
             names = "--rate",
             scope = ScopeType.INHERIT,
             paramLabel = "MIB",
-            description = "The most MiB to copy in a second (default: 400).")
+            description = "The most MiB to copy in a second, in this command or in each node (default: 400).")
     double mibPerSecond = 400;
 
     FileStorage open(String place) {

@@ -103,7 +103,13 @@ final class EventPart {
                         unreadable.stream(), sent.rejected().stream().map(this::inFile))
                 .sorted(Comparator.comparingLong(RejectedEvent::index))
                 .toList();
-        return new Receipt(sent.snapshotId(), sent.rows(), sent.truncatedTimes(), sent.replacedTexts(), rejected);
+        return new Receipt(
+                sent.snapshotId(),
+                sent.rows(),
+                sent.truncatedTimes(),
+                sent.replacedTexts(),
+                rejected,
+                sent.duplicates());
     }
 
     /** Refuses JSON as a new table with this spec would. */

@@ -7,6 +7,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.DottedNames;
+import io.tallyhouse.cli.MissingTables;
 import io.tallyhouse.cli.TenantOptions;
 import io.tallyhouse.client.Events;
 import io.tallyhouse.client.Table;
@@ -76,7 +77,7 @@ public final class IngestCommand extends ClientCommand {
             names = {"-o", "--option"},
             paramLabel = "NAME=VALUE",
             description =
-                    "How to read the file: format, charset, delimiter, quote, skip-lines, total-row, null, decimal-mark, leading-zeros, date-order, timezone, epoch-unit, types, ignore, exact, on-error, events-path or partition-by.")
+                    "How to read the file: format, charset, delimiter, quote, skip-lines, total-row, null, decimal-mark, thousands, unit, leading-zeros, date-order, timezone, epoch-unit, types, ignore, exact, on-error, events-path or partition-by.")
     Map<String, String> given = new HashMap<>();
 
     @Option(
@@ -179,7 +180,7 @@ public final class IngestCommand extends ClientCommand {
             rows.fit(schema);
             skip(rows::next);
             EventPart.read(rows::next, Optional.empty(), partChars, skipped).rehearse(byDay, given);
-            return tenant.createTable(name, schema, byDay, Map.of());
+            return MissingTables.createOrLoad(tenant, name, byDay);
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** Adds up the receipts of a file's parts. */
 final class IngestTotals {
@@ -24,7 +25,9 @@ final class IngestTotals {
                 sum.rows() + part.rows(),
                 sum.truncatedTimes() + part.truncatedTimes(),
                 sum.replacedTexts() + part.replacedTexts(),
-                listed);
+                listed,
+                LongStream.concat(sum.duplicates().stream(), part.duplicates().stream())
+                        .reduce(Long::sum));
     }
 
     long rows() {

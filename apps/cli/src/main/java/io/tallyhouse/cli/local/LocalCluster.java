@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import io.tallyhouse.cli.local.NodeProcesses.Lifetime;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.model.Failure;
@@ -21,6 +22,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Nodes that start one after another can find a part stopped for a moment. */
     private static final Duration STOPPAGE_LIMIT = Duration.ofSeconds(20);
 
+    private static final Duration NO_LIMIT = ChronoUnit.FOREVER.getDuration();
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration PORT_RELEASE_LIMIT = Duration.ofSeconds(5);
     private static final int LOG_TAIL_BYTES = 4000;
@@ -91,7 +94,7 @@ public final class LocalCluster implements AutoCloseable {
                         nodes.orElse(DEFAULT_NODES), free == null ? port.orElseThrow() : free.first(), settings);
             }
             LocalCluster cluster = new LocalCluster(layout, processes, () -> {});
-            cluster.up(STOPPAGE_LIMIT);
+            cluster.up(STOPPAGE_LIMIT, CATCH_UP_LIMIT);
             return cluster.description;
         }
     }
@@ -113,6 +116,39 @@ public final class LocalCluster implements AutoCloseable {
         try (FileChannel _ = lock(layout)) {
             return new LocalCluster(layout, new NodeProcesses(layout, Lifetime.DETACHED, List.of()), () -> {})
                     .addNode(admit);
+        }
+    }
+
+    /** Refuses a roll before it has changed anything. */
+    public static void checkRollable(Path directory, List<String> chosen) throws IOException {
+        List<String> known = Lists.transform(ClusterFile.read(directory).nodes(), ClusterFile.Entry::id);
+        for (String node : chosen) {
+            if (!known.contains(node)) {
+                throw Failure.INVALID.because("the cluster has no node %s, but has %s".formatted(node, known));
+            }
+        }
+    }
+
+    /**
+     * Restarts nodes on this build. Each stops only while all the others have caught up.
+     *
+     * @param chosen empty for all
+     */
+    public static ClusterFile rollDetached(Path directory, List<String> chosen, Consumer<String> restarting)
+            throws IOException, InterruptedException {
+        ClusterLayout layout = ClusterLayout.in(directory);
+        try (FileChannel _ = lock(layout)) {
+            NodeProcesses processes = new NodeProcesses(layout, Lifetime.DETACHED, List.of());
+            LocalCluster cluster = new LocalCluster(layout, processes, () -> {});
+            cluster.up(STOPPAGE_LIMIT, NO_LIMIT);
+            for (ClusterFile.Entry node : cluster.nodes()) {
+                if (chosen.isEmpty() || chosen.contains(node.id())) {
+                    restarting.accept(node.id());
+                    processes.stop(List.of(node.id()));
+                    cluster.up(STOPPAGE_LIMIT, NO_LIMIT);
+                }
+            }
+            return cluster.description;
         }
     }
 
@@ -187,11 +223,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the nodes that are down and waits until all serve. */
     public void up() throws IOException, InterruptedException {
-        up(START_LIMIT);
+        up(START_LIMIT, CATCH_UP_LIMIT);
     }
 
     /** Nodes that run but do not serve are left running, because every cure for that needs them. */
-    private void up(Duration stoppageLimit) throws IOException, InterruptedException {
+    private void up(Duration stoppageLimit, Duration catchUpLimit) throws IOException, InterruptedException {
         Map<String, Long> startedAtLogByte = new HashMap<>();
         Stopwatch waited = Stopwatch.createStarted();
         Stopwatch stopped = Stopwatch.createStarted();
@@ -205,7 +241,7 @@ public final class LocalCluster implements AutoCloseable {
                     throw failure;
                 }
                 Optional<Readiness.Obstacle> obstacle =
-                        readiness.obstacle(description, waited.elapsed().compareTo(CATCH_UP_LIMIT) < 0);
+                        readiness.obstacle(description, waited.elapsed().compareTo(catchUpLimit) < 0);
                 if (obstacle.isEmpty()) {
                     return;
                 }

@@ -69,12 +69,17 @@ final class NodeProcesses {
             // Both replace themselves with the node, keeping the pid. Only Linux has the first.
             command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
         }
+        List<String> nodes = layout.nodeIds();
+        if (nodes.contains(node)) {
+            command.addAll(CoreShares.prefix(nodes.indexOf(node), nodes.size()));
+        }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         Resources.readLines(Resources.getResource(NodeProcesses.class, "jvm.options"), UTF_8).stream()
                 .filter(line -> line.startsWith("-"))
                 .forEach(command::add);
-        command.addAll(shareOfMachine(layout.nodeIds().size()));
+        command.addAll(shareOfMachine(nodes.size()));
         command.add(RUNS_IN_ITS_DIRECTORY);
+        command.addAll(StartCache.jvmOptions());
         command.addAll(jvmOptions);
         Splitter.on(' ')
                 .omitEmptyStrings()

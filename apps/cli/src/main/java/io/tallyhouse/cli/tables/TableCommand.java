@@ -1,5 +1,7 @@
 package io.tallyhouse.cli.tables;
 
+import com.google.common.collect.DiscreteDomain;
+import com.google.common.collect.Range;
 import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.DottedNames;
 import io.tallyhouse.cli.TenantOptions;
@@ -10,9 +12,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.expressions.Expressions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -114,12 +118,40 @@ public final class TableCommand extends ClientCommand {
     }
 
     @Command(description = "Make a new snapshot with the files of an earlier one, which undoes a bad load.")
-    void restore(@Parameters(paramLabel = TABLE) String name, @Mixin SnapshotOptions snapshot)
+    void restore(
+            @Parameters(paramLabel = TABLE) String name,
+            @Mixin SnapshotOptions snapshot,
+            @Option(names = "--yes", description = "Go on although it discards several commits.") boolean consents)
             throws IOException, InterruptedException {
         if (!snapshot.isGiven()) {
             throw Failure.INVALID.because("say what to restore with --snapshot, --tag or --as-of");
         }
-        options.onTable(name, table -> printSnapshotId(table.restore(snapshot.id(table))));
+        options.onTable(name, table -> {
+            long restoredId = snapshot.id(table);
+            long discarded = consents ? 0 : commitsAfter(table, restoredId);
+            if (discarded > 1) {
+                throw Failure.INVALID.because(
+                        "restoring snapshot %d would discard the %d commits that came after it; add --yes if you mean that"
+                                .formatted(restoredId, discarded));
+            }
+            printSnapshotId(table.restore(restoredId));
+        });
+    }
+
+    /** Compactions change no row, and are left out unless they have expired. A snapshot that cannot be restored fails here. */
+    private static long commitsAfter(Table table, long snapshotId) {
+        var _ = table.files(snapshotId, Expressions.alwaysFalse());
+        long headId = table.head().snapshotId();
+        long skipped = table.skippedSnapshotIds().subRangeSet(Range.openClosed(snapshotId, headId)).asRanges().stream()
+                .map(ids -> ids.canonical(DiscreteDomain.longs()))
+                .mapToLong(ids -> ids.upperEndpoint() - ids.lowerEndpoint())
+                .sum();
+        long compactions = table.snapshots()
+                .filter(later -> later.snapshotId() > snapshotId
+                        && later.snapshotId() <= headId
+                        && later.operation().equals(DataOperations.REPLACE))
+                .count();
+        return headId - snapshotId - skipped - compactions;
     }
 
     @Command(description = "Rename a table, or move it to another namespace.")
@@ -128,8 +160,19 @@ public final class TableCommand extends ClientCommand {
         options.asTenant(tenant -> tenant.renameTable(DottedNames.table(from), DottedNames.table(to)));
     }
 
-    @Command(description = "Drop a table for good. Running queries finish first.")
-    void drop(@Parameters(paramLabel = TABLE) String name) throws IOException, InterruptedException {
-        options.asTenant(tenant -> tenant.dropTable(DottedNames.table(name)));
+    @Command(
+            description =
+                    "Drop a table. Running queries finish first, and UNDROP TABLE can recover its rows for a day.")
+    void drop(
+            @Parameters(paramLabel = TABLE) String name,
+            @Option(names = "--purge", description = "Keep nothing to recover.") boolean purges)
+            throws IOException, InterruptedException {
+        options.asTenant(tenant -> {
+            if (purges) {
+                tenant.purgeTable(DottedNames.table(name));
+            } else {
+                tenant.dropTable(DottedNames.table(name));
+            }
+        });
     }
 }

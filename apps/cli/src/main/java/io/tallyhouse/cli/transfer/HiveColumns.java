@@ -91,8 +91,8 @@ final class HiveColumns {
                 case Types.IntegerType _ -> Integer.valueOf(text);
                 case Types.LongType _ -> Long.valueOf(text);
                 case Types.FloatType _ ->
-                    notFinite(text).map(Double::floatValue).orElseGet(() -> Numbers.toFloat(text));
-                case Types.DoubleType _ -> notFinite(text).orElseGet(() -> Numbers.toDouble(text));
+                    notFinite(text).map(Double::floatValue).orElseGet(() -> Numbers.toFloat(text, /* exact= */ true));
+                case Types.DoubleType _ -> notFinite(text).orElseGet(() -> Numbers.toDouble(text, /* exact= */ true));
                 case Types.UUIDType _
                 when UUID.fromString(text).toString().equalsIgnoreCase(text) -> UUID.fromString(text);
                 case Types.DecimalType decimal ->

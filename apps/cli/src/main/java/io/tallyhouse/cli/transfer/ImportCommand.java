@@ -2,6 +2,7 @@ package io.tallyhouse.cli.transfer;
 
 import io.tallyhouse.cli.ClientCommand;
 import io.tallyhouse.cli.DottedNames;
+import io.tallyhouse.cli.MissingTables;
 import io.tallyhouse.cli.PlaceOptions;
 import io.tallyhouse.cli.TenantOptions;
 import io.tallyhouse.cli.UnfinishedException;
@@ -98,7 +99,7 @@ public final class ImportCommand extends ClientCommand {
             }
             PartitionSpec partitioning = reading(source.spec());
             requireFit(source, partitioning.schema());
-            return tenant.createTable(identifier, partitioning.schema(), partitioning, Map.of());
+            return MissingTables.createOrLoad(tenant, identifier, partitioning);
         }
     }
 

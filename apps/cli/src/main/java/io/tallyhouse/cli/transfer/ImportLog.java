@@ -89,6 +89,10 @@ final class ImportLog implements AutoCloseable {
         return Set.copyOf(snapshotsByPiece.get(piece));
     }
 
+    synchronized boolean hasSnapshot(long snapshotId) {
+        return snapshotsByPiece.containsValue(snapshotId);
+    }
+
     synchronized Optional<Attempt> inDoubt() {
         return Optional.ofNullable(inDoubt);
     }

@@ -77,24 +77,34 @@ final class ImportRun {
                         earlier.get().pieces().equals(pieces),
                         "the interrupted import is now snapshot %s, but its source has changed since it was read",
                         totals.get().get("snapshot-id"));
-                return totals.get();
+                return recorded(totals.get());
             }
         }
         if (!again) {
             requireNew();
-            marks.requireNewOrEdited();
+            marks.requireNew(log::hasSnapshot);
         }
         ImportLog.Attempt attempt = upload();
         if (attempt.files().isEmpty()) {
             return totals(table.head().snapshotId(), 0);
         }
         if (!again) {
-            marks.requireNewOrDeleted(filesOf(attempt));
+            marks.requireNew(log::hasSnapshot);
         }
         log.addAttempt(attempt);
         if (!again) {
             requireStillNew();
         }
+        return recorded(commitOrExplain(attempt, again));
+    }
+
+    private Map<String, Number> recorded(Map<String, Number> totals) {
+        long snapshotId = requireNonNull(totals.get("snapshot-id")).longValue();
+        UnfinishedException.guard("the rows were imported", () -> marks.recordTheRest(snapshotId));
+        return totals;
+    }
+
+    private Map<String, Number> commitOrExplain(ImportLog.Attempt attempt, boolean again) {
         try {
             return commitWhileItFits(attempt, again);
         } catch (RequestException failed) {
@@ -272,13 +282,12 @@ final class ImportRun {
                 }
                 long head = table.head().snapshotId();
                 Integer present = table.presentSchemaIdFor(schema);
-                long before = requireNonNull(attempt.headBefore());
-                boolean overtaken = table.imports().limit(1).anyMatch(last -> last.snapshotId() > before);
+                boolean overtaken = marks.isOvertakenSince(requireNonNull(attempt.headBefore()));
                 if (!overtaken && present.equals(attempt.schemaId())) {
                     throw refused;
                 }
                 if (!again) {
-                    marks.requireNewOrDeleted(filesOf(attempt));
+                    marks.requireNew(log::hasSnapshot);
                 }
                 attempt = new ImportLog.Attempt(
                         UUIDUtil.generateUuidV7(), pieces, first.specId(), first.files(), head, present, first.marks());

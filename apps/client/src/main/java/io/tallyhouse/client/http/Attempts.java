@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The attempts of one call. A silent attempt is joined by another, not given up: a request that is merely slow then
- * still finishes, and the silence allowed can be short.
+ * still finishes, and the silence allowed can be short. A brief call is joined once more, and early: as soon as its
+ * node answers nothing at all, and without allowing for its work.
  */
 final class Attempts {
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -42,13 +43,17 @@ final class Attempts {
     private final Exchange exchange;
     private final long startNanos = System.nanoTime();
     private final long totalNanos;
+    private final long briefNanos;
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     private final Map<Integer, Thread> open = new HashMap<>();
     private int latest;
     private URI node;
     private long silenceNanos;
     private long backoffNanos = FIRST_BACKOFF_NANOS;
+    private long sentNanos;
     private long nextSendNanos;
+    private long successesAtSend;
+    private boolean mayJoinEarly;
     private boolean anEndedOneMayHaveApplied;
     private String trouble = "";
     /** A refusal that says nothing of the other attempts. It is the answer once none of them can have been applied. */
@@ -59,17 +64,20 @@ final class Attempts {
         this.http = http;
         this.urls = urls;
         this.exchange = exchange;
-        this.totalNanos = timeouts.total().toNanos();
-        this.silenceNanos = timeouts.failover().toNanos();
+        Timeouts allowed = timeouts.plus(exchange.work());
+        this.totalNanos = allowed.total().toNanos();
+        this.silenceNanos = allowed.failover().toNanos();
+        this.briefNanos = timeouts.failover().toNanos();
         this.node = nodes.first(urls, exchange.preferred());
+        this.mayJoinEarly = exchange.brief() && urls.size() > 1;
     }
 
     HttpResponse<byte[]> run() {
         try {
             send();
             while (true) {
-                Answer answer =
-                        answers.poll(Math.min(nextSendNanos, totalNanos) - elapsedNanos(), TimeUnit.NANOSECONDS);
+                long waitNanos = Math.min(nextSendNanos, totalNanos) - elapsedNanos();
+                Answer answer = answers.poll(Math.min(waitNanos, patienceNanos()), TimeUnit.NANOSECONDS);
                 HttpResponse<byte[]> success = answer == null ? null : judge(answer);
                 if (success != null) {
                     return success;
@@ -84,13 +92,40 @@ final class Attempts {
         }
     }
 
+    private long patienceNanos() {
+        return mayJoinEarly && unsettled == null && open.containsKey(latest)
+                ? Math.min(nodes.pulse(node).patienceNanos(System.nanoTime()), sentNanos + briefNanos - elapsedNanos())
+                : Long.MAX_VALUE;
+    }
+
+    private void joinEarly() {
+        mayJoinEarly = false;
+        if (nodes.pulse(node).patienceNanos(System.nanoTime()) <= 0) {
+            nodes.fellSilent(node);
+        }
+        URI next = nodes.after(urls, node);
+        // If all are silent, the pause is most likely this program's own.
+        if (!next.equals(node) && nodes.anyIsWell(urls)) {
+            trouble = node + " does not answer";
+            node = next;
+            send();
+        }
+    }
+
     private void sendIfDue() {
         if (elapsedNanos() < Math.min(nextSendNanos, totalNanos)) {
+            if (patienceNanos() <= 0) {
+                joinEarly();
+            }
             return;
         }
         if (open.containsKey(latest)) {
-            nodes.suspect(node);
+            // A node that serves other calls is only waiting for this one's leader.
+            if (nodes.pulse(node).successes() == successesAtSend) {
+                nodes.suspect(node);
+            }
             trouble = node + " does not answer";
+            mayJoinEarly = false;
             silenceNanos *= 2;
         }
         if (elapsedNanos() >= totalNanos) {
@@ -105,16 +140,27 @@ final class Attempts {
         URI target = node;
         HttpRequest request = exchange.request().apply(target);
         int number = ++latest;
+        sentNanos = elapsedNanos();
         nextSendNanos = exchange.resend() == Resend.NEVER ? totalNanos : elapsedNanos() + silenceNanos;
         Runnable ended = nodes.begin(target);
+        Pulse pulse = nodes.pulse(target);
+        successesAtSend = pulse.successes();
+        if (exchange.brief()) {
+            pulse.asked(System.nanoTime());
+        }
         open.put(number, Thread.startVirtualThread(() -> {
             Answer answer;
             try {
-                answer = new Answer(number, target, http.send(request, HttpResponse.BodyHandlers.ofByteArray()), null);
+                HttpResponse<byte[]> reply = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+                pulse.answered(System.nanoTime(), reply.statusCode() < 300);
+                answer = new Answer(number, target, reply, null);
             } catch (IOException | InterruptedException | RuntimeException failed) {
                 answer = new Answer(number, target, null, failed);
             } finally {
                 ended.run();
+                if (exchange.brief()) {
+                    pulse.ended();
+                }
             }
             answers.add(answer);
         }));

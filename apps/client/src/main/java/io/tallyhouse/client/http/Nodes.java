@@ -29,6 +29,7 @@ public final class Nodes implements AutoCloseable {
     private final InstantSource clock;
     private final Map<URI, Long> suspectsByProbeNanos = new ConcurrentHashMap<>();
     private final Map<URI, SlowStart> returning = new ConcurrentHashMap<>();
+    private final Map<URI, Pulse> pulses = new ConcurrentHashMap<>();
     private final AtomicInteger turn = new AtomicInteger();
     private final UploadRoutes uploadRoutes = new UploadRoutes();
     private volatile boolean closed;
@@ -60,7 +61,7 @@ public final class Nodes implements AutoCloseable {
         if (closed) {
             throw Failure.INVALID.because("the client is closed");
         }
-        return new Attempts(this, http, urls, exchange, timeouts.plus(exchange.work())).run();
+        return new Attempts(this, http, urls, exchange, timeouts).run();
     }
 
     URI first(List<URI> urls, @Nullable URI preferred) {
@@ -76,6 +77,17 @@ public final class Nodes implements AutoCloseable {
 
     void suspect(URI node) {
         suspectsByProbeNanos.putIfAbsent(node, System.nanoTime());
+    }
+
+    Pulse pulse(URI node) {
+        return pulses.computeIfAbsent(node, _ -> new Pulse(timeouts.failover()));
+    }
+
+    /** The node is passed over, but only until it answers anything, so a short pause costs it nothing afterwards. */
+    void fellSilent(URI node) {
+        if (pulse(node).stop()) {
+            probe(node);
+        }
     }
 
     /** The node has answered, and is used again unless it asks not to be. */
@@ -103,6 +115,7 @@ public final class Nodes implements AutoCloseable {
 
     private URI from(List<URI> urls, int start) {
         URI full = null;
+        URI silent = null;
         for (int step = 0; step < urls.size(); step++) {
             URI node = urls.get((start + step) % urls.size());
             if (isWell(node)) {
@@ -110,9 +123,11 @@ public final class Nodes implements AutoCloseable {
                     return node;
                 }
                 full = node;
+            } else if (silent == null && !suspectsByProbeNanos.containsKey(node)) {
+                silent = node;
             }
         }
-        return Objects.requireNonNullElse(full, urls.get(start));
+        return Objects.requireNonNullElse(full, Objects.requireNonNullElse(silent, urls.get(start)));
     }
 
     private boolean hasRoom(URI node) {
@@ -126,7 +141,7 @@ public final class Nodes implements AutoCloseable {
     private boolean isWell(URI node) {
         Long probedNanos = suspectsByProbeNanos.get(node);
         if (probedNanos == null) {
-            return true;
+            return !pulse(node).isStopped();
         }
         long nowNanos = System.nanoTime();
         if (nowNanos - probedNanos > PROBE_INTERVAL.toNanos()
@@ -146,7 +161,10 @@ public final class Nodes implements AutoCloseable {
                 HttpResponse<Void> reply = http.send(health, HttpResponse.BodyHandlers.discarding());
                 if (reply.statusCode() < Failure.UNAVAILABLE.httpStatus()) {
                     heard(node, reply);
+                } else {
+                    suspect(node);
                 }
+                pulse(node).answered(System.nanoTime(), false);
             } catch (IOException | InterruptedException stillUnwell) {
                 suspect(node);
             }

@@ -124,6 +124,16 @@ public final class Rest {
     }
 
     public JsonNode send(String method, RoutePath route, @Nullable Object body, Resend resend, String key) {
+        return send(method, route, body, resend, key, false);
+    }
+
+    /** Posts a write that is mostly answered at once, if it is small. */
+    public JsonNode write(RoutePath route, Object body, UUID key) {
+        return send("POST", route, body, Resend.WITH_KEY, key.toString(), true);
+    }
+
+    private JsonNode send(
+            String method, RoutePath route, @Nullable Object body, Resend resend, String key, boolean isWrite) {
         byte[] json = switch (body) {
             case null -> NO_BODY;
             case byte[] encoded -> encoded;
@@ -135,7 +145,21 @@ public final class Rest {
         if (resend == Resend.WITH_KEY) {
             request.header(RESTUtil.IDEMPOTENCY_KEY_HEADER, key);
         }
-        return RestJson.read(send(request, route, resend, json.length).body());
+        return RestJson.read(send(request, route, resend, json.length, isWrite && json.length <= Exchange.BRIEF_BYTES)
+                .body());
+    }
+
+    /** Sends JSON with a request key, to a route that may answer in this other form. */
+    public HttpResponse<byte[]> postAccepting(String mediaType, RoutePath route, Object body) {
+        byte[] json = RestJson.write(body);
+        HttpRequest.Builder request = HttpRequest.newBuilder()
+                .POST(BodyPublishers.ofByteArray(json))
+                .header("Content-Type", "application/json")
+                .header("Accept", mediaType + ", application/json")
+                .header(
+                        RESTUtil.IDEMPOTENCY_KEY_HEADER,
+                        UUIDUtil.generateUuidV7().toString());
+        return send(request, route, Resend.WITH_KEY, json.length);
     }
 
     /** For a request and a reply that are not JSON. */
@@ -196,20 +220,25 @@ public final class Rest {
     }
 
     private HttpResponse<byte[]> send(HttpRequest.Builder request, RoutePath route, Resend resend, int bodyBytes) {
+        return send(request, route, resend, bodyBytes, false);
+    }
+
+    private HttpResponse<byte[]> send(
+            HttpRequest.Builder request, RoutePath route, Resend resend, int bodyBytes, boolean brief) {
         Token token = tokens.get();
         try {
-            return send(request, route, resend, bodyBytes, token);
+            return send(request, route, resend, bodyBytes, brief, token);
         } catch (RequestException refused) {
             if (refused.failure() != Failure.UNAUTHENTICATED) {
                 throw refused;
             }
             tokens.discard(token);
-            return send(request, route, resend, bodyBytes, tokens.get());
+            return send(request, route, resend, bodyBytes, brief, tokens.get());
         }
     }
 
     private HttpResponse<byte[]> send(
-            HttpRequest.Builder request, RoutePath route, Resend resend, int bodyBytes, Token token) {
+            HttpRequest.Builder request, RoutePath route, Resend resend, int bodyBytes, boolean brief, Token token) {
         request.setHeader("Authorization", "Bearer " + token.value());
         Supplier<Stopwatch> sinceRefused = Suppliers.memoize(Stopwatch::createStarted);
         HttpResponse<byte[]> reply = nodes.send(
@@ -217,6 +246,7 @@ public final class Rest {
                 new Exchange(
                         resend,
                         work.plus(Exchange.timeToMove(bodyBytes)),
+                        brief,
                         leader,
                         node -> request.uri(URI.create(node + route.toString())).build(),
                         refused -> {
@@ -232,6 +262,7 @@ public final class Rest {
         Exchange exchange = new Exchange(
                 Resend.FREELY,
                 Duration.ZERO,
+                false,
                 null,
                 node -> HttpRequest.newBuilder(node.resolve("/v1/oauth/tokens"))
                         .header("Content-Type", "application/x-www-form-urlencoded")

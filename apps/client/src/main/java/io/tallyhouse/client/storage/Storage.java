@@ -178,6 +178,7 @@ public final class Storage {
         Exchange exchange = new Exchange(
                 Resend.FREELY,
                 Exchange.timeToMove(bytes),
+                method.equals("PUT") && bytes <= Exchange.BRIEF_BYTES,
                 method.equals("PUT") ? nodes.uploadRoutes().frontFor(current.endpoints(), location) : null,
                 endpoint -> {
                     URI object = URI.create(endpoint + route.path());

@@ -9,6 +9,7 @@ import static io.tallyhouse.client.http.ScriptedNode.withHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
@@ -96,6 +97,33 @@ class RestTest {
 
         hung.healthy = true;
         await().until(() -> post(rest, Resend.WITH_KEY) == 7 && hung.requests.size() > 1);
+    }
+
+    @Test
+    void aSmallWriteLeavesASilentNodeLongBeforeItsTimeout() throws IOException {
+        ScriptedNode hung = node(HANG);
+        Nodes nodes = nodes(new Timeouts(Duration.ofMinutes(1), Duration.ofSeconds(50)));
+        Pulse pulse = nodes.pulse(hung.url());
+        for (int call = 0; call < 1_000; call++) {
+            pulse.asked(0);
+            pulse.answered(0, true);
+            pulse.ended();
+        }
+        Rest rest = Rest.withToken(nodes, List.of(hung.url(), node(OK).url()), "token");
+
+        for (int call = 0; call < 4; call++) {
+            assertThat(rest.write(ROUTE, Map.of(), UUID.randomUUID()).has("snapshot-id"))
+                    .isTrue();
+        }
+        assertThat(hung.requests).hasSizeLessThan(2);
+    }
+
+    @Test
+    void norDoesItWaitOutTheTimeThatALargeOneMayTake() throws IOException {
+        Rest rest = rest(new Timeouts(Duration.ofMillis(200), NEVER_SILENT), node(HANG), node(OK));
+
+        assertTimeoutPreemptively(
+                NEVER_SILENT, () -> rest.allowing(Duration.ofHours(1)).write(ROUTE, Map.of(), UUID.randomUUID()));
     }
 
     @Test

@@ -1,8 +1,8 @@
 package io.tallyhouse.gateway.admin;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.tallyhouse.catalog.tenants.TenantAccount;
-import io.tallyhouse.catalog.tenants.Tenants;
+import io.tallyhouse.catalog.client.tenants.Tenants;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.Routes;
@@ -12,16 +12,21 @@ import java.util.function.BiFunction;
 
 /** Registers a route twice: for a tenant's admin under its own prefix, and for the operator under any tenant's name. */
 record Administered(Routes routes, Tenants tenants) {
-    void add(HttpMethod method, String path, BiFunction<Request, TenantAccount, Response> handler) {
+    void add(HttpMethod method, String path, BiFunction<Request, TenantAccount, Response> handler, String... options) {
         routes.tenant(
-                TenantRole.ADMIN, method, Routes.PREFIX + path, request -> handler.apply(request, request.tenant()));
+                        TenantRole.ADMIN,
+                        method,
+                        Routes.PREFIX + path,
+                        request -> handler.apply(request, request.tenant()))
+                .taking(options);
         routes.operator(
-                method,
-                TenantRoutes.TENANT + path,
-                request -> handler.apply(
-                        request,
-                        tenants.meant(
-                                request.path("tenant"),
-                                method.equals(HttpMethod.GET) ? Optional.empty() : request.requestKey())));
+                        method,
+                        TenantRoutes.TENANT + path,
+                        request -> handler.apply(
+                                request,
+                                tenants.meant(
+                                        request.path("tenant"),
+                                        method.equals(HttpMethod.GET) ? Optional.empty() : request.requestKey())))
+                .taking(options);
     }
 }

@@ -30,11 +30,10 @@ public record AuditRoutes(
             return Response.noContent();
         });
         routes.operator(
-                GET,
-                "/admin/v1/check",
-                request -> page(
-                        request.query("pageToken").orElse(""),
-                        request.query("rows").orElse("").equals("true")));
+                        GET,
+                        "/admin/v1/check",
+                        request -> page(request.query("pageToken").orElse(""), request.queryFlag("rows", false)))
+                .taking("pageToken", "rows");
     }
 
     private Response page(String token, boolean withRows) {

@@ -5,12 +5,14 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.tallyhouse.admission.Accounts;
 import io.tallyhouse.admission.Limit;
 import io.tallyhouse.admission.TenantUsage;
 import io.tallyhouse.admission.proto.Refusal;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.protocol.TenantAccount;
+import io.tallyhouse.catalog.protocol.home.TenantLimits;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
@@ -19,43 +21,72 @@ import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.gateway.routes.Fields;
 import io.tallyhouse.gateway.routes.Paging;
+import io.tallyhouse.membership.Cluster;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.upgrade.Change;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Tenants' limits and usage. */
-public record LimitRoutes(Backend backend, Paging paging, long startedAtMs) implements RouteSet {
+public record LimitRoutes(Backend backend, Cluster cluster, Paging paging, long startedAtMs) implements RouteSet {
     private static final String TENANT = TenantRoutes.TENANT;
+    private static final String POOL = "pool";
 
     @Override
     public void addTo(Routes routes) {
         routes.operator(GET, TENANT + "/limits", this::read);
         routes.operator(POST, TENANT + "/limits", this::change);
         routes.operator(GET, TENANT + "/usage", request -> usage(request, named(request)));
-        routes.operator(GET, "/admin/v1/usage", this::usageOfAll);
+        routes.operator(GET, "/admin/v1/usage", this::usageOfAll).taking(Paging.PREFIX_OPTIONS);
         routes.tenant(GET, Routes.PREFIX + "/usage", request -> usage(request, request.tenant()));
     }
 
     private Response read(Request request) {
-        return described(Limit.byName(backend.home().limits().of(request.path("tenant"))));
+        return described(backend.home().limits().of(request.path("tenant")));
     }
 
     private Response change(Request request) {
         Fields body = new Fields(request.json());
         Map<String, Long> changes = new HashMap<>();
-        body.object().fieldNames().forEachRemaining(name -> changes.put(name, body.count(name)));
-        var _ = Limit.byName(changes);
-        Map<String, Long> set = backend.home().limits().change(request.path("tenant"), changes, request.requestKey());
+        body.object()
+                .propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(name -> !name.equals(POOL))
+                .forEach(name -> changes.put(name, body.count(name)));
+        if (Limit.byName(changes).keySet().stream().anyMatch(Limit::isQuota)) {
+            backend.require(Change.QUOTAS);
+        }
+        TenantLimits.Builder change = TenantLimits.newBuilder().putAllLimits(changes);
+        if (body.object().has(POOL)) {
+            change.setPool(existingPool(body.optionalText(POOL).orElse("")));
+        }
+        return described(backend.home().limits().change(request.path("tenant"), change.build(), request.requestKey()));
+    }
 
-        return described(Limit.byName(set));
+    /** A misspelt name would leave the tenant on the shared workers without a word. */
+    private String existingPool(String name) {
+        backend.require(Change.POOLS);
+        if (!cluster.map().staffedPool(name).equals(name)) {
+            throw Failure.INVALID.because(
+                    "no active worker is in the pool '%s'; `tallyhouse nodes reserve` puts one there".formatted(name));
+        }
+        return name;
     }
 
     private Response usage(Request request, TenantAccount tenant) {
         ObjectNode reply = counters(tenant);
         reply.withObjectProperty("used")
                 .put(Limit.TABLES.key(), backend.home().tenants().tableCount(tenant));
+        for (Limit quota : List.of(Limit.STORED_BYTES, Limit.CPU_SECONDS_PER_DAY)) {
+            reply.withObjectProperty("used")
+                    .put(
+                            quota.key(),
+                            accounts()
+                                    .metered(tenant.id())
+                                    .of(quota, backend.clock().millis()));
+        }
         ArrayNode refusals = reply.putArray("recent-refusals");
         for (Refusal refusal : backend.admission().refusals().recent(tenant.id())) {
             // Any other cause can quote what another credential sent.
@@ -91,13 +122,15 @@ public record LimitRoutes(Backend backend, Paging paging, long startedAtMs) impl
                 .put("counted-since-ms", startedAtMs);
     }
 
-    private Response described(Map<Limit, Long> set) {
-        return Response.json(
-                Json.object().<ObjectNode>set("limits", inForce(set)).<ObjectNode>set("set", json(set)));
+    private Response described(TenantLimits stored) {
+        Map<Limit, Long> set = Limit.byName(stored.getLimitsMap());
+        ObjectNode reply = Json.object().<ObjectNode>set("limits", inForce(set)).set("set", json(set));
+        return Response.json(stored.getPool().isEmpty() ? reply : reply.put(POOL, stored.getPool()));
     }
 
     private ObjectNode inForce(Map<Limit, Long> set) {
-        return json(accounts().defaults()).setAll(json(set));
+        return json(Maps.filterValues(accounts().defaults(), value -> value != Limit.NONE))
+                .setAll(json(set));
     }
 
     private static ObjectNode json(Map<Limit, Long> values) {

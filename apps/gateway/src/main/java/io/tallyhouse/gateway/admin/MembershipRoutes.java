@@ -5,7 +5,10 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
+import io.tallyhouse.catalog.protocol.NameRules;
 import io.tallyhouse.gateway.http.Handler;
+import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
@@ -13,6 +16,7 @@ import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.gateway.routes.Fields;
 import io.tallyhouse.membership.ClusterAdmin;
 import io.tallyhouse.membership.ClusterNode;
+import io.tallyhouse.model.Failure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,10 +39,30 @@ public record MembershipRoutes(ClusterAdmin admin, BiFunction<String, Map<String
         routes.operator(POST, NODE + "/drain", setting(ClusterNode.State.DRAINING));
         routes.operator(POST, NODE + "/hold", setting(ClusterNode.State.HELD));
         routes.operator(POST, NODE + "/resume", setting(ClusterNode.State.ACTIVE));
+        routes.operator(PUT, NODE + "/pool", done(this::reserve));
+        routes.operator(DELETE, NODE + "/pool", done(request -> admin.setPool(request.path("node"), "")));
         routes.operator(DELETE, NODE, setting(ClusterNode.State.LEAVING));
         routes.operator(POST, NODE + "/vouch", done(request -> admin.vouch(request.path("node"))));
         routes.operator(
-                PUT, "/admin/v1/shards", done(request -> admin.setShardCount(new Fields(request.json()).id("count"))));
+                PUT,
+                "/admin/v1/shards",
+                done(request -> admin.setShardCount(
+                        new Fields(request.json()).allowing(Set.of("count")).id("count"))));
+        routes.operator(POST, "/admin/v1/shards/{shard}/split", this::split);
+    }
+
+    private void reserve(Request request) {
+        String pool = new Fields(request.json()).allowing(Set.of("pool")).text("pool");
+        NameRules.checkShortName("a pool's", pool);
+        admin.setPool(request.path("node"), pool);
+    }
+
+    private Response split(Request request) {
+        Integer shard = Ints.tryParse(request.path("shard"));
+        if (shard == null) {
+            throw Failure.INVALID.because("a shard is given by its number");
+        }
+        return Response.json(Json.object().put("new-shard", admin.splitShard(shard)));
     }
 
     private void add(Request request) {

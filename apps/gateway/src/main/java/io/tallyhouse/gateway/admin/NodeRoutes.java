@@ -17,6 +17,7 @@ import io.tallyhouse.membership.ClusterReport;
 import io.tallyhouse.membership.ClusterReport.GroupStatus;
 import io.tallyhouse.membership.ClusterReport.NodeStatus;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.ShardSplit;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
@@ -62,7 +63,7 @@ public record NodeRoutes(NodeView node) implements RouteSet {
         reply.set("stopped", Json.tree(status.stopped()));
         reply.putArray("nodes").addAll(Lists.transform(status.nodes(), NodeRoutes::describe));
         reply.set("root", describe(status.root()));
-        reply.putArray("shards").addAll(Lists.transform(status.shards(), NodeRoutes::describe));
+        reply.putArray("shards").addAll(Lists.transform(status.shards(), this::describeShard));
         return Response.json(reply);
     }
 
@@ -78,6 +79,7 @@ public record NodeRoutes(NodeView node) implements RouteSet {
                 .put("url", member.url().toString())
                 .put("s3-url", member.s3Url().toString())
                 .put("zone", Strings.emptyToNull(member.zone()))
+                .put("pool", Strings.emptyToNull(member.pool()))
                 .put("state", drained ? "drained" : member.state().name().toLowerCase(Locale.ROOT))
                 .put("reachable", status.reachable())
                 .put("silent-seconds", status.silence().toSeconds())
@@ -87,6 +89,17 @@ public record NodeRoutes(NodeView node) implements RouteSet {
                 .put("queries", status.queries());
         described.set("roles", Json.tree(roles));
         return described.set("figures", Json.tree(new TreeMap<>(status.figures())));
+    }
+
+    private ObjectNode describeShard(GroupStatus shard) {
+        ObjectNode described = describe(shard);
+        node.cluster()
+                .splits()
+                .originOf(shard.id())
+                .ifPresent(split -> described
+                        .put("split-from", split.getParent())
+                        .put("filling", split.getStage() == ShardSplit.Stage.COPYING));
+        return described;
     }
 
     private static ObjectNode describe(GroupStatus group) {

@@ -5,11 +5,11 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
-import io.tallyhouse.catalog.tenants.Client;
-import io.tallyhouse.catalog.tenants.Reach;
-import io.tallyhouse.catalog.tenants.TenantAccount;
-import io.tallyhouse.catalog.tenants.TenantPermits;
-import io.tallyhouse.catalog.tenants.Tenants;
+import io.tallyhouse.catalog.client.tenants.Reach;
+import io.tallyhouse.catalog.client.tenants.TenantPermits;
+import io.tallyhouse.catalog.client.tenants.Tenants;
+import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.gateway.auth.ClientSecrets;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
@@ -41,10 +41,11 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
     public void addTo(Routes routes) {
         routes.operator(POST, TENANTS, this::create);
         routes.operator(
-                GET,
-                TENANTS,
-                request -> paging.byPrefix(request, "tenants", Tenants.Status::name, tenants::list)
-                        .respond("tenants", Json::tree));
+                        GET,
+                        TENANTS,
+                        request -> paging.byPrefix(request, "tenants", Tenants.Status::name, tenants::list)
+                                .respond("tenants", Json::tree))
+                .taking(Paging.PREFIX_OPTIONS);
         routes.operator(GET, TENANT, request -> Response.json(Json.tree(tenants.status(request.path("tenant")))));
         routes.operator(DELETE, TENANT, this::delete);
         routes.operator(POST, TENANT + "/suspend", request -> setSuspended(request, true));
@@ -55,7 +56,7 @@ public record TenantRoutes(Tenants tenants, ClientSecrets secrets, TenantPermits
     }
 
     private Response create(Request request) {
-        String name = new Fields(request.json()).text("name");
+        String name = new Fields(request.json()).allowing(Set.of("name")).text("name");
         String secret = secrets.make("create " + name, request.requestKey().map(RequestKey::getKey));
         return enrolled(tenants.create(name, secret, request.requestKey()), secret);
     }

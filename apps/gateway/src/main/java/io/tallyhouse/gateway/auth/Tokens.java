@@ -2,6 +2,7 @@ package io.tallyhouse.gateway.auth;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Comparators;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -10,14 +11,15 @@ import com.nimbusds.jose.crypto.MACVerifier;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
-import io.tallyhouse.catalog.tenants.Client;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.Permits;
 import io.tallyhouse.model.access.TenantRole;
 import java.text.ParseException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Date;
 import java.util.List;
@@ -31,7 +33,7 @@ public final class Tokens {
     private static final long CACHE_BYTES = 32 << 20;
     private static final int ENTRY_BYTES_PER_CHAR = 8;
 
-    private record Verified(SignedIn caller, long expiresAtMs) {}
+    private record Verified(SignedIn caller, long expiresAtMs, Instant until) {}
 
     private final byte[] key;
     private final Duration lifetime;
@@ -54,7 +56,17 @@ public final class Tokens {
         return lifetime;
     }
 
+    /** How long a token that is issued now lasts. */
+    public Duration lifetime(Instant until) {
+        return Comparators.min(lifetime, Duration.between(clock.instant(), until));
+    }
+
     public String issue(Client client) {
+        return issue(client, Instant.MAX);
+    }
+
+    /** @param until the end of this token, and of any that it is exchanged for */
+    public String issue(Client client, Instant until) {
         JWTClaimsSet claims = new JWTClaimsSet.Builder()
                 .subject(client.tenant().name())
                 .claim("tenant", client.tenant().id())
@@ -64,8 +76,10 @@ public final class Tokens {
                 .claim("grants", client.grants().isNarrowed() ? client.grants().texts() : null)
                 .claim("serial", client.secretSerial())
                 .claim("first", client.firstSerial())
+                .claim("until", until.equals(Instant.MAX) ? null : until.toEpochMilli())
                 // A JWT counts whole seconds; rounding up keeps the lifetime that the reply promises.
-                .expirationTime(Date.from(clock.instant().plus(lifetime).plusSeconds(1)))
+                .expirationTime(Date.from(
+                        Comparators.min(until, clock.instant().plus(lifetime).plusSeconds(1))))
                 .build();
         SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
         try {
@@ -81,6 +95,11 @@ public final class Tokens {
         return Optional.ofNullable(token.length() > MAX_TOKEN_CHARS ? null : verified.get(token, this::check))
                 .filter(found -> clock.millis() < found.expiresAtMs())
                 .map(Verified::caller);
+    }
+
+    /** What a token that has been verified was issued with. */
+    public Instant until(String token) {
+        return Objects.requireNonNull(verified.get(token, this::check)).until();
     }
 
     private @Nullable Verified check(String token) {
@@ -103,7 +122,10 @@ public final class Tokens {
                     Objects.requireNonNullElse(claims.getLongClaim("first"), 0L));
             return new Verified(
                     new SignedIn(client, permits.of(client.secretId())),
-                    claims.getExpirationTime().toInstant().toEpochMilli());
+                    claims.getExpirationTime().toInstant().toEpochMilli(),
+                    Optional.ofNullable(claims.getLongClaim("until"))
+                            .map(Instant::ofEpochMilli)
+                            .orElse(Instant.MAX));
         } catch (ParseException | JOSEException | RuntimeException notOurs) {
             return null;
         }

@@ -9,6 +9,7 @@ import io.tallyhouse.model.Steps;
 import io.tallyhouse.runtime.scheduler.Payer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -60,15 +61,17 @@ final class Answers {
                     .submit(() -> exchange.patience().call(() -> answer(exchange)))
                     .whenCompleteAsync(ending(exchange, done), network);
         } else if (exchange.route().handler() instanceof Handler.NonBlocking handler && needsNoThread(exchange)) {
-            Steps steps = new Steps(onBehalf(exchange, threads), onBehalf(exchange, network));
-            var _ = exchange.pass()
-                    .inTurn(
-                            network,
-                            () -> onBehalf(exchange, () -> {
+            CompletableFuture<Void> turn = exchange.pass().turn();
+            boolean waits = !turn.isDone();
+            Executor loop = waits ? exchange.backlog() : network;
+            Steps steps = new Steps(onBehalf(exchange, threads), onBehalf(exchange, loop));
+            var _ = turn.thenComposeAsync(
+                            _ -> onBehalf(exchange, () -> {
                                 exchange.requireClient();
                                 return handler.start(exchange.request(), steps);
-                            }))
-                    .whenCompleteAsync(ending(exchange, done), network);
+                            }),
+                            waits ? loop : Runnable::run)
+                    .whenCompleteAsync(ending(exchange, done), loop);
         } else {
             var _ = exchange.pass().turn().thenRun(() -> onThread(exchange, network, done));
         }

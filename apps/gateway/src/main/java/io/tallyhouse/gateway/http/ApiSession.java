@@ -35,7 +35,8 @@ public final class ApiSession implements HttpSession {
             refuse(wire, refusal);
             return;
         }
-        wire.receive(new Arrival(wire, admitted));
+        Arrival arrival = new Arrival(wire, admitted);
+        admitted.whenBodyMayCome(dispatcher.largeBodies(), () -> wire.receive(arrival), arrival::abandon);
     }
 
     @Override

@@ -8,7 +8,7 @@ import io.netty.util.AsciiString;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.RecentRefusals;
 import io.tallyhouse.admission.Seat;
-import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.gateway.auth.Guard;
 import io.tallyhouse.gateway.auth.SignedIn;
 import io.tallyhouse.gateway.http.Route.Audience;
@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Admits a request by its head, before any of its body is kept. */
 public final class Dispatcher {
     private static final long MAX_ANONYMOUS_BODY_BYTES = 8 << 10;
+    /** About what each byte of a commit with statistics is charged. */
+    private static final int COMMIT_WEIGHT = 2 * HttpExchange.BODY_WEIGHT;
+
     private static final AsciiString REQUEST_ID = AsciiString.cached("x-request-id");
 
     private final Routes routes;
@@ -29,6 +32,7 @@ public final class Dispatcher {
     private final Admission admission;
     private final long maxBodyBytes;
     private final SharedBudget budget;
+    private final LargeBodies largeBodies;
     private final MeterRegistry metrics;
     private final Answers answers;
 
@@ -47,6 +51,7 @@ public final class Dispatcher {
         this.admission = admission;
         this.maxBodyBytes = maxBodyBytes;
         this.budget = new SharedBudget(bufferBytes, bufferBytes / 2, "too many requests are in progress");
+        this.largeBodies = new LargeBodies(budget.share() / 2 / COMMIT_WEIGHT);
         this.metrics = metrics;
         this.answers = new Answers(metrics);
         metrics.gauge("tallyhouse.http.buffered.bytes", budget, SharedBudget::used);
@@ -128,6 +133,10 @@ public final class Dispatcher {
     /** Interrupts the handlers that have outlasted the server. */
     public void close() {
         answers.close();
+    }
+
+    LargeBodies largeBodies() {
+        return largeBodies;
     }
 
     Answers answers() {

@@ -1,7 +1,7 @@
 package io.tallyhouse.gateway.http;
 
-import io.tallyhouse.catalog.names.Names.Kind;
-import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.client.names.Names.Kind;
+import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.Privilege;

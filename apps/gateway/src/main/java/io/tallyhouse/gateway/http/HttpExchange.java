@@ -8,13 +8,14 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.tallyhouse.admission.Admission;
 import io.tallyhouse.admission.Pass;
 import io.tallyhouse.admission.Work;
-import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.gateway.auth.SignedIn;
 import io.tallyhouse.gateway.http.Route.Audience;
 import io.tallyhouse.http.ServerExchange;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.Permit;
+import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.runtime.Patience;
 import io.tallyhouse.runtime.SharedBudget;
 import java.time.Duration;
@@ -22,6 +23,9 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An admitted request, from its head to its response. One thread at a time uses it. */
@@ -43,6 +47,7 @@ final class HttpExchange {
     private static final long DDL_WAIT_WITHOUT_CLIENT_NANOS =
             Duration.ofMillis(250).toNanos();
 
+    private static final long LONGEST_UNREAD_SECONDS = 10;
     private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(60).toNanos();
 
     private final long startNanos = System.nanoTime();
@@ -60,6 +65,7 @@ final class HttpExchange {
     private long chargedBytes;
     private long draftBytes;
     private Pass pass = Pass.FREE;
+    private Runnable onRelease = () -> {};
 
     HttpExchange(
             ServerExchange wire,
@@ -102,20 +108,20 @@ final class HttpExchange {
 
     Request request() {
         int question = head.uri().indexOf('?');
-        return new Request(
-                client,
-                encodedPath,
-                question < 0 ? Map.of() : UrlEncoding.decodePairs(head.uri().substring(question + 1)),
-                head.headers(),
-                body.bytes(),
-                wire::isStopping);
+        Map<String, String> options =
+                question < 0 ? Map.of() : UrlEncoding.decodePairs(head.uri().substring(question + 1));
+        route.options().check(options.keySet());
+        return new Request(client, encodedPath, options, head.headers(), body.bytes(), wire::isStopping);
     }
 
     /** Charges the whole request. The operator and health checks never wait. */
     void enter(Admission admission) {
         enteredNanos = System.nanoTime();
         if (client != null) {
-            pass = patience().call(() -> admission.admit(caller(), route.work(), body.size()));
+            Work work = client.role().includes(TenantRole.WRITE)
+                    ? route.work()
+                    : route.work().ofReader();
+            pass = patience().call(() -> admission.admit(caller(), work, body.size()));
         } else if (route.work() == Work.SIGN_IN) {
             pass = admission.admitStranger(
                     Objects.hash(Arrays.hashCode(body.bytes()), head.headers().get(HttpHeaderNames.AUTHORIZATION)));
@@ -160,6 +166,39 @@ final class HttpExchange {
 
     Pass pass() {
         return pass;
+    }
+
+    Executor backlog() {
+        return wire.backlog(caller());
+    }
+
+    /** On the loop. Runs one of the two there: at once, unless this is a large commit that must wait for its tenant's others. */
+    void whenBodyMayCome(LargeBodies bodies, Runnable receive, Consumer<RequestException> refuse) {
+        long claimedBytes = HttpUtil.getContentLength(head, 0L);
+        if (route.work().sized(claimedBytes) != Work.LARGE_COMMIT) {
+            receive.run();
+            return;
+        }
+        LargeBodies.Place place;
+        try {
+            place = bodies.enter(caller(), claimedBytes);
+        } catch (RequestException full) {
+            refuse.accept(full);
+            return;
+        }
+        onRelease = () -> bodies.leave(place);
+        var _ = place.turn
+                .orTimeout(LONGEST_UNREAD_SECONDS, TimeUnit.SECONDS)
+                .whenCompleteAsync(
+                        (_, late) -> {
+                            if (late == null) {
+                                receive.run();
+                            } else {
+                                refuse.accept(Failure.UNAVAILABLE.because(
+                                        "this tenant's earlier large commits are still in progress"));
+                            }
+                        },
+                        wire.loop());
     }
 
     void endTurn(int status, long replyBytes) {
@@ -243,6 +282,8 @@ final class HttpExchange {
     void release() {
         budget.giveBack(caller(), chargedBytes);
         chargedBytes = 0;
+        onRelease.run();
+        onRelease = () -> {};
     }
 
     private void checkSize(long bytes) {

@@ -2,6 +2,7 @@ package io.tallyhouse.gateway.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
@@ -13,6 +14,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.runtime.scheduler.Scheduler;
@@ -72,6 +74,25 @@ public final class Json {
         } catch (IOException badEncoding) {
             throw Failure.INVALID.because(what + " is malformed JSON: " + badEncoding.getMessage());
         }
+    }
+
+    /** Refuses what {@link #parse} does, and spells the rest in ASCII. */
+    static byte[] respell(byte[] text, String what) {
+        if (parse(text, what).isMissingNode()) {
+            return write(JsonGenerator::writeNull);
+        }
+        return write(json -> {
+            json.setHighestNonEscapedChar(Ascii.MAX);
+            try (JsonParser tokens = MAPPER.createParser(text)) {
+                while (tokens.nextToken() != null) {
+                    if (tokens.currentToken().isNumeric()) {
+                        json.writeNumber(tokens.getText());
+                    } else {
+                        json.copyCurrentEvent(tokens);
+                    }
+                }
+            }
+        });
     }
 
     public static byte[] write(Writer writer) {

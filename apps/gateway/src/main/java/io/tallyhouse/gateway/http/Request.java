@@ -7,10 +7,11 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.tallyhouse.catalog.tenants.Client;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.iceberg.compat.JavaLibrary;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.TableName;
@@ -113,6 +114,14 @@ public final class Request {
         return Optional.ofNullable(query.get(parameter));
     }
 
+    public boolean queryFlag(String parameter, boolean unlessGiven) {
+        String text = query.get(parameter);
+        if (text != null && !text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+            throw Failure.INVALID.because(parameter + " must be true or false");
+        }
+        return text == null ? unlessGiven : Boolean.parseBoolean(text);
+    }
+
     /** A whole number, zero or above. */
     public OptionalLong queryNumber(String parameter) {
         String text = query.get(parameter);
@@ -147,7 +156,20 @@ public final class Request {
         if (Json.parse(body, "the body") instanceof ObjectNode object) {
             return object;
         }
-        throw Failure.INVALID.because("the body must be a JSON object");
+        throw notAnObject();
+    }
+
+    /** As {@link #json}, for a body that is mostly long lists. */
+    public FlatJson flatJson() {
+        FlatJson json = FlatJson.parse(body.length == 0 ? new byte[] {'{', '}'} : body, "the body");
+        if (!json.is(FlatJson.ROOT, FlatJson.Kind.OBJECT)) {
+            throw notAnObject();
+        }
+        return json;
+    }
+
+    private static RequestException notAnObject() {
+        return Failure.INVALID.because("the body must be a JSON object");
     }
 
     /** The {@code Idempotency-Key}. Its fingerprint leaves out the URL, which changes when a table is renamed. */

@@ -18,9 +18,19 @@ public record Route(
         TenantRole role,
         boolean standard,
         Handler handler,
-        Work work) {
+        Work work,
+        UrlOptions options) {
     Route(HttpMethod method, String template, Audience audience, TenantRole role, boolean standard, Handler handler) {
-        this(method, template, audience, role, standard, handler, RouteWork.of(method, template));
+        // Browsers and load balancers add options of their own to what anyone may call.
+        this(
+                method,
+                template,
+                audience,
+                role,
+                standard,
+                handler,
+                RouteWork.of(method, template),
+                new UrlOptions(!standard && audience != Audience.ANYONE));
     }
 
     /** Whose token a route needs. */
@@ -36,7 +46,7 @@ public record Route(
     }
 
     Route handledBy(Handler other) {
-        return new Route(method, template, audience, role, standard, other, work);
+        return new Route(method, template, audience, role, standard, other, work, options);
     }
 
     @Override

@@ -7,7 +7,7 @@ import java.util.Set;
 /** What kind of work each route is. Any that is not named here is a read or DDL, so none goes uncharged. */
 final class RouteWork {
     private static final Set<String> LISTINGS =
-            Set.of("files", "edits", "imports", "snapshots", "tables", "views", "namespaces", "tags");
+            Set.of("files", "edits", "imports", "snapshots", "tables", "views", "namespaces", "tags", "metering");
 
     private RouteWork() {}
 
@@ -29,7 +29,7 @@ final class RouteWork {
         return switch (last) {
             case "commits" -> Work.COMMIT;
             case "{table}" -> method.equals(HttpMethod.POST) ? Work.ENGINE_COMMIT : Work.DDL;
-            case "restore" -> Work.RESTORE;
+            case "restore", "remove-partitions" -> Work.RESTORE;
             case "events" -> Work.INGEST;
             case "files" -> Work.FILE;
             case "plan", "tasks" -> Work.LISTING;

@@ -8,10 +8,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The routing table. It is filled before the server starts. */
+/** The routing table. It is filled before the server starts. Adding a route returns its options, for the caller to declare. */
 public final class Routes {
     /** A request whose {@code prefix} is not the name of its token's tenant never reaches a handler. */
     public static final String PREFIX = "/v1/{prefix}";
@@ -20,13 +22,36 @@ public final class Routes {
     public static final String TABLE = NAMESPACE + "/tables/{table}";
     public static final String VIEW = NAMESPACE + "/views/{view}";
 
-    private static final Splitter SEGMENTS = Splitter.on('/');
-
     /** The routes of one path, and its parameters, still percent-encoded. */
     record Match(Map<HttpMethod, Route> byMethod, Map<String, String> parameters) {}
 
-    private record Resource(List<String> segments, Map<HttpMethod, Route> byMethod) {}
+    /** @param parameters the position of each one's segment */
+    private record Resource(int order, Map<String, Integer> parameters, Map<HttpMethod, Route> byMethod) {}
 
+    /** The templates that start with the same segments. */
+    private static final class Branch {
+        private final Map<String, Branch> bySegment = new HashMap<>();
+        private @Nullable Branch anySegment;
+        private @Nullable Resource resource;
+
+        Branch forAnySegment() {
+            anySegment = Objects.requireNonNullElseGet(anySegment, Branch::new);
+            return anySegment;
+        }
+
+        @Nullable
+        Resource find(String[] segments, int position) {
+            if (position == segments.length) {
+                return resource;
+            }
+            Branch exact = bySegment.isEmpty() ? null : bySegment.get(segments[position]);
+            Resource one = exact == null ? null : exact.find(segments, position + 1);
+            Resource other = anySegment == null ? null : anySegment.find(segments, position + 1);
+            return one == null || (other != null && other.order() < one.order()) ? other : one;
+        }
+    }
+
+    private final Branch root = new Branch();
     private final Map<String, Resource> resources = new LinkedHashMap<>();
 
     private final Function<Route, Handler> wrapper;
@@ -37,26 +62,26 @@ public final class Routes {
     }
 
     /** A tenant's route from Iceberg's specification. Spell the template as that does: clients compare the text. */
-    public void standard(HttpMethod method, String template, Handler handler) {
-        standard(usualRole(method), method, template, handler);
+    public UrlOptions standard(HttpMethod method, String template, Handler handler) {
+        return standard(usualRole(method), method, template, handler);
     }
 
-    public void standard(TenantRole role, HttpMethod method, String template, Handler handler) {
-        add(new Route(method, template, Audience.TENANT, role, true, handler));
+    public UrlOptions standard(TenantRole role, HttpMethod method, String template, Handler handler) {
+        return add(new Route(method, template, Audience.TENANT, role, true, handler));
     }
 
     /** GET and HEAD need the read role, and the other methods the write role. */
-    public void tenant(HttpMethod method, String template, Handler handler) {
-        tenant(usualRole(method), method, template, handler);
+    public UrlOptions tenant(HttpMethod method, String template, Handler handler) {
+        return tenant(usualRole(method), method, template, handler);
     }
 
-    public void tenant(TenantRole role, HttpMethod method, String template, Handler handler) {
-        add(new Route(method, template, Audience.TENANT, role, false, handler));
+    public UrlOptions tenant(TenantRole role, HttpMethod method, String template, Handler handler) {
+        return add(new Route(method, template, Audience.TENANT, role, false, handler));
     }
 
     /** Any but a GET goes into the cluster's audit log. Its body must be empty or a JSON object. */
-    public void operator(HttpMethod method, String template, Handler handler) {
-        add(new Route(method, template, Audience.OPERATOR, TenantRole.ADMIN, false, handler));
+    public UrlOptions operator(HttpMethod method, String template, Handler handler) {
+        return add(new Route(method, template, Audience.OPERATOR, TenantRole.ADMIN, false, handler));
     }
 
     public void anyone(HttpMethod method, String template, Handler handler) {
@@ -69,53 +94,44 @@ public final class Routes {
                 .toList();
     }
 
+    /** The first resource that fits. */
     Optional<Match> match(String path) {
-        List<String> segments = SEGMENTS.splitToList(path);
-        for (Resource resource : resources.values()) {
-            if (fits(resource.segments(), segments)) {
-                return Optional.of(new Match(resource.byMethod(), parameters(resource.segments(), segments)));
-            }
+        String[] segments = path.split("/", -1);
+        Resource found = root.find(segments, 0);
+        if (found == null) {
+            return Optional.empty();
         }
-        return Optional.empty();
+        Map<String, String> parameters = new HashMap<>();
+        found.parameters().forEach((name, position) -> parameters.put(name, segments[position]));
+        return Optional.of(new Match(found.byMethod(), parameters));
     }
 
-    private void add(Route route) {
-        Resource resource = resources.computeIfAbsent(
-                route.template(), template -> new Resource(SEGMENTS.splitToList(template), new LinkedHashMap<>()));
+    private UrlOptions add(Route route) {
+        Resource resource = resources.computeIfAbsent(route.template(), this::newResource);
         if (resource.byMethod().putIfAbsent(route.method(), route.handledBy(wrapper.apply(route))) != null) {
             throw new IllegalArgumentException("two handlers for " + route);
         }
+        return route.template().startsWith(TABLE) ? route.options().taking("table-uuid") : route.options();
     }
 
     private static TenantRole usualRole(HttpMethod method) {
         return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD) ? TenantRole.READ : TenantRole.WRITE;
     }
 
-    private static boolean fits(List<String> template, List<String> segments) {
-        if (template.size() != segments.size()) {
-            return false;
-        }
-        // From the end, where templates differ.
-        for (int i = template.size() - 1; i >= 0; i--) {
-            if (!isParameter(template.get(i)) && !template.get(i).equals(segments.get(i))) {
-                return false;
+    private Resource newResource(String template) {
+        Resource resource = new Resource(resources.size(), new HashMap<>(), new LinkedHashMap<>());
+        Branch branch = root;
+        List<String> segments = Splitter.on('/').splitToList(template);
+        for (int position = 0; position < segments.size(); position++) {
+            String segment = segments.get(position);
+            if (segment.startsWith("{")) {
+                resource.parameters().put(segment.substring(1, segment.length() - 1), position);
+                branch = branch.forAnySegment();
+            } else {
+                branch = branch.bySegment.computeIfAbsent(segment, _ -> new Branch());
             }
         }
-        return true;
-    }
-
-    private static Map<String, String> parameters(List<String> template, List<String> segments) {
-        Map<String, String> parameters = new HashMap<>();
-        for (int i = 0; i < template.size(); i++) {
-            String part = template.get(i);
-            if (isParameter(part)) {
-                parameters.put(part.substring(1, part.length() - 1), segments.get(i));
-            }
-        }
-        return parameters;
-    }
-
-    private static boolean isParameter(String segment) {
-        return segment.startsWith("{");
+        branch.resource = Objects.requireNonNullElse(branch.resource, resource);
+        return resource;
     }
 }

@@ -18,10 +18,11 @@ public record IcebergRoutes(Backend backend, IcebergService iceberg) implements 
     public void addTo(Routes routes) {
         TableHandlers tables = new TableHandlers(backend, iceberg);
         routes.standard(POST, Routes.NAMESPACE + "/tables", tables::create);
-        routes.standard(GET, Routes.TABLE, tables::load);
+        routes.standard(GET, Routes.TABLE, tables::load).taking("snapshots");
         routes.standard(POST, Routes.TABLE, tables::commit);
         // Java reports after every scan and commit if the route is listed. We have no use for it, so it is not.
-        routes.tenant(TenantRole.READ, POST, Routes.TABLE + "/metrics", _ -> Response.noContent());
+        routes.tenant(TenantRole.READ, POST, Routes.TABLE + "/metrics", _ -> Response.noContent())
+                .ignoringOthers();
 
         PlanHandlers plans = new PlanHandlers(backend, iceberg.planner());
         routes.standard(TenantRole.READ, POST, Routes.TABLE + "/plan", plans::plan);

@@ -1,6 +1,6 @@
 package io.tallyhouse.gateway.iceberg;
 
-import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.iceberg.compat.JavaLibrary;

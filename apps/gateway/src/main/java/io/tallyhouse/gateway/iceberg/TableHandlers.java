@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
-import io.tallyhouse.catalog.names.Names;
-import io.tallyhouse.catalog.names.Names.Kind;
-import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.client.names.Names;
+import io.tallyhouse.catalog.client.names.Names.Kind;
+import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.http.Json;
@@ -18,9 +18,8 @@ import io.tallyhouse.iceberg.IcebergService;
 import io.tallyhouse.iceberg.commit.CommitRequest;
 import io.tallyhouse.iceberg.commit.NewTables;
 import io.tallyhouse.iceberg.commit.TableCommitter.Applied;
+import io.tallyhouse.iceberg.compat.EngineProfile;
 import io.tallyhouse.iceberg.compat.PlainRetry;
-import io.tallyhouse.iceberg.compat.PyIceberg;
-import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -53,7 +52,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     private static final String METADATA_LOCATION = "metadata-location";
 
     Response create(Request request) {
-        SparkGuards guards = guards(request);
+        EngineProfile engine = engine(request);
         ObjectNode body = Bodies.creation(request);
         TableName name = Bodies.newName(request, body);
         boolean staged = body.path("stage-create").asBoolean(false);
@@ -65,8 +64,8 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
         if (isHidden(backend, request, table)) {
             return Response.noContent();
         }
-        TableListing listing = iceberg.loader().afterCreate(table).with(guards);
-        return MetadataReply.to(request, listing::writeMetadata, access(request, listing, !staged, now));
+        TableListing listing = iceberg.loader().afterCreate(table).with(engine.guards());
+        return MetadataReply.to(request, listing::writeMetadata, access(request, engine, listing, !staged, now));
     }
 
     Response load(Request request) {
@@ -76,12 +75,9 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
             throw Failure.INVALID.because("snapshots is 'all' or 'refs'");
         }
         RetryCookie retry = RetryCookie.of(request);
-        SparkGuards guards = retry.state().forLoad(guards(request));
-        TableListing whole = SparkGuards.raisedIfNeeded(
-                backend.onTable(request, iceberg.loader()::load).with(guards), request::header);
-        // DuckDB has looked a time up among all snapshots, not in snapshot-log, and would read across a gap.
-        TableListing listing =
-                request.header("User-Agent").orElse("").startsWith("duckdb/") ? whole.withoutRestorePoints() : whole;
+        EngineProfile engine = engine(request);
+        TableListing listing = engine.with(retry.state().forLoad(engine.guards()))
+                .show(backend.onTable(request, iceberg.loader()::load));
         long period = now.toEpochMilli() / Math.max(1, holdDuration().toMillis() / TAGS_PER_HOLD);
         String tag = "\"%s\""
                 .formatted(Hashing.murmur3_128()
@@ -96,7 +92,7 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 : MetadataReply.to(
                         request,
                         snapshots.equals("refs") ? listing::writeReferencedMetadata : listing::writeMetadata,
-                        access(request, listing, true, now));
+                        access(request, engine, listing, true, now));
         retry.set(response, retry.state().afterLoad());
         PlanningMode.noteLoad(request, response, listing.table());
         return new ReplacementCookie(request)
@@ -109,9 +105,8 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     Response commit(Request request) {
         ReplacementCookie cookie = new ReplacementCookie(request);
         CommitRequest commit = CommitRequest.of(Bodies.update(request), request.requestKey())
-                .with(guards(request))
-                .afterLoading(cookie.loadedSnapshotId())
-                .byPyIceberg(PyIceberg.namedIn(request::header));
+                .from(engine(request))
+                .afterLoading(cookie.loadedSnapshotId());
         RetryCookie retry = RetryCookie.of(request);
         try {
             Response answer = retry.set(apply(request, retry.state().applyTo(commit)), PlainRetry.OFF);
@@ -130,13 +125,18 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
 
     private Response apply(Request request, CommitRequest commit) {
         Optional<TableId> meant = commit.tableUuid().flatMap(request.tenant()::tableWithUuid);
-        Applied applied =
-                commit.createsTable() ? completeStaged(request, commit, meant) : auditedChange(request, commit, meant);
+        Applied applied = commit.createsTable()
+                ? completeStaged(request, commit, meant)
+                : auditedChange(
+                        request,
+                        commit,
+                        meant.or(() -> Backend.tableByUuid(request).map(TableRef::id)));
         if (isHidden(backend, request, applied.table())) {
             return Response.noContent();
         }
-        TableListing listing =
-                iceberg.loader().afterCommit(applied, commit.keys()).with(guards(request));
+        TableListing listing = iceberg.loader()
+                .afterCommit(applied, commit.keys())
+                .with(engine(request).guards());
         return MetadataReply.to(
                 request, listing::writeMetadata, Json.object().put(METADATA_LOCATION, listing.metadataLocation()));
     }
@@ -228,9 +228,10 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
     }
 
     /** @param heldAfter a time before the load took its hold, so that the credentials never outlast it */
-    private ObjectNode access(Request request, TableListing listing, boolean named, Instant heldAfter) {
+    private ObjectNode access(
+            Request request, EngineProfile engine, TableListing listing, boolean named, Instant heldAfter) {
         Client client = request.client();
-        StorageAccess.Grant grant = backend.storage().forRole(client, listing.table(), heldAfter.plus(holdDuration()));
+        StorageAccess.Grant grant = backend.storage().forVisit(client, listing.table(), heldAfter.plus(holdDuration()));
         Map<String, String> config = new LinkedHashMap<>(grant.config());
         config.putAll(PlanningMode.configFor(
                 request,
@@ -238,17 +239,14 @@ record TableHandlers(Backend backend, IcebergService iceberg) {
                 () -> backend.catalog()
                         .tables()
                         .layout(listing.table(), listing.definition().getVersion())));
-        // ClickHouse takes an endpoint with no final slash for a prefix, and then asks for the table's path twice over.
-        if (request.header("User-Agent").orElse("").startsWith("ClickHouse/")) {
-            config.computeIfPresent("s3.endpoint", (_, url) -> url.endsWith("/") ? url : url + "/");
-        }
+        engine.configureStorage(config, listing);
         ObjectNode fields = Json.object().putPOJO("config", config);
         fields.set("storage-credentials", grant.storageCredentials());
         return named ? fields.put(METADATA_LOCATION, listing.metadataLocation()) : fields;
     }
 
-    private static SparkGuards guards(Request request) {
-        return SparkGuards.of(request::header, request.client().role().includes(TenantRole.WRITE));
+    private static EngineProfile engine(Request request) {
+        return EngineProfile.of(request::header, request.client().role().includes(TenantRole.WRITE));
     }
 
     private Duration holdDuration() {

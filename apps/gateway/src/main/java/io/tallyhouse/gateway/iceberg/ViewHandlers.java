@@ -1,8 +1,8 @@
 package io.tallyhouse.gateway.iceberg;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tallyhouse.catalog.names.Names;
-import io.tallyhouse.catalog.names.Names.Kind;
+import io.tallyhouse.catalog.client.names.Names;
+import io.tallyhouse.catalog.client.names.Names.Kind;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;

@@ -18,7 +18,9 @@ import java.time.Duration;
 public record ConfigRoutes(Duration requestKeyLifetime) implements RouteSet {
     @Override
     public void addTo(Routes routes) {
-        routes.tenant(GET, "/v1/config", request -> config(request, routes));
+        routes.tenant(GET, "/v1/config", request -> config(request, routes))
+                .taking("warehouse")
+                .ignoringOthers();
     }
 
     private Response config(Request request, Routes routes) {

@@ -2,7 +2,7 @@ package io.tallyhouse.gateway.routes;
 
 import static io.netty.handler.codec.http.HttpMethod.GET;
 
-import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.StorageAccess;
 import io.tallyhouse.gateway.http.Json;

@@ -3,6 +3,7 @@ package io.tallyhouse.gateway.routes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,9 @@ import java.util.function.Predicate;
 
 /** Reads the fields of a request's JSON object, and names the one that is wrong. A null counts as absent. */
 public record Fields(JsonNode object) {
+    static final String FLAG = "true or false";
+    static final String COUNT = "a whole number, zero or above, and at most " + Long.MAX_VALUE;
+
     public Fields {
         if (!object.isObject()) {
             throw Failure.INVALID.because(
@@ -25,11 +29,7 @@ public record Fields(JsonNode object) {
 
     /** For bodies in which a misspelt field would silently drop a condition. */
     public Fields allowing(Set<String> known) {
-        object.fieldNames().forEachRemaining(name -> {
-            if (!known.contains(name)) {
-                throw Failure.INVALID.because("unknown field " + name + "; the fields are " + new TreeSet<>(known));
-            }
-        });
+        object.fieldNames().forEachRemaining(name -> requireKnown(name, known));
         return this;
     }
 
@@ -50,13 +50,12 @@ public record Fields(JsonNode object) {
     }
 
     public boolean flag(String name) {
-        return has(name) && require(name, JsonNode::isBoolean, "true or false").booleanValue();
+        return has(name) && require(name, JsonNode::isBoolean, FLAG).booleanValue();
     }
 
     /** A whole number, zero or above. */
     public long count(String name) {
-        return require(name, Fields::isCount, "a whole number, zero or above, and at most " + Long.MAX_VALUE)
-                .longValue();
+        return require(name, Fields::isCount, COUNT).longValue();
     }
 
     public OptionalLong optionalCount(String name) {
@@ -76,7 +75,7 @@ public record Fields(JsonNode object) {
         List<JsonNode> items = new ArrayList<>(array.size());
         for (JsonNode item : array) {
             if (!valid.test(item)) {
-                throw Failure.INVALID.because(name + " must hold only " + what);
+                throw mistypedItem(name, what);
             }
             items.add(item);
         }
@@ -105,13 +104,31 @@ public record Fields(JsonNode object) {
         return isCount(value) && value.canConvertToInt();
     }
 
+    static void requireKnown(String name, Set<String> known) {
+        if (!known.contains(name)) {
+            throw Failure.INVALID.because("unknown field " + name + "; the fields are " + new TreeSet<>(known));
+        }
+    }
+
+    static RequestException missing(String name) {
+        return Failure.INVALID.because("the field " + name + " is missing");
+    }
+
+    static RequestException mistyped(String name, String what) {
+        return Failure.INVALID.because("the field " + name + " must be " + what);
+    }
+
+    static RequestException mistypedItem(String name, String what) {
+        return Failure.INVALID.because(name + " must hold only " + what);
+    }
+
     private JsonNode require(String name, Predicate<JsonNode> valid, String what) {
         if (!has(name)) {
-            throw Failure.INVALID.because("the field " + name + " is missing");
+            throw missing(name);
         }
         JsonNode value = object.get(name);
         if (!valid.test(value)) {
-            throw Failure.INVALID.because("the field " + name + " must be " + what);
+            throw mistyped(name, what);
         }
         return value;
     }

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.commit.Redefinitions;
+import io.tallyhouse.catalog.client.commit.Redefinitions;
 import io.tallyhouse.data.columns.NameHistories;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
@@ -28,11 +28,15 @@ import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
 import io.tallyhouse.model.catalog.Tables;
+import io.tallyhouse.model.upgrade.Change;
+import io.tallyhouse.model.upgrade.Gate;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
@@ -41,7 +45,11 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.exceptions.ValidationException;
 
 /** One page of a snapshot's files, with the schema and specs that it takes to read them. */
-public record FilePageJson(Tables tables, Paging paging) {
+public record FilePageJson(Tables tables, Paging paging, Gate gate) {
+    static final List<String> FILTER_OPTIONS = List.of("filter", "filter-schema-id");
+    static final List<String> PAGE_OPTIONS =
+            List.of("filter", "filter-schema-id", "rows-after", "statistics", "pageToken", "pageSize");
+
     private static final int MAX_PAGE_FILES = 10_000;
     private static final int MAX_TRIES_AT_HEAD = 5;
 
@@ -50,33 +58,56 @@ public record FilePageJson(Tables tables, Paging paging) {
      * @param snapshot asked only for the first page; empty means the head
      */
     Response page(Request request, String listing, TableRef table, Supplier<OptionalLong> snapshot) {
-        // The suffix tells these tokens from an earlier release's, which had no schema id.
-        String scope = Paging.scope(request, listing + "/2");
-        FileScan.Builder scan = filtered(request)
+        String scope = scope(request, listing);
+        FileScan.Builder scan = paged(request);
+        return laterPage(request, scope, table, scan)
+                .orElseGet(() -> SnapshotChoice.following(
+                        snapshot,
+                        id -> id.isPresent()
+                                ? read(request, scope, table, scan.clone().setSnapshotId(id.getAsLong()), id::getAsLong)
+                                : readHead(request, scope, table, scan)));
+    }
+
+    /** The shard checks the pin as it lists. Its snapshot is asked for only if the filter does not fit today's columns. */
+    Response pinnedPage(Request request, String listing, PinId pin, LongSupplier snapshot) {
+        String scope = scope(request, listing);
+        FileScan.Builder scan = paged(request).setPin(pin.number());
+        TableRef table = TableRef.byId(pin.table());
+        return laterPage(request, scope, table, scan).orElseGet(() -> read(request, scope, table, scan, snapshot));
+    }
+
+    /** The suffix tells these tokens from an earlier release's, which had no schema id. */
+    private static String scope(Request request, String listing) {
+        return Paging.scope(request, listing + "/2");
+    }
+
+    private FileScan.Builder paged(Request request) {
+        if (request.query("rows-after").isPresent()) {
+            gate.require(Change.ROW_NUMBERS);
+        }
+        return filtered(request)
                 .setLimit(Paging.pageSize(request, MAX_PAGE_FILES))
-                .setWithoutStatistics(request.query("statistics").equals(Optional.of("false")));
-        Optional<TablePosition> position = paging.position(request, scope)
-                .map(bytes -> TablePosition.decode(bytes).within(table));
-        if (position.isPresent()) {
-            ByteString place = position.get().place();
-            scan.setSnapshotId(position.get().snapshotId()).setPageToken(place.substring(Integer.BYTES));
+                .setRowsAfter(request.queryNumber("rows-after").orElse(0L))
+                .setWithoutStatistics(!request.queryFlag("statistics", true));
+    }
+
+    private Optional<Response> laterPage(Request request, String scope, TableRef table, FileScan.Builder scan) {
+        return paging.position(request, scope).map(bytes -> {
+            TablePosition position = TablePosition.decode(bytes).within(table);
+            ByteString place = position.place();
+            scan.setSnapshotId(position.snapshotId()).setPageToken(place.substring(Integer.BYTES));
             if (!scan.hasFilterSchemaId()) {
                 scan.setFilterSchemaId(place.asReadOnlyByteBuffer().getInt());
             }
-            return read(request, scope, table, scan);
-        }
-        return SnapshotChoice.following(
-                snapshot,
-                id -> id.isPresent()
-                        ? read(request, scope, table, scan.clone().setSnapshotId(id.getAsLong()))
-                        : readHead(request, scope, table, scan));
+            return read(request, scope, table, scan, position::snapshotId);
+        });
     }
 
     /** The caller named no snapshot, so it must not hear that one has expired while the table's columns changed. */
     private Response readHead(Request request, String scope, TableRef table, FileScan.Builder scan) {
         for (int tries = 0; tries < MAX_TRIES_AT_HEAD; tries++) {
             try {
-                return read(request, scope, table, scan.clone());
+                return read(request, scope, table, scan.clone(), () -> Long.MAX_VALUE);
             } catch (RequestException failure) {
                 if (failure.failure() != Failure.EXPIRED) {
                     throw failure;
@@ -86,16 +117,14 @@ public record FilePageJson(Tables tables, Paging paging) {
         throw Failure.UNAVAILABLE.because("the table's definition keeps changing");
     }
 
-    private Response read(Request request, String scope, TableRef table, FileScan.Builder scan) {
-        boolean atHead = !scan.hasSnapshotId();
+    private Response read(Request request, String scope, TableRef table, FileScan.Builder scan, LongSupplier snapshot) {
+        boolean atHead = !scan.hasSnapshotId() && !scan.hasPin();
         boolean choosesSchema = !scan.getFilterJson().isEmpty() && !scan.hasFilterSchemaId();
-        if (choosesSchema) {
-            long snapshotId = atHead ? Long.MAX_VALUE : scan.getSnapshotId();
-            scan.setFilterSchemaId(layoutOf(table, snapshotId, atHead).schema().schemaId());
-        }
-        EncodedFilePage page = tables.encodedFiles(table, scan.build());
+        EncodedFilePage page = choosesSchema
+                ? byLikeliestSchema(table, scan, () -> layoutOf(table, snapshot.getAsLong(), atHead))
+                : tables.encodedFiles(table, scan.build());
         // Read after the files, so that it knows the spec of each.
-        TableLayout layout = layoutOf(TableRef.byId(table.id()), page.getSnapshotId(), atHead);
+        TableLayout layout = layoutOf(table.id(), page, atHead);
         if (choosesSchema && layout.schema().schemaId() != scan.getFilterSchemaId()) {
             // The caller reads the filter by the reply's schema, which is not the one that chose these files.
             scan.setSnapshotId(page.getSnapshotId())
@@ -123,6 +152,33 @@ public record FilePageJson(Tables tables, Paging paging) {
         FileScan.Builder scan = FileScan.newBuilder().setFilterJson(filter);
         request.queryNumber("filter-schema-id").ifPresent(id -> scan.setFilterSchemaId(Ints.saturatedCast(id)));
         return scan;
+    }
+
+    /** Sets the scan's schema. The caller must check it against the page's, since a cached one may be out of date. */
+    private EncodedFilePage byLikeliestSchema(TableRef table, FileScan.Builder scan, Supplier<TableLayout> exact) {
+        scan.setFilterSchemaId(
+                tables.cachedLayout(table.id()).orElseGet(exact).schema().schemaId());
+        try {
+            return tables.encodedFiles(table, scan.build());
+        } catch (RequestException failure) {
+            if (failure.failure() != Failure.INVALID) {
+                throw failure;
+            }
+            return tables.encodedFiles(
+                    table,
+                    scan.setFilterSchemaId(exact.get().schema().schemaId()).build());
+        }
+    }
+
+    private TableLayout layoutOf(TableId table, EncodedFilePage page, boolean wasHead) {
+        if (page.hasCurrentDefinition()) {
+            TableLayout now = tables.layout(table, page.getCurrentDefinition());
+            if (now.definition().getVersion() == page.getCurrentDefinition()
+                    && !Definitions.isFromBeforeRedefinition(now.definition(), page.getSnapshotId())) {
+                return now;
+            }
+        }
+        return layoutOf(TableRef.byId(table), page.getSnapshotId(), wasHead);
     }
 
     /** @param wasHead just now, so the definition notes any replacement since, and the snapshot may have expired */

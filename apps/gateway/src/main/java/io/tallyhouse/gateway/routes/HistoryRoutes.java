@@ -4,8 +4,10 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.names.Names;
+import io.tallyhouse.catalog.client.names.Names;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
@@ -34,13 +36,24 @@ public record HistoryRoutes(Backend backend, Paging paging, FilePageJson files) 
     @Override
     public void addTo(Routes routes) {
         routes.tenant(
-                GET,
-                Routes.TABLE + "/snapshots",
-                request -> backend.onTable(request, table -> snapshots(request, table)));
+                        GET,
+                        Routes.TABLE + "/snapshots",
+                        request -> backend.onTable(request, table -> snapshots(request, table)))
+                .taking(Paging.OPTIONS)
+                .taking(Search.OPTIONS)
+                .taking("after");
         routes.tenant(
-                GET, Routes.TABLE + "/imports", request -> backend.onTable(request, table -> imports(request, table)));
-        routes.tenant(GET, Routes.TABLE + "/files", this::files);
-        routes.tenant(GET, Routes.TABLE + "/edits", this::edits);
+                        GET,
+                        Routes.TABLE + "/imports",
+                        request -> backend.onTable(request, table -> imports(request, table)))
+                .taking(Paging.OPTIONS)
+                .taking("through");
+        routes.tenant(GET, Routes.TABLE + "/files", this::files)
+                .taking(FilePageJson.PAGE_OPTIONS)
+                .taking("snapshot-id", "timestamp-ms", "tag");
+        routes.tenant(GET, Routes.TABLE + "/edits", this::edits)
+                .taking(FilePageJson.FILTER_OPTIONS)
+                .taking("after");
         routes.tenant(
                 POST,
                 Routes.TABLE + "/restore",
@@ -58,14 +71,17 @@ public record HistoryRoutes(Backend backend, Paging paging, FilePageJson files) 
                 ? Optional.empty()
                 : Optional.of(paging.token(
                         scope, new TablePosition(table.id(), page.getLast().getId(), ByteString.EMPTY).encode()));
-        return new Paging.Reply<>(page, next).respond("snapshots", HistoryRoutes::describe);
+        Search search = Search.of(request);
+        return new Paging.Reply<>(
+                        Iterables.filter(page, each -> search.finds(each.getActor(), each.getTimestampMs())), next)
+                .respond("snapshots", HistoryRoutes::describe);
     }
 
     private Response imports(Request request, TableRef table) {
         String scope = Paging.scope(request, "imports");
         long throughId = paging.position(request, scope)
                 .map(bytes -> TablePosition.decode(bytes).within(table).snapshotId())
-                .orElse(Long.MAX_VALUE);
+                .orElseGet(() -> request.queryNumber("through").orElse(Long.MAX_VALUE));
         List<Snapshot> page = tables().imports(table, throughId, Paging.pageSize(request));
         Optional<String> next = page.isEmpty()
                 ? Optional.empty()
@@ -132,12 +148,13 @@ public record HistoryRoutes(Backend backend, Paging paging, FilePageJson files) 
     }
 
     private static JsonNode describe(Snapshot snapshot) {
-        return Json.object()
+        ObjectNode json = Json.object()
                 .put("snapshot-id", snapshot.getId())
                 .put("timestamp-ms", snapshot.getTimestampMs())
                 .put("operation", Summaries.operation(snapshot))
                 .put("schema-id", snapshot.getSchemaId())
                 .set("summary", Json.tree(Summaries.of(snapshot)));
+        return snapshot.getActor().isEmpty() ? json : json.put("actor", snapshot.getActor());
     }
 
     private Tables tables() {

@@ -1,6 +1,6 @@
 package io.tallyhouse.gateway.routes;
 
-import io.tallyhouse.catalog.names.Page;
+import io.tallyhouse.catalog.protocol.Page;
 import io.tallyhouse.model.Failure;
 import java.util.List;
 import java.util.function.Function;

@@ -7,7 +7,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.google.common.collect.Sets;
-import io.tallyhouse.catalog.names.Namespaces;
+import io.tallyhouse.catalog.client.names.Namespaces;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
@@ -15,6 +15,7 @@ import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
 import io.tallyhouse.iceberg.commit.NewTables;
 import io.tallyhouse.iceberg.compat.JavaLibrary;
+import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.Privilege;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,7 +27,9 @@ import java.util.Set;
 public record NamespaceRoutes(Namespaces namespaces, Paging paging) implements RouteSet {
     @Override
     public void addTo(Routes routes) {
-        routes.standard(GET, Routes.PREFIX + "/namespaces", this::list);
+        routes.standard(GET, Routes.PREFIX + "/namespaces", this::list)
+                .taking(Paging.PREFIX_OPTIONS)
+                .taking("parent");
         routes.standard(POST, Routes.PREFIX + "/namespaces", this::create);
         routes.standard(GET, Routes.NAMESPACE, this::describe);
         routes.standard(HEAD, Routes.NAMESPACE, this::exists);
@@ -41,6 +44,7 @@ public record NamespaceRoutes(Namespaces namespaces, Paging paging) implements R
                         request,
                         parent,
                         Paging.scope(request, "namespaces/" + joined),
+                        Grants::shows,
                         (only, after, limit) -> namespaces.list(request.tenant(), parent, only, after, limit))
                 .respond("namespaces", name -> ((ArrayNode) Json.tree(parent)).add(name));
     }

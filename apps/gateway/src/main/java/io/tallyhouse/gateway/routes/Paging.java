@@ -8,7 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
-import io.tallyhouse.catalog.names.Page;
+import io.tallyhouse.catalog.protocol.Page;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.model.ClusterSecret;
@@ -21,11 +21,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Iceberg's paging. A token is signed for one tenant and one listing, so it is worth nothing anywhere else. */
 public final class Paging {
+    public static final List<String> OPTIONS = List.of("pageToken", "pageSize");
+    /** Those of a listing {@link #byPrefix}. */
+    public static final List<String> PREFIX_OPTIONS = List.of("pageToken", "pageSize", "name-prefix");
+
     private static final int SIGNATURE_BYTES = 16;
 
     private final HashFunction signer;
@@ -110,15 +117,32 @@ public final class Paging {
                         prefix.within(source.apply(after.isEmpty() ? prefix.justBefore() : after, limit), nameOf));
     }
 
-    /** Like {@link #byPrefix}, but keeps to what the request's grants show of the namespace. */
-    Reply<String> namesIn(Request request, List<String> namespace, String scope, NameSource source) {
+    /**
+     * Like {@link #byPrefix}, but keeps to what the request's grants show of the namespace.
+     *
+     * @param isShown tests the path of a name that a grant has, or leads through
+     */
+    Reply<String> namesIn(
+            Request request,
+            List<String> namespace,
+            String scope,
+            BiPredicate<Grants, List<String>> isShown,
+            NameSource source) {
         Grants grants = request.client().grants();
-        Set<String> only = grants.covers(namespace) ? Set.of() : grants.namedIn(namespace);
+        boolean showsAll = grants.covers(namespace);
+        Set<String> only = showsAll
+                ? Set.of()
+                : grants.namedIn(namespace).stream()
+                        .filter(name -> isShown.test(
+                                grants,
+                                Stream.concat(namespace.stream(), Stream.of(name))
+                                        .toList()))
+                        .collect(Collectors.toSet());
         return byPrefix(
                 request,
                 scope,
                 name -> name,
-                (after, limit) -> grants.shows(namespace)
+                (after, limit) -> showsAll || !only.isEmpty()
                         ? source.page(only, after, limit)
                         : new Page<>(List.of(), Optional.empty()));
     }

@@ -2,7 +2,7 @@ package io.tallyhouse.gateway.routes;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;

@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.gateway.http.Request;
@@ -26,9 +26,9 @@ public record PinListRoutes(Backend backend, Paging paging) implements RouteSet 
 
     @Override
     public void addTo(Routes routes) {
-        routes.tenant(
-                GET, Routes.TABLE + "/pins", request -> backend.onTable(request, table -> listOn(request, table)));
-        routes.operator(GET, PINS, this::list);
+        routes.tenant(GET, Routes.TABLE + "/pins", request -> backend.onTable(request, table -> listOn(request, table)))
+                .taking(Paging.OPTIONS);
+        routes.operator(GET, PINS, this::list).taking(Paging.OPTIONS);
         routes.operator(DELETE, PINS + "/{pin-id}", this::end);
     }
 

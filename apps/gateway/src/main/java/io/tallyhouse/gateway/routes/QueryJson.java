@@ -2,10 +2,10 @@ package io.tallyhouse.gateway.routes;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tallyhouse.catalog.queries.QueryStates;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryRecord;
-import io.tallyhouse.catalog.queries.proto.Result;
+import io.tallyhouse.catalog.protocol.QueryStates;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryRecord;
+import io.tallyhouse.catalog.protocol.queries.Result;
 import io.tallyhouse.gateway.http.Json;
 import io.tallyhouse.model.Failure;
 import java.net.HttpURLConnection;
@@ -23,9 +23,11 @@ final class QueryJson {
         ObjectNode json = Json.object()
                 .put("query-id", query.getId().getUuid())
                 .put("tenant", query.getSubmitter().getTenantName())
+                .put("actor", query.getSubmitter().getCredential())
                 .put("state", state(query))
                 .put("progress", query.getProgress())
                 .put("attempts", query.getAttempt())
+                .put("cpu-seconds", query.getCpuMs() / 1000.0)
                 .put("submitted-at-ms", query.getSubmittedAtMs());
         if (record.hasJob() && withText) {
             json.put("sql", record.getJob().getSql());

@@ -6,28 +6,33 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.admission.Limit;
-import io.tallyhouse.catalog.queries.QueryLedger;
-import io.tallyhouse.catalog.queries.QueryService;
-import io.tallyhouse.catalog.queries.QueryService.Place;
-import io.tallyhouse.catalog.queries.QueryStates;
-import io.tallyhouse.catalog.queries.QuerySubmitters;
-import io.tallyhouse.catalog.queries.proto.Job;
-import io.tallyhouse.catalog.queries.proto.Lifetimes;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.proto.QueryId;
-import io.tallyhouse.catalog.queries.proto.QueryQuestion;
-import io.tallyhouse.catalog.queries.proto.QueryRecord;
-import io.tallyhouse.catalog.tenants.Client;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.admission.Pass;
+import io.tallyhouse.admission.Work;
+import io.tallyhouse.catalog.client.queries.QueryService;
+import io.tallyhouse.catalog.client.queries.QueryService.Place;
+import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.LedgerRules;
+import io.tallyhouse.catalog.protocol.QueryStates;
+import io.tallyhouse.catalog.protocol.QuerySubmitters;
+import io.tallyhouse.catalog.protocol.TenantAccount;
+import io.tallyhouse.catalog.protocol.queries.Job;
+import io.tallyhouse.catalog.protocol.queries.Lifetimes;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
+import io.tallyhouse.catalog.protocol.queries.QueryQuestion;
+import io.tallyhouse.catalog.protocol.queries.QueryRecord;
 import io.tallyhouse.gateway.Backend;
+import io.tallyhouse.gateway.auth.SignedIn;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
@@ -38,15 +43,16 @@ import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.Privilege;
 import io.tallyhouse.model.access.TenantRole;
 import io.tallyhouse.model.catalog.RequestKey;
+import io.tallyhouse.model.upgrade.Change;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** SQL queries: submitting, watching, cancelling and reading them. */
 public record QueryRoutes(Backend backend, QueryService queries, Paging paging) implements RouteSet {
@@ -54,24 +60,73 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     private static final String OF_TENANT = "/admin/v1/tenants/{tenant}/queries";
     private static final String ONE = "/{query-id}";
     private static final Pattern UUID_FORM = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+    private static final String ARROW = "application/vnd.apache.arrow.stream";
     private static final int MAX_SQL_BYTES = 256 << 10;
     private static final int MAX_TRANSACTION_CHARS = 128 << 10;
     private static final int MAX_NAMESPACE_CHARS = 1024;
     private static final long MAX_WAIT_MS = 30_000;
     private static final long ROWS_WAIT_MS = 1000;
     private static final Duration STOP_CHECK = Duration.ofMillis(200);
+    private static final List<String> WAIT_OPTIONS = List.of("wait-ms", "wait-pages");
+    private static final List<String> LIST_OPTIONS = Stream.concat(
+                    Stream.of("open", "pageToken", "pageSize"), Search.OPTIONS.stream())
+            .toList();
 
     @Override
     public void addTo(Routes routes) {
-        routes.tenant(TenantRole.READ, POST, QUERIES, this::submit);
-        routes.tenant(GET, QUERIES, this::listAsTenant);
-        routes.tenant(GET, QUERIES + ONE, request -> awaited(request, find(request)));
+        routes.tenant(TenantRole.READ, POST, QUERIES, this::submit).taking(WAIT_OPTIONS);
+        routes.tenant(GET, QUERIES, this::listAsTenant).taking(LIST_OPTIONS);
+        routes.tenant(GET, QUERIES + ONE, request -> awaited(request, find(request)))
+                .taking(WAIT_OPTIONS);
         routes.tenant(TenantRole.READ, DELETE, QUERIES + ONE, this::cancelAsTenant);
-        routes.tenant(GET, QUERIES + ONE + "/rows", this::rows);
-        routes.tenant(GET, QUERIES + ONE + "/pages/{page}", this::arrowPage);
-        routes.operator(GET, "/admin/v1/queries", request -> list(request, 0, queries.ledgers()::list));
-        routes.operator(GET, OF_TENANT, request -> list(request, namedTenant(request)));
+        routes.tenant(GET, QUERIES + ONE + "/rows", this::rows)
+                .taking(Paging.OPTIONS)
+                .taking("stream-id");
+        routes.tenant(GET, QUERIES + ONE + "/pages/{page}", this::arrowPage).taking("stream-id");
+        routes.operator(GET, "/admin/v1/queries", request -> list(request, 0, queries.ledgers()::list))
+                .taking(LIST_OPTIONS);
+        routes.operator(GET, OF_TENANT, request -> list(request, namedTenant(request)))
+                .taking(LIST_OPTIONS);
         routes.operator(DELETE, OF_TENANT + ONE, request -> cancel(request, namedTenant(request)));
+    }
+
+    /**
+     * For a port of this node: a submission that is answered directly, under the same rules as over HTTP. If this is empty or
+     * fails, the submission must go to the route.
+     */
+    public Optional<byte[]> readDirectly(SignedIn caller, ObjectNode submission) {
+        int tenant = caller.client().tenant().id();
+        Job job = job(new Fields(submission));
+        backend.admission().check(tenant, Work.QUERY, job.getSql().length());
+        caller.permit().confirm();
+        Optional<byte[]> rows = readDirectly(caller.client(), job);
+        // Only now, since the route charges any other.
+        rows.ifPresent(_ -> backend.admission()
+                .admit(tenant, Work.QUERY, job.getSql().length())
+                .finish(Pass.Outcome.DONE, 0));
+        return rows;
+    }
+
+    private Optional<byte[]> readDirectly(Client client, Job job) {
+        Optional<byte[]> rows = backend.has(Change.DIRECT_READS)
+                        && client.grants().allowsAny(Privilege.READ)
+                        && spentQuota(client.tenant()) == 0
+                        && queries.runsHere(pool(client.tenant()))
+                ? queries.readDirectly(client, job, new GrantedRelations(backend))
+                : Optional.empty();
+        // It costs what a page of a stored result does.
+        rows.ifPresent(page ->
+                backend.admission().admit(client.tenant().id(), Work.RESULT, 0).finish(Pass.Outcome.DONE, page.length));
+        return rows;
+    }
+
+    private String pool(TenantAccount tenant) {
+        return backend.admission().accounts().pool(tenant.id());
+    }
+
+    private long spentQuota(TenantAccount tenant) {
+        return backend.admission()
+                .reached(tenant.id(), Limit.CPU_SECONDS_PER_DAY, backend.clock().millis());
     }
 
     private Response submit(Request request) {
@@ -85,8 +140,15 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         Job job = job(body);
         var _ = waitMs(request);
         var _ = awaitedPages(request);
+        Lifetimes lifetimes = lifetimes(body);
+        Optional<byte[]> rows = request.header("Accept")
+                .filter(types -> types.contains(ARROW) && !body.has("timeout-ms"))
+                .flatMap(_ -> readDirectly(request.client(), job));
+        if (rows.isPresent()) {
+            return Response.of(200, ARROW, rows.get());
+        }
         TenantAccount tenant = request.tenant();
-        String uuid = newId().toString();
+        String uuid = QuerySubmitters.newQueryId(backend.clock().millis()).toString();
         Optional<RequestKey> ending = queries.endingKey(job, request.client().credential());
         RequestKey ownKey = request.requestKey()
                 .orElseGet(() -> RequestKey.newBuilder().setKey(uuid).build());
@@ -95,9 +157,13 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                 .setSubmitter(QuerySubmitters.of(request.client()))
                 .setJob(job)
                 .setOnlyReads(queries.surelyOnlyReads(job.getSql()))
-                .setLifetimes(lifetimes(body))
+                .setLifetimes(lifetimes)
                 .setKey(ending.orElse(ownKey))
+                .setPool(pool(tenant))
                 .setMaxOpen(backend.admission().allowed(tenant.id(), Limit.OPEN_QUERIES));
+        if (spentQuota(tenant) > 0 && !queries.onlyRemoves(job.getSql())) {
+            submit.setSpentQuotaCpuSeconds(spentQuota(tenant));
+        }
         QueryRecord submitted = ending.isPresent() ? submitEnding(submit, ownKey) : queries.submit(submit);
         // A tenant's credentials share their keys, and a statement's outcome depends on its sender's grants.
         if (!isVisible(request.client(), submitted)
@@ -118,14 +184,6 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
             return queries.submit(submit.setKey(ownKey)
                     .setJob(submit.getJob().toBuilder().setTransaction(queries.endedTransaction())));
         }
-    }
-
-    /** A UUIDv7 by the cluster's clock, which a step of this machine's does not move. */
-    private UUID newId() {
-        UUID random = UUID.randomUUID();
-        return new UUID(
-                backend.clock().millis() << 16 | 0x7000 | (random.getMostSignificantBits() & 0xFFF),
-                random.getLeastSignificantBits());
     }
 
     private Lifetimes lifetimes(Fields body) {
@@ -228,10 +286,10 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     private Response list(
             Request request, int tenant, Function<QueryQuestion.Listing.Builder, List<QueryRecord>> ledger) {
         String scope = tenant + "/queries";
-        int size = Math.min(Paging.pageSize(request), QueryLedger.MAX_LISTED);
+        int size = Math.min(Paging.pageSize(request), LedgerRules.MAX_LISTED);
         QueryQuestion.Listing.Builder listing = QueryQuestion.Listing.newBuilder()
                 .setTenant(tenant)
-                .setOnlyOpen(request.query("open").orElse("").equals("true"))
+                .setOnlyOpen(request.queryFlag("open", false))
                 .setLimit(size);
         paging.position(request, scope)
                 .map(ByteBuffer::wrap)
@@ -247,7 +305,15 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                         Bytes.concat(
                                 Ints.toByteArray(last.getTenant()),
                                 last.getUuid().getBytes(UTF_8))));
-        return new Paging.Reply<>(page, next).respond("queries", each -> shown(request, each));
+        Search search = Search.of(request);
+        return new Paging.Reply<>(
+                        Iterables.filter(
+                                page,
+                                each -> search.finds(
+                                        each.getQuery().getSubmitter().getCredential(),
+                                        each.getQuery().getSubmittedAtMs())),
+                        next)
+                .respond("queries", each -> shown(request, each));
     }
 
     private Response rows(Request request) {
@@ -277,7 +343,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
         if (page == null || page < 0 || page >= QueryStates.pages(query)) {
             throw Failure.NOT_FOUND.because("the result has no such page");
         }
-        return Response.of(200, "application/vnd.apache.arrow.stream", queries.arrowPage(query, page));
+        return Response.of(200, ARROW, queries.arrowPage(query, page));
     }
 
     /** A reader of a running query names its stream, so it never gets the pages of two attempts. */
@@ -328,7 +394,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
                 .of(request.tenant())
                 .find(idInPath(request, request.tenant().id()));
         if (!isVisible(request.client(), record)) {
-            throw QueryLedger.noSuchQuery();
+            throw LedgerRules.noSuchQuery();
         }
         return record;
     }
@@ -340,7 +406,7 @@ public record QueryRoutes(Backend backend, QueryService queries, Paging paging) 
     private static QueryId idInPath(Request request, int tenant) {
         String uuid = request.path("query-id").toLowerCase(Locale.ROOT);
         if (!UUID_FORM.matcher(uuid).matches()) {
-            throw QueryLedger.noSuchQuery();
+            throw LedgerRules.noSuchQuery();
         }
         return QueryId.newBuilder().setTenant(tenant).setUuid(uuid).build();
     }

@@ -45,9 +45,12 @@ public record TableRoutes(Backend backend, NodeView node) implements RouteSet {
             json.writeStartObject();
             json.writeStringField("table-uuid", table.id().toString());
             json.writeStringField("location", table.id().location());
-            json.writeNumberField("shard", table.id().shard());
+            json.writeNumberField("shard", node.shardOf(table.id()));
             json.writeNumberField("oldest-snapshot-id", head.getFloor());
             writeGaps(head, json);
+            if (!head.getOffsets().isEmpty()) {
+                json.writeStringField("offsets", head.getOffsets());
+            }
             writeTotals(head, json);
             json.writeFieldName("schema");
             SchemaParser.toJson(schema, json);

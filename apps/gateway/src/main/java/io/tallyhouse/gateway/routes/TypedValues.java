@@ -56,6 +56,10 @@ public final class TypedValues {
             return value.intValue();
         }
         try {
+            Object moment = value.isTextual() ? IsoValues.find(type, value.textValue()) : null;
+            if (moment != null) {
+                return moment;
+            }
             if (id != Type.TypeID.DECIMAL || value.asText().length() <= MAX_DECIMAL_CHARS) {
                 return SingleValueParser.fromJson(type, value);
             }

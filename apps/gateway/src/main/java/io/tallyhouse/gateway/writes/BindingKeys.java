@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import io.tallyhouse.catalog.KeyLifetimes;
+import io.tallyhouse.catalog.protocol.KeyLifetimes;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.catalog.RequestKey;
 

@@ -1,30 +1,29 @@
 package io.tallyhouse.gateway.writes;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import io.tallyhouse.data.columns.Footers;
+import io.tallyhouse.data.columns.KnownUploads;
 import io.tallyhouse.data.columns.Numbering;
-import io.tallyhouse.data.columns.StatedMetrics;
+import io.tallyhouse.gateway.http.FlatJson;
 import io.tallyhouse.gateway.http.Request;
-import io.tallyhouse.gateway.routes.Fields;
+import io.tallyhouse.gateway.routes.FlatFields;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Commit;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
-import io.tallyhouse.model.catalog.KnownUpload;
+import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.catalog.SnapshotDraft;
+import io.tallyhouse.model.catalog.StoredNumbers;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.Receipt;
 import io.tallyhouse.model.store.UploadReceipts;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.iceberg.Schema;
@@ -36,6 +35,7 @@ final class CommitJson {
     private static final String UNEDITED = "unedited-since";
     private static final String UNIMPORTED = "unimported-since";
     static final String HEX_BOUNDS = "hex-bounds";
+    static final String KEEPS_NUMBERS = "keeps-row-numbers";
     private static final Set<String> FIELDS = Set.of(
             "table-uuid",
             "operation",
@@ -47,6 +47,7 @@ final class CommitJson {
             UNIMPORTED,
             "schema-id",
             "summary",
+            KEEPS_NUMBERS,
             HEX_BOUNDS);
 
     /** A digest takes as long as its table is wide, and a schema lasts for many commits. */
@@ -55,7 +56,8 @@ final class CommitJson {
 
     private CommitJson() {}
 
-    static Commit read(Fields body, TableId table, TableLayout layout, List<RequestKey> keys, UploadReceipts receipts) {
+    static Commit read(
+            FlatFields body, TableId table, TableLayout layout, List<RequestKey> keys, UploadReceipts receipts) {
         body.allowing(FIELDS);
         if (body.has(BASE) && body.has(READ)) {
             throw Failure.INVALID.because("give only one of " + BASE + " and " + READ);
@@ -65,18 +67,20 @@ final class CommitJson {
             throw Failure.CONFLICT.because(
                     "schema-id " + body.id("schema-id") + " is not the current one, " + schemaId);
         }
-        SnapshotDraft.Builder snapshot = SnapshotDraft.newBuilder()
-                .setOperation(operation(body.text("operation")))
-                .putAllSummary(body.textMap("summary"));
+        SnapshotDraft.Builder snapshot = SnapshotDraft.newBuilder().setOperation(operation(body.text("operation")));
+        // Even an empty map would be copied with every builder.
+        body.textMap("summary").forEach(snapshot::putSummary);
         boolean hasHexBounds = body.flag(HEX_BOUNDS);
         Supplier<Long> numbering = () -> NUMBERINGS.get(layout.schema());
         Commit.Builder commit = Commit.newBuilder()
                 .setSchemaId(schemaId)
                 .setLayoutVersion(layout.definition().getVersion())
+                .setKeepsRowNumbers(body.flag(KEEPS_NUMBERS))
                 .addAllKeys(keys);
-        for (JsonNode json : body.list("add-files", JsonNode::isObject, "objects")) {
+        FlatJson json = body.json();
+        for (int object : body.list("add-files", item -> json.is(item, FlatJson.Kind.OBJECT), "objects")) {
             Scheduler.giveWay();
-            Fields file = new Fields(json);
+            FlatFields file = new FlatFields(json, object);
             FileEntry entry;
             try {
                 entry = entry(file, table, layout, hasHexBounds);
@@ -84,16 +88,23 @@ final class CommitJson {
                 throw refusal.failure().because(ofFile(snapshot.getAddCount(), refusal));
             }
             try {
-                knownUpload(file, table, entry, receipts, numbering).ifPresent(commit::addKnownUploads);
+                noteUpload(file, table, entry, receipts, numbering, commit);
             } catch (RequestException refusal) {
                 throw refusal.failure().because(ofFile(snapshot.getAddCount(), refusal));
             }
             if (entry.getDataSequenceNumber() != 0 && snapshot.getOperation() != Operation.REPLACE) {
                 throw Failure.INVALID.because("only a replace may give its files a data-sequence-number");
             }
-            snapshot.addAdd(entry);
+            snapshot.addAdd(
+                    commit.getKeepsRowNumbers() && entry.getKind() == FileKind.DATA
+                            ? entry.toBuilder()
+                                    .setStoredNumbers(StoredNumbers.FOR_SOME_ROWS)
+                                    .build()
+                            : entry);
         }
-        body.texts("remove-files").forEach(uri -> snapshot.addRemove(TablePaths.committable(table, uri)));
+        for (int uri : body.list("remove-files", json::isText, "strings")) {
+            snapshot.addRemove(TablePaths.committable(table, json.text(uri)));
+        }
         commit.addSnapshots(snapshot);
         body.optionalCount(BASE).ifPresent(commit::setBaseSnapshotId);
         body.optionalCount(READ).ifPresent(commit::setReadSnapshotId);
@@ -106,9 +117,11 @@ final class CommitJson {
         return "add-files[" + index + "]: " + refusal.getMessage();
     }
 
-    private static FileEntry entry(Fields file, TableId table, TableLayout layout, boolean hasHexBounds) {
+    private static FileEntry entry(FlatFields file, TableId table, TableLayout layout, boolean hasHexBounds) {
         FileEntry entry = Request.validated(
-                "value", () -> FileEntries.of(table, layout, new PostedFile(file, layout, hasHexBounds)));
+                "value",
+                () -> FileEntries.of(
+                        table, layout, new PostedFile(file, layout), new PostedMetrics(file, layout, hasHexBounds)));
         PostedBounds.checkOrder(entry, layout);
         return file.has("data-sequence-number")
                 ? entry.toBuilder()
@@ -118,33 +131,28 @@ final class CommitJson {
     }
 
     /**
-     * Empty if the commit must ask the store, for the file or for its footer. A bad receipt gets no final refusal, since a
+     * Notes nothing if the commit must ask the store, for the file or for its footer. A bad receipt gets no final refusal, since a
      * copy of the commit with a sound one may land.
      */
-    private static Optional<KnownUpload> knownUpload(
-            Fields file, TableId table, FileEntry entry, UploadReceipts receipts, Supplier<Long> numbering) {
+    private static void noteUpload(
+            FlatFields file,
+            TableId table,
+            FileEntry entry,
+            UploadReceipts receipts,
+            Supplier<Long> numbering,
+            Commit.Builder commit) {
         if (!file.has(UploadReceipts.FIELD)) {
-            return Optional.empty();
+            return;
         }
         Receipt receipt = receipts.verify(TablePaths.key(table, entry.getPath()), file.text(UploadReceipts.FIELD));
         if (receipt.getSizeBytes() != entry.getSizeBytes()) {
             throw Failure.FORBIDDEN.because("the %s gives a size of %d bytes, not %d"
                     .formatted(UploadReceipts.FIELD, receipt.getSizeBytes(), entry.getSizeBytes()));
         }
-        boolean numberedRightly = receipt.hasNumbering()
-                && (receipt.getNumbering() == Numbering.NONE || receipt.getNumbering() == numbering.get());
-        boolean statedRightly = !receipt.hasSchemaDigest() || StatedMetrics.areConfirmed(entry, receipt);
-        if (Footers.hasTableColumns(entry) && !(numberedRightly && statedRightly)) {
-            return Optional.empty();
-        }
-        KnownUpload.Builder upload = KnownUpload.newBuilder()
-                .setPath(entry.getPath())
-                .setWriteId(receipt.getWriteId())
-                .setWrittenAtMs(receipt.getWrittenAtMs());
-        if (receipt.hasSchemaDigest()) {
-            upload.setSchemaDigest(receipt.getSchemaDigest());
-        }
-        return Optional.of(upload.build());
+        KnownUploads.of(entry, receipt, numbering)
+                .ifPresentOrElse(
+                        commit::addKnownUploads,
+                        () -> KnownUploads.ofOtherColumns(entry, receipt).ifPresent(commit::addUploadsOfOtherColumns));
     }
 
     private static Operation operation(String name) {

@@ -5,12 +5,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.NodeView;
+import io.tallyhouse.gateway.http.FlatJson;
 import io.tallyhouse.gateway.http.Handler;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.gateway.http.Response;
 import io.tallyhouse.gateway.http.RouteSet;
 import io.tallyhouse.gateway.http.Routes;
-import io.tallyhouse.gateway.routes.Fields;
+import io.tallyhouse.gateway.routes.FlatFields;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Steps;
 import io.tallyhouse.model.TableId;
@@ -42,13 +43,14 @@ public record CommitRoutes(Backend backend, NodeView node, UploadReceipts receip
 
     @Override
     public CompletableFuture<Response> start(Request request, Steps steps) {
-        Fields body = new Fields(request.json());
+        FlatFields body = new FlatFields(request.flatJson(), FlatJson.ROOT);
         TableName name = request.tableName();
         TableId id = request.tenant()
                 .tableWithUuid(body.text("table-uuid"))
+                .filter(named -> Backend.isMeant(request, named))
                 .orElseThrow(() -> Failure.NO_SUCH_TABLE.because("no table has this name and table-uuid"));
-        TableRef table = new TableRef(id, name);
-        List<RequestKey> keys = request.requestKey(() -> CommitFingerprint.of(body))
+        TableRef table = new TableRef(id, name).by(request.client().credential());
+        List<RequestKey> keys = request.requestKey(() -> CommitFingerprint.of(body.json()))
                 .map(List::of)
                 .orElse(List.of());
         return new TableAppend(backend.catalog().tables(), table, steps)

@@ -2,8 +2,8 @@ package io.tallyhouse.gateway.writes;
 
 import io.tallyhouse.admission.Pass;
 import io.tallyhouse.admission.Work;
-import io.tallyhouse.catalog.KeyLifetimes;
-import io.tallyhouse.catalog.names.Names;
+import io.tallyhouse.catalog.client.names.Names;
+import io.tallyhouse.catalog.protocol.KeyLifetimes;
 import io.tallyhouse.gateway.Backend;
 import io.tallyhouse.gateway.http.Request;
 import io.tallyhouse.model.Failure;
@@ -85,7 +85,11 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
     private Optional<Receipt> append(Optional<RequestKey> binding) {
         return unless(
                 Failure.NO_SUCH_TABLE,
-                () -> backend.onPostedTable(request, post.key(), binding, table -> sink.append(table, post)));
+                () -> backend.onPostedTable(
+                        request,
+                        post.key(),
+                        binding,
+                        table -> sink.append(table.by(request.client().credential()), post)));
     }
 
     /** The events land first and the name second, so a post that fails leaves no table. Empty if the name is taken. */
@@ -97,7 +101,7 @@ record CreatingPost(Backend backend, EventSink sink, Duration keyLifetime, Reque
         Receipt receipt;
         try {
             staged = stage(sink.firstDefinition(request.tenant().id(), post, partitionBy()));
-            receipt = sink.append(TableRef.byId(staged), post);
+            receipt = sink.append(TableRef.byId(staged).by(request.client().credential()), post);
         } catch (RequestException refusal) {
             if (refusal.failure() != Failure.ALREADY_EXISTS) {
                 // A table that is made later might take what was refused now.

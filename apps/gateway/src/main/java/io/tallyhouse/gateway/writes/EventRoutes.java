@@ -17,6 +17,7 @@ import io.tallyhouse.model.events.EventOptions;
 import io.tallyhouse.model.events.EventPost;
 import io.tallyhouse.model.events.EventSink;
 import io.tallyhouse.model.events.Receipt;
+import io.tallyhouse.model.upgrade.Change;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,7 +27,9 @@ import java.util.Optional;
 public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime) implements RouteSet {
     @Override
     public void addTo(Routes routes) {
-        routes.tenant(POST, Routes.TABLE + "/events", this::post);
+        routes.tenant(POST, Routes.TABLE + "/events", this::post)
+                .taking(EventOptions.NAMES)
+                .taking("create", "partition-by");
     }
 
     private Response post(Request request) {
@@ -37,14 +40,19 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
                 request.header("Content-Type").map(EventRoutes::optionsOf).orElse(Map.of());
         EventOptions options =
                 EventOptions.parse(name -> request.query(name).or(() -> Optional.ofNullable(implied.get(name))));
+        if (options.thousands().isPresent() || !options.units().isEmpty()) {
+            // The sender's next post may reach release 0.5.0, which ignores them and reads 1.250 as a fraction.
+            backend.require(Change.FORMATTED_NUMBERS);
+        }
         EventPost post = new EventPost(
                 UnsafeByteOperations.unsafeWrap(request.body()),
                 options,
                 request.requestKey(() -> options.fingerprint(request.body())));
+        boolean creates = request.queryFlag("create", false);
         Receipt receipt;
         if (request.query("table-uuid").isPresent()) {
             receipt = append(request, post);
-        } else if (request.query("create").orElse("").equals("true")) {
+        } else if (creates) {
             receipt = new CreatingPost(backend, sink, keyLifetime, request, post).land();
         } else {
             receipt = appendByName(request, post);
@@ -59,7 +67,7 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
                 request,
                 post.key(),
                 post.key().map(key -> BindingKeys.of(request, key, "append")),
-                table -> sink.append(table, post));
+                table -> sink.append(table.by(request.client().credential()), post));
     }
 
     private Receipt appendByName(Request request, EventPost post) {

@@ -23,7 +23,7 @@ public record FileRoutes(Backend backend, FileSink sink, BiFunction<TableId, Res
         implements RouteSet, Handler.NonBlocking {
     @Override
     public void addTo(Routes routes) {
-        routes.tenant(POST, Routes.TABLE + "/files", this);
+        routes.tenant(POST, Routes.TABLE + "/files", this).taking("trust-footer");
     }
 
     /** Finding a table by its name may block. */
@@ -44,10 +44,11 @@ public record FileRoutes(Backend backend, FileSink sink, BiFunction<TableId, Res
     }
 
     private CompletableFuture<Response> append(Request request, TableRef table, Optional<RequestKey> key, Steps steps) {
-        boolean trustFooter = request.query("trust-footer").equals(Optional.of("true"));
-        return sink.append(table, request.body(), trustFooter, key, steps).thenApply(receipt -> {
-            String reply = "{\"snapshot-id\":" + receipt.snapshotId() + ",\"rows\":" + receipt.rows() + "}";
-            return namingLeader.apply(table.id(), Response.json(reply.getBytes(US_ASCII)));
-        });
+        boolean trustFooter = request.queryFlag("trust-footer", false);
+        return sink.append(table.by(request.client().credential()), request.body(), trustFooter, key, steps)
+                .thenApply(receipt -> {
+                    String reply = "{\"snapshot-id\":" + receipt.snapshotId() + ",\"rows\":" + receipt.rows() + "}";
+                    return namingLeader.apply(table.id(), Response.json(reply.getBytes(US_ASCII)));
+                });
     }
 }

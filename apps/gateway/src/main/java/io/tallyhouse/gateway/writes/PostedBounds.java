@@ -1,17 +1,20 @@
 package io.tallyhouse.gateway.writes;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.gateway.http.FlatJson;
+import io.tallyhouse.gateway.http.FlatJson.Kind;
+import io.tallyhouse.gateway.routes.FlatFields;
 import io.tallyhouse.gateway.routes.TypedValues;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Bounds;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.TableLayout;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.Map;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
@@ -32,22 +35,83 @@ final class PostedBounds {
         EITHER
     }
 
-    /** A number that a writer may have quoted, and that is as long as the hex of four or eight bytes. */
-    private static final Pattern QUOTED_NUMBER = Pattern.compile("(?=.{8}$|.{16}$)[1-9][0-9]*([eE][0-9]+)?");
+    /** By byte, and negative for any that is no digit. */
+    private static final int[] HEX_DIGITS = IntStream.range(0, 256)
+            .map(character -> Character.digit(character, 16))
+            .toArray();
 
-    private final TableLayout layout;
-    private final Map<Integer, ByteBuffer> lower;
-    private final Map<Integer, ByteBuffer> upper;
+    /** The lower or the upper bounds. */
+    private final class Side {
+        private final PostedStatistic posted;
+        /** Null for a column whose statistics are not kept. */
+        private final @Nullable Type[] types;
+        /** What each would be if it is hex, until {@link #decode} has run. */
+        private final @Nullable ByteString[] bounds;
+
+        Side(PostedStatistic posted) {
+            this.posted = posted;
+            this.types = new Type[posted.size()];
+            this.bounds = new ByteString[posted.size()];
+        }
+
+        void observe(TableLayout layout) {
+            for (int index = 0; index < types.length; index++) {
+                Type type = typeOf(posted.fieldId(index), layout);
+                if (type != null) {
+                    types[index] = type;
+                    bounds[index] = fromHex(posted.node(index));
+                    note(bounds[index] == null ? Spelling.TYPED : spellingOfHex(type, posted.node(index)), index);
+                }
+            }
+        }
+
+        private void note(Spelling seen, int index) {
+            if (seen != Spelling.EITHER) {
+                if (spelling != Spelling.EITHER && spelling != seen) {
+                    throw Failure.INVALID.because(
+                            "the bounds mix typed values with hex, at column " + posted.fieldId(index));
+                }
+                spelling = seen;
+            }
+        }
+
+        void decode() {
+            for (int index = 0; index < types.length && spelling != Spelling.HEX; index++) {
+                Type type = types[index];
+                int node = posted.node(index);
+                if (type != null && isRaw(type) && json.isText(node)) {
+                    if (bounds[index] == null) {
+                        // It says what is wrong.
+                        bounds[index] = ByteString.copyFrom(HexFormat.of().parseHex(json.text(node)));
+                    }
+                } else if (type != null) {
+                    bounds[index] = spelling == Spelling.TYPED ? fromTyped(type, node) : null;
+                }
+            }
+        }
+
+        @Nullable
+        ByteString of(int fieldId) {
+            int index = posted.indexOf(fieldId);
+            return index == FlatJson.ABSENT ? null : bounds[index];
+        }
+    }
+
+    private final FlatJson json;
+    private final Side lower;
+    private final Side upper;
     private Spelling spelling;
 
     /** @param isHex the commit says so */
-    PostedBounds(Map<Integer, JsonNode> lower, Map<Integer, JsonNode> upper, TableLayout layout, boolean isHex) {
-        this.layout = layout;
+    PostedBounds(FlatFields file, TableLayout layout, boolean isHex) {
+        this.json = file.json();
         this.spelling = isHex ? Spelling.HEX : Spelling.EITHER;
-        lower.forEach(this::observe);
-        upper.forEach(this::observe);
-        this.lower = decode(lower);
-        this.upper = decode(upper);
+        this.lower = new Side(PostedStatistic.of(file, "lower-bounds"));
+        this.upper = new Side(PostedStatistic.of(file, "upper-bounds"));
+        lower.observe(layout);
+        upper.observe(layout);
+        lower.decode();
+        upper.decode();
     }
 
     /** Crossed bounds would hide the file from every filter on that column. */
@@ -64,72 +128,96 @@ final class PostedBounds {
         }
     }
 
-    Map<Integer, ByteBuffer> lower() {
-        return lower;
+    @Nullable
+    ByteString lower(int fieldId) {
+        return lower.of(fieldId);
     }
 
-    Map<Integer, ByteBuffer> upper() {
-        return upper;
+    @Nullable
+    ByteString upper(int fieldId) {
+        return upper.of(fieldId);
     }
 
-    private void observe(int fieldId, JsonNode value) {
-        Type type = typeOf(fieldId);
-        Spelling seen = type == null ? Spelling.EITHER : spellingOf(type, value);
-        if (seen != Spelling.EITHER) {
-            if (spelling != Spelling.EITHER && spelling != seen) {
-                throw Failure.INVALID.because("the bounds mix typed values with hex, at column " + fieldId);
-            }
-            spelling = seen;
-        }
-    }
-
-    private Spelling spellingOf(Type type, JsonNode value) {
-        if (!value.isTextual() || !isHex(value.textValue())) {
-            return Spelling.TYPED;
-        }
+    private Spelling spellingOfHex(Type type, int node) {
         return switch (type.typeId()) {
             case STRING, DECIMAL, BINARY, FIXED -> Spelling.EITHER;
-            default ->
-                spelling != Spelling.HEX
-                                && QUOTED_NUMBER.matcher(value.textValue()).matches()
-                        ? Spelling.EITHER
-                        : Spelling.HEX;
+            default -> spelling != Spelling.HEX && mayBeQuotedNumber(json.text(node)) ? Spelling.EITHER : Spelling.HEX;
         };
     }
 
-    private Map<Integer, ByteBuffer> decode(Map<Integer, JsonNode> values) {
-        Map<Integer, ByteBuffer> decoded = HashMap.newHashMap(values.size());
-        values.forEach((fieldId, value) -> {
-            Type type = typeOf(fieldId);
-            if (type == null) {
-                return;
+    /** Digits with an optional exponent, and as long as the hex of four or eight bytes. */
+    private static boolean mayBeQuotedNumber(String hex) {
+        boolean may = (hex.length() == 2 * Integer.BYTES || hex.length() == 2 * Long.BYTES) && hex.charAt(0) != '0';
+        boolean hasExponent = false;
+        for (int index = 0; may && index < hex.length(); index++) {
+            char next = hex.charAt(index);
+            if (next > '9') {
+                may = (next == 'e' || next == 'E') && !hasExponent && index > 0 && index < hex.length() - 1;
+                hasExponent = true;
             }
-            boolean raw = type.typeId() == Type.TypeID.BINARY || type.typeId() == Type.TypeID.FIXED;
-            if (value.isTextual() && (raw || spelling == Spelling.HEX)) {
-                decoded.put(fieldId, ByteBuffer.wrap(HexFormat.of().parseHex(value.textValue())));
-            } else if (spelling == Spelling.TYPED) {
-                decoded.put(fieldId, Conversions.toByteBuffer(type, TypedValues.read(type, value)));
-            }
-        });
-        return decoded;
+        }
+        return may;
     }
 
-    /** Null for a column whose statistics are not kept. */
-    private @Nullable Type typeOf(int fieldId) {
+    /** Null unless it is a string of hex digits in pairs. */
+    private @Nullable ByteString fromHex(int node) {
+        if (json.is(node, Kind.OTHER_TEXT)) {
+            byte[] text = json.text(node).getBytes(UTF_8);
+            return fromHex(text, 0, text.length);
+        }
+        return json.is(node, Kind.PLAIN_TEXT) ? fromHex(json.bytes(), json.start(node), json.size(node)) : null;
+    }
+
+    private static @Nullable ByteString fromHex(byte[] text, int start, int length) {
+        if (length % 2 != 0 || (length > 0 && HEX_DIGITS[Byte.toUnsignedInt(text[start])] < 0)) {
+            return null;
+        }
+        byte[] bytes = new byte[length / 2];
+        for (int index = 0; index < bytes.length; index++) {
+            int high = HEX_DIGITS[Byte.toUnsignedInt(text[start + 2 * index])];
+            int low = HEX_DIGITS[Byte.toUnsignedInt(text[start + 2 * index + 1])];
+            if ((high | low) < 0) {
+                return null;
+            }
+            bytes[index] = (byte) (high << 4 | low);
+        }
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    private ByteString fromTyped(Type type, int node) {
+        if (type.typeId() == Type.TypeID.STRING && json.is(node, Kind.PLAIN_TEXT)) {
+            return ByteString.copyFrom(json.bytes(), json.start(node), json.size(node));
+        }
+        // A long is itself, and Iceberg's parser would take several times as long to say so.
+        Object value = type.typeId() == Type.TypeID.LONG && json.is(node, Kind.INTEGER)
+                ? json.integer(node)
+                : TypedValues.read(type, json.tree(node));
+        return switch (value) {
+            case Long number -> littleEndian(number, Long.BYTES);
+            case Integer number -> littleEndian(number, Integer.BYTES);
+            case Double number -> littleEndian(Double.doubleToRawLongBits(number), Double.BYTES);
+            default -> ByteString.copyFrom(Conversions.toByteBuffer(type, value));
+        };
+    }
+
+    private static ByteString littleEndian(long number, int length) {
+        byte[] bytes = new byte[length];
+        for (int index = 0; index < length; index++) {
+            bytes[index] = (byte) (number >> (Byte.SIZE * index));
+        }
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    private static boolean isRaw(Type type) {
+        return type.typeId() == Type.TypeID.BINARY || type.typeId() == Type.TypeID.FIXED;
+    }
+
+    private static @Nullable Type typeOf(int fieldId, TableLayout layout) {
         if (fieldId == MetadataColumns.DELETE_FILE_PATH.fieldId()) {
             return MetadataColumns.DELETE_FILE_PATH.type();
         }
         return fieldId == MetadataColumns.DELETE_FILE_POS.fieldId()
                 ? MetadataColumns.DELETE_FILE_POS.type()
                 : layout.measuredColumns().get(fieldId);
-    }
-
-    private static boolean isHex(String text) {
-        for (int i = 0; i < text.length(); i++) {
-            if (!HexFormat.isHexDigit(text.charAt(i))) {
-                return false;
-            }
-        }
-        return text.length() % 2 == 0;
     }
 }

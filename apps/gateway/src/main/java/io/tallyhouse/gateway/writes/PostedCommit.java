@@ -1,6 +1,6 @@
 package io.tallyhouse.gateway.writes;
 
-import io.tallyhouse.gateway.routes.Fields;
+import io.tallyhouse.gateway.routes.FlatFields;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Steps;
@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A native commit, as its sender wrote it. */
 record PostedCommit(
-        Commits commits, UploadReceipts receipts, TableRef table, Fields body, List<RequestKey> keys, Steps steps)
+        Commits commits, UploadReceipts receipts, TableRef table, FlatFields body, List<RequestKey> keys, Steps steps)
         implements TableAppend.Write {
     @Override
     public CompletableFuture<CommitResult> attempt(TableLayout layout) {
@@ -40,7 +40,7 @@ record PostedCommit(
     private Optional<CommitResult> answerBeforeUpgrade() {
         List<RequestKey> former = keys.stream()
                 .map(key -> key.toBuilder()
-                        .setFingerprint(CommitFingerprint.former(body))
+                        .setFingerprint(CommitFingerprint.former(body.json()))
                         .build())
                 .toList();
         try {

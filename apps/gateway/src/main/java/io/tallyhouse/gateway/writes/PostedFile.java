@@ -1,16 +1,15 @@
 package io.tallyhouse.gateway.writes;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
-import io.tallyhouse.gateway.routes.Fields;
+import com.google.common.primitives.Ints;
+import io.tallyhouse.gateway.http.FlatJson;
+import io.tallyhouse.gateway.routes.FlatFields;
 import io.tallyhouse.gateway.routes.TypedValues;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.TableLayout;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -23,30 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A data or delete file in a commit's body, seen through Iceberg's interface. Iceberg's own parser reads only one of
- * the two spellings of bounds.
+ * the two spellings of bounds. The statistics are not here, but in {@link PostedMetrics}.
  */
 final class PostedFile implements DeleteFile {
-    private final Fields file;
+    private final FlatFields file;
+    private final FlatJson json;
     private final PartitionSpec spec;
-    private final PostedBounds bounds;
-    private final Map<Integer, Long> columnSizes;
-    private final Map<Integer, Long> valueCounts;
-    private final Map<Integer, Long> nullValueCounts;
-    private final Map<Integer, Long> nanValueCounts;
+    private @Nullable StructLike partition;
 
-    /** The statistics mostly all have the same columns, which are then indexed once. */
-    private JsonNode lastKeys = MissingNode.getInstance();
-
-    private Map<Integer, Integer> positionsOfLastKeys = Map.of();
-
-    PostedFile(Fields file, TableLayout layout, boolean hasHexBounds) {
+    PostedFile(FlatFields file, TableLayout layout) {
         this.file = file;
+        json = file.json();
         spec = layout.spec(file.id("spec-id"));
-        bounds = new PostedBounds(columnMap("lower-bounds"), columnMap("upper-bounds"), layout, hasHexBounds);
-        columnSizes = counts("column-sizes");
-        valueCounts = counts("value-counts");
-        nullValueCounts = counts("null-value-counts");
-        nanValueCounts = counts("nan-value-counts");
     }
 
     @Override
@@ -82,7 +69,14 @@ final class PostedFile implements DeleteFile {
 
     @Override
     public StructLike partition() {
-        return TypedValues.partition(spec, file.list("partition", value -> !value.isContainerNode(), "plain values"));
+        if (partition == null) {
+            List<JsonNode> values = new ArrayList<>();
+            for (int value : file.list("partition", item -> !json.isContainer(item), "plain values")) {
+                values.add(json.tree(value));
+            }
+            partition = TypedValues.partition(spec, values);
+        }
+        return partition;
     }
 
     @Override
@@ -97,32 +91,32 @@ final class PostedFile implements DeleteFile {
 
     @Override
     public Map<Integer, Long> columnSizes() {
-        return columnSizes;
+        return Map.of();
     }
 
     @Override
     public Map<Integer, Long> valueCounts() {
-        return valueCounts;
+        return Map.of();
     }
 
     @Override
     public Map<Integer, Long> nullValueCounts() {
-        return nullValueCounts;
+        return Map.of();
     }
 
     @Override
     public Map<Integer, Long> nanValueCounts() {
-        return nanValueCounts;
+        return Map.of();
     }
 
     @Override
     public Map<Integer, ByteBuffer> lowerBounds() {
-        return bounds.lower();
+        return Map.of();
     }
 
     @Override
     public Map<Integer, ByteBuffer> upperBounds() {
-        return bounds.upper();
+        return Map.of();
     }
 
     @Override
@@ -134,12 +128,13 @@ final class PostedFile implements DeleteFile {
 
     @Override
     public List<Long> splitOffsets() {
-        return Lists.transform(file.list("split-offsets", Fields::isCount, "offsets"), JsonNode::longValue);
+        return Lists.transform(Ints.asList(file.list("split-offsets", json::isCount, "offsets")), json::integer);
     }
 
     @Override
     public List<Integer> equalityFieldIds() {
-        return Lists.transform(file.list("equality-ids", Fields::isId, "field ids"), JsonNode::intValue);
+        return Lists.transform(
+                Ints.asList(file.list("equality-ids", json::isId, "field ids")), id -> (int) json.integer(id));
     }
 
     @Override
@@ -165,48 +160,5 @@ final class PostedFile implements DeleteFile {
     @Override
     public DeleteFile copyWithoutStats() {
         return this;
-    }
-
-    private Map<Integer, Long> counts(String field) {
-        Map<Integer, JsonNode> counts = columnMap(field);
-        for (JsonNode count : counts.values()) {
-            if (!Fields.isCount(count)) {
-                throw Failure.INVALID.because("the values of " + field + " must be whole numbers, zero or above");
-            }
-        }
-        return Maps.transformValues(counts, JsonNode::longValue);
-    }
-
-    /** Iceberg writes a map as two arrays. A null value says nothing about its column. */
-    private Map<Integer, JsonNode> columnMap(String field) {
-        if (!file.has(field)) {
-            return Map.of();
-        }
-        JsonNode map = file.nested(field).object();
-        JsonNode keys = map.path("keys");
-        JsonNode values = map.path("values");
-        if (!map.isEmpty() && (!keys.isArray() || !values.isArray() || keys.size() != values.size())) {
-            throw Failure.INVALID.because(field + " must have arrays of one length named keys and values");
-        }
-        return Maps.transformValues(positionsOf(keys, values, field), values::get);
-    }
-
-    private Map<Integer, Integer> positionsOf(JsonNode keys, JsonNode values, String field) {
-        boolean hasNulls = Iterables.any(values, JsonNode::isNull);
-        if (!hasNulls && keys.equals(lastKeys)) {
-            return positionsOfLastKeys;
-        }
-        Map<Integer, Integer> positions = HashMap.newHashMap(keys.size());
-        for (int i = 0; i < keys.size(); i++) {
-            if (!Fields.isId(keys.get(i))
-                    || (!values.get(i).isNull() && positions.put(keys.get(i).intValue(), i) != null)) {
-                throw Failure.INVALID.because("the keys of " + field + " must be distinct field ids");
-            }
-        }
-        if (!hasNulls) {
-            lastKeys = keys;
-            positionsOfLastKeys = positions;
-        }
-        return positions;
     }
 }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +38,18 @@ public final class OpenApi {
                         .forEach(method -> operations.put(
                                 method.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey(), method.getValue())));
         return operations;
+    }
+
+    /** The names of an operation's parameters that go in the query. */
+    public static List<String> options(JsonNode operation) {
+        return operation
+                .path("parameters")
+                .valueStream()
+                .map(each ->
+                        each.has("$ref") ? DOCUMENT.at(each.get("$ref").asText().substring(1)) : each)
+                .filter(parameter -> parameter.get("in").asText().equals("query"))
+                .map(parameter -> parameter.get("name").asText())
+                .toList();
     }
 
     /** A success must be one that the operation lists, and any body must fit its schema. */

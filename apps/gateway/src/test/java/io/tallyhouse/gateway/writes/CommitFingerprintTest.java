@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhouse.gateway.http.FlatJson;
 import io.tallyhouse.gateway.http.Json;
-import io.tallyhouse.gateway.routes.Fields;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -20,7 +20,7 @@ class CommitFingerprintTest {
     void keysThatTheLastReleaseStoredStillMatchTheirResends() {
         long sum = 0;
         for (int commit = 0; commit < 500; commit++) {
-            sum += CommitFingerprint.of(new Fields(anyCommit()));
+            sum += CommitFingerprint.of(FlatJson.parse(Json.write(json -> json.writeTree(anyCommit())), "the body"));
         }
 
         assertThat(sum).isEqualTo(SUM_IN_RELEASE_3);

@@ -4,6 +4,7 @@ import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.postgres.wire.BackendWriter;
+import io.tallyhouse.postgres.wire.CopyInput;
 import io.tallyhouse.postgres.wire.FrontendParser;
 import io.tallyhouse.postgres.wire.PgSocket;
 import io.tallyhouse.postgres.wire.SqlState;
@@ -63,16 +64,13 @@ public final class PgConversation implements Runnable {
         PgStartup.Accepted client = accepted.get();
         long key = port.cancelKeys().register(() -> isCancelled = true);
         try (PgSession session = PgSession.open(
-                client.tenant(),
-                client.settings(),
-                out,
-                port.memory(),
-                () -> isCancelled || socket.isLost(out::probe))) {
+                        client.tenant(), client.settings(), out, port, () -> isCancelled || socket.isLost(out::probe));
+                InsertBatch batch = new InsertBatch(session, out)) {
             AccessCheck access = new AccessCheck(client.tenant());
             socket.whileQuiet(() -> endIfHoldingRowsWithout(access, session));
             out.authenticationOk();
             out.backendKey(key);
-            QueryProtocol protocol = new QueryProtocol(session, out, client.isFromJdbc());
+            QueryProtocol protocol = new QueryProtocol(session, socket, out, batch);
             do {
                 port.connections().usedBy(socket.channel(), client.tenant().name());
                 char status = session.transaction().pause();
@@ -100,7 +98,7 @@ public final class PgConversation implements Runnable {
 
     /** Answers a script, or a pipeline up to its Sync. After an error, the rest of that is skipped. False at the end. */
     private boolean serveRound(QueryProtocol protocol, Tenant tenant) throws IOException, InterruptedException {
-        char type = (char) socket.read(1)[0];
+        char type = nextType();
         isCancelled = false;
         port.connections().beginWork(socket.channel());
         try {
@@ -113,16 +111,13 @@ public final class PgConversation implements Runnable {
     private boolean serveFrom(char first, QueryProtocol protocol, Tenant tenant)
             throws IOException, InterruptedException {
         char type = first;
-        for (boolean hasFailed = false; type != 'X'; type = (char) socket.read(1)[0]) {
-            int length = socket.readInt();
-            if (length < Integer.BYTES || "QPBDECHSF".indexOf(type) < 0) {
-                throw SqlState.PROTOCOL_VIOLATION.because("a message has no valid type or length");
-            }
+        for (boolean hasFailed = false; type != 'X'; type = nextType()) {
+            int length = bodyLength(type);
             boolean isLast = type == 'S' || (!hasFailed && (type == 'Q' || type == 'F'));
             if (hasFailed) {
-                socket.skip(length - Integer.BYTES);
+                socket.skip(length);
             } else {
-                hasFailed = !tryToAnswer(protocol, tenant, type, length - Integer.BYTES);
+                hasFailed = !tryToAnswer(protocol, tenant, type, length);
             }
             if (isLast) {
                 return true;
@@ -131,16 +126,33 @@ public final class PgConversation implements Runnable {
         return false;
     }
 
+    /** Passes over what is left of a COPY that has failed. */
+    private char nextType() throws IOException, InterruptedException {
+        char type = (char) socket.read(1)[0];
+        for (; CopyInput.includes(type); type = (char) socket.read(1)[0]) {
+            socket.skip(bodyLength(type));
+        }
+        return type;
+    }
+
+    private int bodyLength(char type) throws IOException, InterruptedException {
+        int length = socket.readInt();
+        if (length < Integer.BYTES || ("QPBDECHSF".indexOf(type) < 0 && !CopyInput.includes(type))) {
+            throw SqlState.PROTOCOL_VIOLATION.because("a message has no valid type or length");
+        }
+        return length - Integer.BYTES;
+    }
+
     private boolean tryToAnswer(QueryProtocol protocol, Tenant tenant, char type, int length)
             throws IOException, InterruptedException {
         int unread = length;
         try (var _ = reserve(tenant, length)) {
             unread = 0;
             protocol.answer(FrontendParser.message(type, socket.read(length)));
-            out.flushIfFull();
             return true;
         } catch (RuntimeException problem) {
-            SqlStateException error = protocol.session().transaction().failedWith(SqlStateException.of(problem));
+            SqlStateException first = SqlStateException.of(protocol.firstOf(problem));
+            SqlStateException error = protocol.session().transaction().failedWith(first);
             if (error.state() == SqlState.INVALID_PASSWORD) {
                 throw error;
             }

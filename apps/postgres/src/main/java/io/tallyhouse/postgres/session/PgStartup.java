@@ -21,9 +21,10 @@ import java.util.regex.Pattern;
 
 /** A connection's first messages: the request for TLS, and then a sign-in or a request to cancel. */
 record PgStartup(PgSocket socket, BackendWriter out, PortContext port) {
-    record Accepted(Tenant tenant, SessionSettings settings, boolean isFromJdbc) {}
+    record Accepted(Tenant tenant, SessionSettings settings) {}
 
     private static final int MAX_BYTES = 10_000;
+    private static final int MAX_SKIPPED_BYTES = 64 << 10;
     private static final int VERSION_3_0 = 3 << 16;
     private static final int CANCEL_REQUEST = 80_877_102;
     private static final int TLS_REQUEST = 80_877_103;
@@ -35,7 +36,7 @@ record PgStartup(PgSocket socket, BackendWriter out, PortContext port) {
     Optional<Accepted> perform() throws IOException, InterruptedException {
         Set<Integer> asked = new HashSet<>();
         while (true) {
-            ByteBuffer message = ByteBuffer.wrap(readBody(Integer.BYTES));
+            ByteBuffer message = ByteBuffer.wrap(readBody(socket.readInt(), Integer.BYTES));
             int code = message.getInt();
             if (code == CANCEL_REQUEST && message.remaining() == Long.BYTES) {
                 port.cancelKeys().cancel(message.getLong());
@@ -73,14 +74,11 @@ record PgStartup(PgSocket socket, BackendWriter out, PortContext port) {
         if (socket.read(1)[0] != 'p') {
             throw SqlState.PROTOCOL_VIOLATION.because("expected a password");
         }
-        Tenant tenant = port.house()
-                .signIn(Strings.nullToEmpty(parameters.remove("user")), FrontendParser.password(readBody(1)));
+        Tenant tenant = port.house().signIn(Strings.nullToEmpty(parameters.remove("user")), readPassword());
         if (!tenant.name().equals(parameters.remove("database"))) {
             throw SqlState.INVALID_CATALOG_NAME.because("this credential's database is " + tenant.name());
         }
-        // No other client spells these two so, and an application can change the driver's name.
-        boolean isFromJdbc = parameters.containsKey("TimeZone") && parameters.containsKey("DateStyle");
-        return new Accepted(tenant, new SessionSettings(settings(parameters)), isFromJdbc);
+        return new Accepted(tenant, new SessionSettings(settings(parameters)));
     }
 
     /** The parameter {@code options} holds more of them, as in {@code -c search_path=app}. */
@@ -104,8 +102,17 @@ record PgStartup(PgSocket socket, BackendWriter out, PortContext port) {
         return port.tls().serverContext().isPresent();
     }
 
-    private byte[] readBody(int minBytes) throws IOException, InterruptedException {
+    /** A provider's token grows with a person's groups. Bytes that stayed unread could reset the connection first. */
+    private String readPassword() throws IOException, InterruptedException {
         int length = socket.readInt();
+        if (length > MAX_BYTES && length <= MAX_SKIPPED_BYTES) {
+            socket.skip(length - Integer.BYTES);
+            throw SqlState.INVALID_PASSWORD.because("the password is too long; a provider's token must be under 7 KiB");
+        }
+        return FrontendParser.password(readBody(length, 1));
+    }
+
+    private byte[] readBody(int length, int minBytes) throws IOException, InterruptedException {
         if (length < Integer.BYTES + minBytes || length > MAX_BYTES) {
             throw new EOFException("the client speaks another protocol");
         }

@@ -15,6 +15,7 @@ record PgStatement(String sql, Kind kind, String verb) {
         EMPTY,
         QUERY,
         WRITE,
+        COPY,
         /** It is about the connection, and needs no worker. */
         SESSION
     }
@@ -33,10 +34,17 @@ record PgStatement(String sql, Kind kind, String verb) {
         if (SessionStatements.includes(tokens)) {
             return new PgStatement(sql, Kind.SESSION, Ascii.toUpperCase(tokens.value()));
         }
+        if (tokens.peek("COPY")) {
+            return new PgStatement(sql, Kind.COPY, "COPY");
+        }
+        // asyncpg's pool sends it after each use of a connection. In this form it can be a direct read.
+        if (tokens.text().equalsIgnoreCase("SELECT pg_advisory_unlock_all()")) {
+            return new PgStatement("SELECT '' AS \"pg_advisory_unlock_all\"", Kind.QUERY, "SELECT");
+        }
         if (!Statements.writes(tokens)) {
             return new PgStatement(sql, Kind.QUERY, "SELECT");
         }
-        boolean hasObject = tokens.peek("CREATE", "DROP", "ALTER");
+        boolean hasObject = tokens.peek("CREATE", "DROP", "UNDROP", "ALTER");
         String verb = tokens.value();
         tokens.accept("OR REPLACE");
         return new PgStatement(
@@ -56,6 +64,6 @@ record PgStatement(String sql, Kind kind, String verb) {
     String tag(long rows) {
         return verb
                 + (verb.equals("INSERT") ? " 0" : "")
-                + (changesRows() || verb.matches("SELECT|FETCH|MOVE") ? " " + rows : "");
+                + (changesRows() || verb.matches("SELECT|FETCH|MOVE|COPY") ? " " + rows : "");
     }
 }

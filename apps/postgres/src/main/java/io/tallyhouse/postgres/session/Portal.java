@@ -1,5 +1,6 @@
 package io.tallyhouse.postgres.session;
 
+import io.tallyhouse.postgres.copy.CopyCommand;
 import io.tallyhouse.postgres.wire.FormatCodes;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,9 @@ final class Portal {
     record Rows(RowCursor cursor) implements Product {}
 
     record Done(String tag) implements Product {}
+
+    /** It has yet to be carried out. */
+    record Copy(CopyCommand command) implements Product {}
 
     final PreparedQuery prepared;
     final List<Object> parameters;

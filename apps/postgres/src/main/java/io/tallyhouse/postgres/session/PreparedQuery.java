@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.postgres.types.ParameterValues;
 import io.tallyhouse.postgres.types.PgColumn;
+import io.tallyhouse.postgres.types.PgScalar;
 import io.tallyhouse.postgres.types.PgType;
 import io.tallyhouse.postgres.wire.BackendWriter;
 import io.tallyhouse.postgres.wire.FrontendMessage;
@@ -14,9 +15,12 @@ import io.tallyhouse.query.engine.syntax.Placeholders;
 import io.tallyhouse.query.engine.syntax.PostgresTypeNames;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** A parsed statement, with the types of its parameters. */
@@ -27,6 +31,9 @@ final class PreparedQuery {
     private static final Pattern EXPRESSION = Pattern.compile("['(\\[]|^NULL$|^[-\\d.]+$");
 
     private static final Pattern PADDED_INTEGER = Pattern.compile("[+0]\\d+");
+
+    /** What a parameter in ANY or ALL is taken for. */
+    private static final PgType LIST_OF_ANY_TYPE = PgType.named("VARCHAR[]");
 
     private final PgStatement statement;
     private final List<PgType> types = new ArrayList<>();
@@ -39,8 +46,19 @@ final class PreparedQuery {
 
     private final BitSet operands = new BitSet();
 
-    /** A digest, since the columns can take far more memory than the statement is charged for. */
-    private Optional<HashCode> told = Optional.empty();
+    /** The parameters with no type at all, until the client is told that they are text. */
+    private final BitSet untyped = new BitSet();
+
+    private final Map<Integer, PgType> guessed = new HashMap<>();
+
+    /** Digests, since the columns can take far more memory than the statement is charged for. */
+    private record Told(HashCode whole, HashCode butForExpressions) {}
+
+    /** The way to describe the statement with the values that it was last described with. */
+    private record FormerValues(Supplier<List<PgColumn>> columns, PortMemory.Reservation memory) {}
+
+    private Optional<Told> told = Optional.empty();
+    private Optional<FormerValues> formerValues = Optional.empty();
 
     /** One that has no parameters. */
     PreparedQuery(PgStatement statement) {
@@ -56,9 +74,11 @@ final class PreparedQuery {
         Placeholders places = Placeholders.in(PostgresTypeNames.respelled(statements.getFirst()));
         List<PgType> types = new ArrayList<>();
         BitSet open = new BitSet();
+        BitSet untyped = new BitSet();
         for (String cast : places.casts()) {
             int oid = types.size() < parse.types().size() ? parse.types().get(types.size()) : 0;
             open.set(types.size(), OPEN_TYPES.contains(oid));
+            untyped.set(types.size(), OPEN_TYPES.contains(oid) && cast.isEmpty());
             types.add(OPEN_TYPES.contains(oid) ? PgType.named(cast) : PgType.withOid(oid));
         }
         PreparedQuery prepared = new PreparedQuery(PgStatement.of(places.withFirstCasts(open::get)));
@@ -66,6 +86,8 @@ final class PreparedQuery {
         prepared.open.or(open);
         prepared.castLater.or(places.bareAtFirst());
         prepared.castLater.and(open);
+        prepared.untyped.or(untyped);
+        prepared.untyped.and(places.bareAtFirst());
         prepared.operands.or(places.bareOperands());
         return prepared;
     }
@@ -78,8 +100,24 @@ final class PreparedQuery {
         return types;
     }
 
-    /** @param isFromJdbc whether the client is the driver that leaves a date's type open, and no string's */
-    List<Object> values(FrontendMessage.Bind bind, boolean isFromJdbc) {
+    /** The client may then send binary values of these types. One that it sends as text still stands for any type. */
+    List<PgType> tellTypes(ParameterTypes guesses) {
+        List<PgType> told = new ArrayList<>(types);
+        for (int index = 0; index < types.size(); index++) {
+            boolean isList = open.get(index) && types.get(index).equals(LIST_OF_ANY_TYPE);
+            Optional<PgScalar> guess = !guessed.containsKey(index) && (untyped.get(index) || isList)
+                    ? guesses.of(index)
+                    : Optional.empty();
+            if (guess.isPresent()) {
+                guessed.put(index, new PgType(guess.get(), isList));
+            }
+            told.set(index, guessed.getOrDefault(index, types.get(index)));
+        }
+        untyped.clear();
+        return told;
+    }
+
+    List<Object> values(FrontendMessage.Bind bind) {
         if (bind.values().size() != types.size()) {
             throw SqlState.PROTOCOL_VIOLATION.because("the statement takes %d parameter(s), but was given %d"
                     .formatted(types.size(), bind.values().size()));
@@ -90,12 +128,13 @@ final class PreparedQuery {
             boolean isBinary = bind.formats().isBinary(values.size());
             Optional<ByteString> sent = bind.values().get(values.size());
             boolean isText = !isBinary && sent.isPresent() && keepsItsSpelling(values.size(), sent.get());
-            Object value = ParameterValues.of(isText ? PgType.TEXT : type, isBinary, sent);
-            value = open.get(values.size()) ? ParameterValues.fittingAnyList(type, value) : value;
-            values.add(
-                    isFromJdbc && type.equals(PgType.TEXT) && value instanceof String text
-                            ? ParameterValues.withMidnight(text)
-                            : value);
+            boolean mayBeBytes = isBinary && sent.isPresent() && untyped.get(values.size());
+            PgType sentAs = isText ? PgType.TEXT : mayBeBytes ? ParameterValues.typeOfBinary(sent.get()) : type;
+            if (isBinary && sent.isPresent()) {
+                sentAs = guessed.getOrDefault(values.size(), sentAs);
+            }
+            Object value = ParameterValues.of(sentAs, isBinary, sent);
+            values.add(open.get(values.size()) ? ParameterValues.fittingAnyList(sentAs, value) : value);
         }
         return values;
     }
@@ -108,21 +147,45 @@ final class PreparedQuery {
                         || PADDED_INTEGER.matcher(sent.toStringUtf8()).matches());
     }
 
-    void describedAs(List<PgColumn> columns) {
-        told = Optional.of(described(columns));
+    void describedAs(List<PgColumn> columns, Supplier<List<PgColumn>> again, Supplier<PortMemory.Reservation> memory) {
+        forgetValues();
+        Told now = told(columns);
+        if (!now.whole().equals(now.butForExpressions())) {
+            formerValues = Optional.of(new FormerValues(again, memory.get()));
+        }
+        told = Optional.of(now);
     }
 
-    /** A client that does not ask again reads the rows by the names and types that it was last told. */
+    void forgetValues() {
+        formerValues.ifPresent(former -> former.memory().close());
+        formerValues = Optional.empty();
+    }
+
+    /**
+     * A client that does not ask again reads the rows by the names and types that it was last told. A table's column can have a
+     * name like an expression's, so only the former values show whether it is they that changed such a name.
+     */
     void requireAsDescribed(List<PgColumn> columns) {
-        if (told.isPresent() && !told.get().equals(described(columns))) {
+        Told now = told(columns);
+        Told before = told.orElse(now);
+        boolean isAsTold = now.equals(before)
+                || (now.butForExpressions().equals(before.butForExpressions())
+                        && formerValues
+                                .filter(former -> told(former.columns().get()).equals(before))
+                                .isPresent());
+        if (!isAsTold) {
             throw SqlState.FEATURE_NOT_SUPPORTED.because(BackendWriter.STALE_PLAN);
         }
     }
 
-    private HashCode described(List<PgColumn> columns) {
+    private Told told(List<PgColumn> columns) {
+        return new Told(digest(columns, false), digest(columns, !types.isEmpty()));
+    }
+
+    private static HashCode digest(List<PgColumn> columns, boolean skipsExpressions) {
         Hasher digest = Hashing.sha256().newHasher();
         for (PgColumn column : columns) {
-            String name = !types.isEmpty() && EXPRESSION.matcher(column.name()).find() ? "" : column.name();
+            String name = skipsExpressions && EXPRESSION.matcher(column.name()).find() ? "" : column.name();
             digest.putInt(column.type().oid()).putInt(name.length()).putUnencodedChars(name);
         }
         return digest.hash();

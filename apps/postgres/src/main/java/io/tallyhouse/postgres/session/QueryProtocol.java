@@ -7,18 +7,17 @@ import io.tallyhouse.postgres.wire.BackendWriter;
 import io.tallyhouse.postgres.wire.BackendWriter.Signal;
 import io.tallyhouse.postgres.wire.FormatCodes;
 import io.tallyhouse.postgres.wire.FrontendMessage;
-import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.postgres.wire.PgSocket;
 import java.io.IOException;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Answers the messages of the simple and the extended query protocol, one at a time. */
-record QueryProtocol(PgSession session, BackendWriter out, boolean isFromJdbc) {
-    private static final int MAX_ROW_BYTES = 64 << 20;
-    private static final int UNCOUNTED_ROW_BYTES = 16 << 10;
+record QueryProtocol(PgSession session, PgSocket socket, BackendWriter out, InsertBatch batch) {
+    private static final int MAX_HELD_REPLY_BYTES = 1 << 20;
 
     void answer(FrontendMessage message) throws IOException, InterruptedException {
         switch (message) {
@@ -35,11 +34,12 @@ record QueryProtocol(PgSession session, BackendWriter out, boolean isFromJdbc) {
                                 prepared,
                                 2L * parse.sql().length()
                                         + 8L * prepared.types().size());
+                batch.notePrepared(parse.name());
                 out.signal(Signal.PARSE_COMPLETE);
             }
             case FrontendMessage.Bind bind -> {
                 PreparedQuery prepared = session.statements().get(bind.statement());
-                Portal portal = new Portal(prepared, prepared.values(bind, isFromJdbc), bind.resultFormats());
+                Portal portal = new Portal(prepared, prepared.values(bind), bind.resultFormats());
                 session.portals().put(bind.portal(), portal, portal.sizeBytes());
                 out.signal(Signal.BIND_COMPLETE);
             }
@@ -49,11 +49,33 @@ record QueryProtocol(PgSession session, BackendWriter out, boolean isFromJdbc) {
                 describeStatement(session.statements().get(describe.name()));
             case FrontendMessage.Execute execute -> execute(session.portals().get(execute.portal()), execute.maxRows());
             case FrontendMessage.Close close -> {
+                batch.land();
                 (close.isPortal() ? session.portals() : session.statements()).close(close.name());
                 out.signal(Signal.CLOSE_COMPLETE);
             }
-            case FrontendMessage.Flush _ -> out.flush();
-            case FrontendMessage.Sync _ -> {}
+            case FrontendMessage.Flush _ -> {
+                batch.land();
+                out.flush();
+            }
+            case FrontendMessage.Sync _ -> batch.land();
+        }
+        flushIfFull();
+    }
+
+    /** What the client is to be told: this problem, unless an earlier statement, which was still held, fails too. */
+    RuntimeException firstOf(RuntimeException problem) {
+        try {
+            batch.land();
+            return problem;
+        } catch (RuntimeException earlier) {
+            return earlier;
+        }
+    }
+
+    private void flushIfFull() throws IOException, InterruptedException {
+        if (batch.isEmpty() || out.unsentBytes() > MAX_HELD_REPLY_BYTES) {
+            batch.land();
+            out.flushIfFull();
         }
     }
 
@@ -65,45 +87,74 @@ record QueryProtocol(PgSession session, BackendWriter out, boolean isFromJdbc) {
                     describePortal(portal);
                 }
                 execute(portal, 0);
-                out.flushIfFull();
+                flushIfFull();
             } finally {
                 portal.close();
             }
         }
+        batch.land();
     }
 
     private void describeStatement(PreparedQuery prepared) {
-        out.parameterDescription(Lists.transform(prepared.types(), PgType::oid));
+        landBefore(prepared.statement());
+        ParameterTypes guesses = new ParameterTypes(prepared.statement().sql(), session.workers());
+        out.parameterDescription(Lists.transform(prepared.tellTypes(guesses), PgType::oid));
         if (prepared.statement().kind() == PgStatement.Kind.QUERY) {
-            describe(
-                    prepared,
-                    session.workers().describe(prepared.statement().sql(), prepared.types()),
-                    FormatCodes.TEXT);
+            Supplier<List<PgColumn>> columns =
+                    () -> session.workers().describe(prepared.statement().sql(), prepared.types());
+            describe(prepared, columns.get(), FormatCodes.TEXT, columns, 0);
         } else {
             describePortal(new Portal(prepared, List.of(), FormatCodes.TEXT));
         }
     }
 
+    /** Describing a write runs nothing, and drivers do it for each row of a batch. */
+    private void landBefore(PgStatement described) {
+        if (described.returnsRows()) {
+            batch.land();
+        }
+    }
+
     /** A query is run already here, since its Execute follows and one trip to a worker serves both. */
     private void describePortal(Portal portal) {
+        landBefore(portal.statement());
         if (portal.statement().returnsRows() && session.run(portal) instanceof Portal.Rows rows) {
-            describe(portal.prepared, rows.cursor().columns(), portal.formats);
+            PreparedQuery prepared = portal.prepared;
+            List<Object> values = portal.parameters;
+            describe(
+                    prepared,
+                    rows.cursor().columns(),
+                    portal.formats,
+                    () -> session.workers().describe(prepared.statement().sql(), prepared.types(), values),
+                    portal.sizeBytes());
             portal.isDescribed = true;
         } else {
             out.signal(Signal.NO_DATA);
         }
     }
 
-    private void describe(PreparedQuery prepared, List<PgColumn> columns, FormatCodes formats) {
+    /** @param again describes the statement anew with the same values, which take so many bytes */
+    private void describe(
+            PreparedQuery prepared,
+            List<PgColumn> columns,
+            FormatCodes formats,
+            Supplier<List<PgColumn>> again,
+            long bytes) {
         formats.requireFit(columns.size());
-        prepared.describedAs(columns);
+        prepared.describedAs(columns, again, () -> session.reserve().apply(bytes));
         out.rowDescription(IntStream.range(0, columns.size())
                 .mapToObj(index -> columns.get(index).described(formats.isBinary(index)))
                 .toList());
     }
 
     private void execute(Portal portal, int maxRows) throws IOException, InterruptedException {
+        batch.holdOrLand(portal);
         switch (session.run(portal)) {
+            case Portal.Copy copy -> {
+                String tag = portal.statement().tag(new CopyTransfer(session, socket, out).run(copy.command()));
+                portal.product = Optional.of(new Portal.Done(tag));
+                out.commandComplete(tag);
+            }
             case Portal.Done done when done.tag().isEmpty() -> out.signal(Signal.EMPTY_QUERY);
             case Portal.Done done -> out.commandComplete(done.tag());
             case Portal.Rows rows -> send(portal, rows.cursor(), maxRows > 0 ? maxRows : Long.MAX_VALUE);
@@ -131,35 +182,19 @@ record QueryProtocol(PgSession session, BackendWriter out, boolean isFromJdbc) {
                 out.commandComplete(portal.statement().tag(sent));
                 return;
             }
-            sendRow(encoded(cursor, portal.formats, zone));
+            sendRow(cursor.encoded(portal.formats, zone));
         }
         out.signal(Signal.PORTAL_SUSPENDED);
     }
 
-    /** As text a row can be far larger than its page, and it stays in memory until the client has read it. */
     private void sendRow(List<Optional<byte[]>> row) throws IOException, InterruptedException {
         long bytes = 0;
         for (Optional<byte[]> value : row) {
             bytes += value.isPresent() ? value.get().length : 0;
         }
-        try (var _ = bytes > UNCOUNTED_ROW_BYTES ? session.reserve().apply(bytes) : null) {
+        try (var _ = session.reserveForRow(bytes)) {
             out.dataRow(row);
             out.flushIfFull();
         }
-    }
-
-    private static List<Optional<byte[]>> encoded(RowCursor cursor, FormatCodes formats, ZoneId zone) {
-        List<Optional<byte[]>> values = new ArrayList<>();
-        long bytes = 0;
-        for (PgColumn column : cursor.columns()) {
-            int index = values.size();
-            values.add(Optional.ofNullable(cursor.value(index))
-                    .map(value -> column.type().encode(value, formats.isBinary(index), zone)));
-            bytes += values.getLast().map(value -> value.length).orElse(0);
-            if (bytes > MAX_ROW_BYTES) {
-                throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a row takes over %d MiB".formatted(MAX_ROW_BYTES >> 20));
-            }
-        }
-        return values;
     }
 }

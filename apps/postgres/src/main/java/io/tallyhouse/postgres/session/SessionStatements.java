@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 record SessionStatements(PgSession session, SqlTokens tokens) {
     static boolean includes(SqlTokens statement) {
         return statement.peek("BEGIN", "START", "COMMIT", "END", "ROLLBACK", "ABORT", "SAVEPOINT", "RELEASE")
-                || statement.peek("SET", "RESET", "USE", "DECLARE", "FETCH", "MOVE", "CLOSE", "DEALLOCATE", "DISCARD")
+                || statement.peek(
+                        "SET", "RESET", "USE", "DECLARE", "FETCH", "MOVE", "CLOSE", "DEALLOCATE", "DISCARD", "UNLISTEN")
                 || (statement.peek("SHOW")
                         && !statement.peek("SHOW TABLES", "SHOW VIEWS", "SHOW SCHEMAS", "SHOW NAMESPACES"));
     }
@@ -35,6 +36,7 @@ record SessionStatements(PgSession session, SqlTokens tokens) {
             case "DECLARE" -> new Portal.Done(declare(portal.parameters));
             case "CLOSE" -> new Portal.Done("CLOSE CURSOR" + close(session.portals()));
             case "DEALLOCATE" -> new Portal.Done(verb + close(session.statements()));
+            case "UNLISTEN" -> new Portal.Done(verb);
             case "DISCARD" -> new Portal.Done(discard());
             default -> new Portal.Done(control(verb));
         };

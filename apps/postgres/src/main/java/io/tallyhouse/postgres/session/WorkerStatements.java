@@ -9,16 +9,22 @@ import io.tallyhouse.client.ResultPages;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.upgrade.Change;
+import io.tallyhouse.model.upgrade.Gate;
 import io.tallyhouse.postgres.types.ParameterValues;
 import io.tallyhouse.postgres.types.PgColumn;
 import io.tallyhouse.postgres.types.PgType;
 import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.query.engine.statement.StagedRows;
 import io.tallyhouse.query.engine.syntax.SettingChange;
+import io.tallyhouse.query.service.DirectRoute;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs a connection's queries and writes through the HTTP routes, with the rights of whoever signed in. */
@@ -27,7 +33,10 @@ record WorkerStatements(
         SessionSettings settings,
         TransactionBlock transaction,
         PortMemory memory,
+        DirectRoute direct,
+        Gate gate,
         BooleanSupplier isCancelled) {
+    private static final Duration LONGEST_DIRECT_READ = Duration.ofSeconds(2);
     private static final Duration CANCEL_CHECK = Duration.ofMillis(250);
 
     /**
@@ -35,19 +44,39 @@ record WorkerStatements(
      * Elsewhere it stands for a date or a number, as any other text can.
      */
     RowCursor query(String sql, List<PgType> types, List<?> parameters) {
+        return withTextNulls(types, parameters, values -> query(sql, values));
+    }
+
+    List<PgColumn> describe(String sql, List<PgType> types, List<?> parameters) {
+        return withTextNulls(types, parameters, values -> columns(sql, values));
+    }
+
+    private static <T> T withTextNulls(List<PgType> types, List<?> parameters, Function<List<?>, T> use) {
         List<?> typed = ParameterValues.withTextNulls(types, parameters);
         try {
-            return query(sql, typed);
+            return use.apply(typed);
         } catch (RequestException refused) {
             if (refused.failure() != Failure.INVALID || typed.equals(parameters)) {
                 throw refused;
             }
-            return query(sql, parameters);
+            return use.apply(parameters);
         }
     }
 
     private RowCursor query(String sql, List<?> parameters) {
-        return rows(submit(transaction.token(), sql, parameters));
+        return directly(sql, parameters, false).orElseGet(() -> rows(submit(transaction.token(), sql, parameters)));
+    }
+
+    /** A transaction needs pins, and only a submitted query can be stopped before a direct read would have given up. */
+    private Optional<RowCursor> directly(String sql, List<?> parameters, boolean describeOnly) {
+        if (transaction.isOpen()
+                || (!settings.timeout().isZero() && settings.timeout().compareTo(LONGEST_DIRECT_READ) < 0)) {
+            return Optional.empty();
+        }
+        return direct.read(
+                        tenant, queries().submission(ParameterValues.fitted(sql, parameters), parameters, describeOnly))
+                .map(page -> new ArrayDeque<>(List.of(page)))
+                .map(pages -> new ResultCursor(tenant, () -> Optional.ofNullable(pages.poll()), () -> {}, memory));
     }
 
     private Query submit(String token, String sql, List<?> parameters) {
@@ -59,10 +88,7 @@ record WorkerStatements(
 
     /** Returns how many rows it changed. */
     long write(PgStatement statement, List<?> parameters) {
-        if (settings.get(SessionSettings.READ_ONLY).equals("on")) {
-            throw SqlState.READ_ONLY_SQL_TRANSACTION.because(
-                    "cannot run %s in a read-only transaction".formatted(statement.verb()));
-        }
+        requireWritable(statement.verb());
         if (statement.verb().equals("CREATE INDEX")) {
             // It changes no answer, and pandas sends one unasked, after it has dropped the table's former rows.
             return 0;
@@ -76,6 +102,32 @@ record WorkerStatements(
                 throw refused;
             }
             return transaction.atomically(() -> insert(parts), this::commit);
+        }
+    }
+
+    boolean canStage() {
+        return gate.has(Change.STAGED_ROWS);
+    }
+
+    StagedRows stage(String target, List<List<String>> forms) {
+        gate.require(Change.STAGED_ROWS);
+        requireWritable("INSERT");
+        return new StagedRows(tenant, settings.get(SettingChange.NAMESPACE), target, forms);
+    }
+
+    /** @param statements how many of the client's it stands for */
+    long insert(StagedRows rows, int statements) {
+        long added = writeWhole(PgStatement.of(rows.finish()), List.of());
+        for (int more = 1; more < statements && !transaction.isOpen(); more++) {
+            transaction.wrote();
+        }
+        return added;
+    }
+
+    private void requireWritable(String verb) {
+        if (settings.get(SessionSettings.READ_ONLY).equals("on")) {
+            throw SqlState.READ_ONLY_SQL_TRANSACTION.because(
+                    "cannot run %s in a read-only transaction".formatted(verb));
         }
     }
 
@@ -141,9 +193,10 @@ record WorkerStatements(
     }
 
     private List<PgColumn> columns(String sql, List<?> parameters) {
-        RowCursor none = rows(queries()
-                .inTransaction(transaction.token())
-                .describe(ParameterValues.fitted(sql, parameters), parameters));
+        RowCursor none = directly(sql, parameters, true)
+                .orElseGet(() -> rows(queries()
+                        .inTransaction(transaction.token())
+                        .describe(ParameterValues.fitted(sql, parameters), parameters)));
         List<PgColumn> columns = none.columns();
         none.close();
         return columns;

@@ -1,12 +1,14 @@
 package io.tallyhouse.postgres.types;
 
 import com.fasterxml.jackson.databind.node.NullNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.postgres.wire.FrontendParser;
 import io.tallyhouse.postgres.wire.SqlState;
+import io.tallyhouse.query.engine.syntax.OffsetDays;
 import io.tallyhouse.query.engine.syntax.PostgresConstants;
 import io.tallyhouse.query.engine.syntax.PostgresTypeNames;
 import java.math.BigDecimal;
@@ -47,6 +49,11 @@ public final class ParameterValues {
             var _ = PostgresConstants.digitsFor(texts(values));
         }
         return elements.stream().anyMatch(Optional::isPresent) ? values : typed(scalar.sqlName + "[]", values);
+    }
+
+    /** The type of a binary value that has none. Text can stand for any type, so it serves if SQL reads it as the same bytes. */
+    public static PgType typeOfBinary(ByteString sent) {
+        return Iterables.all(sent, each -> each > 0 && each != '\\') ? PgType.TEXT : new PgType(PgScalar.BYTEA, false);
     }
 
     /** A list that is text only for want of a type has no type at all if it has no text. */
@@ -101,21 +108,22 @@ public final class ParameterValues {
         return switch (type) {
             case TEXT, VARCHAR, BPCHAR, NAME -> text;
             case NUMERIC -> decimal(text);
-            case BYTEA -> {
-                if (!text.startsWith("\\x")) {
-                    throw SqlState.INVALID_TEXT_REPRESENTATION.because("send bytes in the hex format, as in \\x00ff");
-                }
-                yield typed(type.sqlName, text.substring(2));
-            }
-            case DATE, TIMESTAMP, TIMESTAMPTZ ->
-                typed(type.sqlName, withMidnight(text).replaceFirst("^(\\S++)(.*) BC$", "$1 (BC)$2"));
+            case BYTEA -> typed(type.sqlName, hexDigits(text));
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> typed(type.sqlName, withEra(OffsetDays.withMidnight(text)));
             default -> typed(type.sqlName, text);
         };
     }
 
-    /** The JDBC driver writes a date with an offset and no time, which DuckDB does not read. */
-    public static String withMidnight(String date) {
-        return date.replaceFirst("^(\\d{4}-\\d\\d-\\d\\d) ([+-]\\d\\d(:\\d\\d){0,2})$", "$1 00:00:00$2");
+    static String hexDigits(String bytes) {
+        if (!bytes.startsWith("\\x")) {
+            throw SqlState.INVALID_TEXT_REPRESENTATION.because("send bytes in the hex format, as in \\x00ff");
+        }
+        return bytes.substring(2);
+    }
+
+    /** DuckDB wants it after the day. */
+    static String withEra(String time) {
+        return time.endsWith(" BC") ? time.replaceFirst("^(\\S++)(.*) BC$", "$1 (BC)$2") : time;
     }
 
     private static BigDecimal decimal(String text) {
@@ -129,6 +137,7 @@ public final class ParameterValues {
     }
 
     private static Object typed(String type, Object value) {
-        return Map.of("type", type, "value", value);
+        // Only nulls and empty lists come as a bare decimal, which would widen their neighbours.
+        return Map.of("type", type.replace("DECIMAL", "DECIMAL(18,3)"), "value", value);
     }
 }

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ public final class BackendWriter {
         PARSE_COMPLETE('1'),
         BIND_COMPLETE('2'),
         CLOSE_COMPLETE('3'),
+        COPY_DONE('c'),
         EMPTY_QUERY('I'),
         NO_DATA('n'),
         PORTAL_SUSPENDED('s');
@@ -54,6 +56,15 @@ public final class BackendWriter {
         if (out.readableBytes() >= FULL_BYTES) {
             flush();
         }
+    }
+
+    public int unsentBytes() {
+        return out.readableBytes();
+    }
+
+    /** Drops the messages that were written since so many bytes were unsent. Nothing may have been flushed meanwhile. */
+    public void takeBackFrom(int unsentBytes) {
+        out.writerIndex(unsentBytes);
     }
 
     public void signal(Signal signal) {
@@ -125,6 +136,19 @@ public final class BackendWriter {
                         values,
                         value -> value.ifPresentOrElse(
                                 bytes -> out.writeInt(bytes.length).writeBytes(bytes), () -> out.writeInt(-1))));
+    }
+
+    /** @param isIn whether the client is to send the rows */
+    public void copyResponse(boolean isIn, boolean isBinary, int columns) {
+        int format = isBinary ? 1 : 0;
+        message(isIn ? 'G' : 'H', () -> {
+            out.writeByte(format);
+            counted(Collections.nCopies(columns, format), out::writeShort);
+        });
+    }
+
+    public void copyData(byte[] data) {
+        message('d', () -> out.writeBytes(data));
     }
 
     public void commandComplete(String tag) {

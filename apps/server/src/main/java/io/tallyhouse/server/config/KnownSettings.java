@@ -2,8 +2,8 @@ package io.tallyhouse.server.config;
 
 import com.google.common.collect.Sets;
 import io.tallyhouse.admission.AdmissionSettings;
-import io.tallyhouse.catalog.home.HomeSettings;
-import io.tallyhouse.catalog.table.TableSettings;
+import io.tallyhouse.catalog.client.shard.TableSettings;
+import io.tallyhouse.catalog.protocol.HomeSettings;
 import io.tallyhouse.gateway.GatewaySettings;
 import io.tallyhouse.iceberg.IcebergSettings;
 import io.tallyhouse.ingest.IngestSettings;

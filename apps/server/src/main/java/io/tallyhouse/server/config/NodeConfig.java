@@ -77,11 +77,6 @@ public final class NodeConfig {
         return directory.resolve("removed");
     }
 
-    /** Beside the configuration, where it outlives the data directory. */
-    public Path startMarker() {
-        return file.resolveSibling(file.getFileName() + ".started");
-    }
-
     public Path directory() {
         return directory;
     }

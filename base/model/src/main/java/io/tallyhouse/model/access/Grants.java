@@ -117,6 +117,10 @@ public record Grants(List<Entry> entries) {
         return folded().shows(folded(path));
     }
 
+    public boolean coversInAnyCase(List<String> path) {
+        return folded().covers(folded(path));
+    }
+
     public boolean readsInAnyCase(List<String> path) {
         return folded().allows(Privilege.READ, folded(path));
     }

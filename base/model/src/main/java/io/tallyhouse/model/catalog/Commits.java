@@ -1,5 +1,6 @@
 package io.tallyhouse.model.catalog;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Steps;
@@ -7,6 +8,7 @@ import io.tallyhouse.model.TableId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -53,6 +55,12 @@ public interface Commits {
      */
     CommitResult firstAnswerOrRefuse(TableRef table, List<RequestKey> keys, RequestException failure);
 
+    /** Which of these digests the table remembers from events that have landed: see {@link Deduplication}. */
+    Set<ByteString> knownEventIds(TableId table, List<ByteString> digests);
+
+    /** Holds no list of the files. Its snapshot must stay retained or pinned meanwhile. */
+    CommitResult removePartitions(TableRef table, PartitionRemoval removal);
+
     /** Makes a new snapshot that holds the files of a readable one. */
     CommitResult restore(TableRef table, long snapshotId, List<RequestKey> keys);
 
@@ -70,4 +78,10 @@ public interface Commits {
      * for orphans, and keeps a dropped table's tombstone for at least that long. It seldom needs a log entry.
      */
     Head allowWrites(TableRef table, Duration duration);
+
+    public static boolean isEdit(Commit commit, SnapshotDraft draft) {
+        return draft.getOperation() == Operation.APPEND
+                ? commit.hasUneditedSince()
+                : draft.getOperation() != Operation.REPLACE;
+    }
 }

@@ -28,24 +28,34 @@ public final class FileEntries {
     private static final long MAX_RECORDS = 1L << 38;
 
     private static final int DELETED_PATH = MetadataColumns.DELETE_FILE_PATH.fieldId();
-    private static final Map<Integer, Type> POSITION_DELETE_COLUMNS = ImmutableMap.of(
+    public static final Map<Integer, Type> POSITION_DELETE_COLUMNS = ImmutableMap.of(
             MetadataColumns.DELETE_FILE_POS.fieldId(), Types.LongType.get(), DELETED_PATH, Types.StringType.get());
 
     private FileEntries() {}
 
     /** Checks all that can be checked without I/O; a bad file is {@code INVALID}. */
     public static FileEntry of(TableId table, TableLayout layout, ContentFile<?> file) {
+        return of(table, layout, file, new IcebergMetrics(file));
+    }
+
+    /** For a file whose statistics are not in Iceberg's maps. */
+    public static FileEntry of(TableId table, TableLayout layout, ContentFile<?> file, FileMetrics.Source metrics) {
         PartitionSpec spec = layout.spec(file.specId());
         require(
                 file.content() == FileContent.DATA || !hasLostValue(spec, file.partition(), layout.schema()),
                 file,
                 "deletes for a partition by a dropped column; rewrite the data files, or delete under the present spec");
         Partitions.requireStorable(spec, file.partition());
-        return inPartition(table, layout, file, Partitions.encode(spec, file.partition()));
+        return entry(table, layout, file, metrics, Partitions.encode(spec, file.partition()));
     }
 
     /** For a file that joins others, in their partition as it is stored. */
     public static FileEntry inPartition(TableId table, TableLayout layout, ContentFile<?> file, ByteString partition) {
+        return entry(table, layout, file, new IcebergMetrics(file), partition);
+    }
+
+    private static FileEntry entry(
+            TableId table, TableLayout layout, ContentFile<?> file, FileMetrics.Source metrics, ByteString partition) {
         FileEntry.Builder entry = FileEntry.newBuilder()
                 .setPath(TablePaths.committable(table, file.location()))
                 .setFormat(formatName(file))
@@ -67,9 +77,9 @@ public final class FileEntries {
             entry.setSortOrderId(file.sortOrderId());
         }
         switch (file.content()) {
-            case DATA -> entry.addAllColumns(columns(layout, file));
-            case POSITION_DELETES -> describePositionDeletes(table, (DeleteFile) file, entry);
-            case EQUALITY_DELETES -> describeEqualityDeletes(layout, file, entry);
+            case DATA -> entry.addAllColumns(columns(layout, metrics));
+            case POSITION_DELETES -> describePositionDeletes(table, (DeleteFile) file, metrics, entry);
+            case EQUALITY_DELETES -> describeEqualityDeletes(layout, file, metrics, entry);
             default -> throw Failure.INVALID.because("'%s' is not a data or delete file".formatted(file.location()));
         }
         return entry.build();
@@ -97,8 +107,9 @@ public final class FileEntries {
         };
     }
 
-    private static void describePositionDeletes(TableId table, DeleteFile file, FileEntry.Builder entry) {
-        entry.setKind(FileKind.POSITION_DELETES).addAllColumns(FileMetrics.of(file, POSITION_DELETE_COLUMNS));
+    private static void describePositionDeletes(
+            TableId table, DeleteFile file, FileMetrics.Source metrics, FileEntry.Builder entry) {
+        entry.setKind(FileKind.POSITION_DELETES).addAllColumns(FileMetrics.of(metrics, POSITION_DELETE_COLUMNS));
         String referenced = file.referencedDataFile();
         for (ColumnMetrics column : entry.getColumnsList()) {
             if (referenced == null
@@ -113,7 +124,8 @@ public final class FileEntries {
         }
     }
 
-    private static void describeEqualityDeletes(TableLayout layout, ContentFile<?> file, FileEntry.Builder entry) {
+    private static void describeEqualityDeletes(
+            TableLayout layout, ContentFile<?> file, FileMetrics.Source metrics, FileEntry.Builder entry) {
         List<Integer> ids = file.equalityFieldIds() == null ? List.of() : file.equalityFieldIds();
         require(!ids.isEmpty() && ids.size() <= MAX_LIST_LENGTH, file, "no usable equality-ids");
         for (int fieldId : ids) {
@@ -125,14 +137,14 @@ public final class FileEntries {
                     file,
                     "an equality id of a struct, list or map, or inside a list or map");
         }
-        entry.setKind(FileKind.EQUALITY_DELETES).addAllEqualityIds(ids).addAllColumns(columns(layout, file));
+        entry.setKind(FileKind.EQUALITY_DELETES).addAllEqualityIds(ids).addAllColumns(columns(layout, metrics));
     }
 
     /**
      * A file with a column that the table never had may be numbered for another table. Its statistics would then be of other
      * columns, and let a filter skip it in silence. Without them every read reaches its footer, and refuses it if so.
      */
-    private static List<ColumnMetrics> columns(TableLayout layout, ContentFile<?> file) {
+    private static List<ColumnMetrics> columns(TableLayout layout, FileMetrics.Source file) {
         List<ColumnMetrics> columns = FileMetrics.of(file, layout.measuredColumns());
         // Ingest describes its files by the schema that their commit brings.
         int lastColumnId =

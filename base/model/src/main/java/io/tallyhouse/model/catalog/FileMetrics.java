@@ -7,8 +7,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.LongConsumer;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.types.Type;
@@ -22,46 +20,79 @@ public final class FileMetrics {
     /** Iceberg keeps the ids from here on for columns of its own, such as a row's position. */
     private static final int FIRST_RESERVED_ID = Integer.MAX_VALUE - 200;
 
+    /** What a file says of its columns, by field id. A bound is in Iceberg's binary form, and not yet checked. */
+    public interface Source {
+        long UNCOUNTED = -1;
+
+        long values(int fieldId);
+
+        long nulls(int fieldId);
+
+        long nans(int fieldId);
+
+        long bytes(int fieldId);
+
+        @Nullable
+        ByteString lower(int fieldId);
+
+        @Nullable
+        ByteString upper(int fieldId);
+
+        /** Whether it counts the values of, or has a lower bound for, a column with an id strictly between these. */
+        boolean namesColumnBetween(int above, int below);
+    }
+
     private FileMetrics() {}
 
     /** Those of the given columns that the file says anything about. */
     public static List<ColumnMetrics> of(ContentFile<?> file, Map<Integer, Type> columns) {
+        return of(new IcebergMetrics(file), columns);
+    }
+
+    static List<ColumnMetrics> of(Source file, Map<Integer, Type> columns) {
         List<ColumnMetrics> all = new ArrayList<>(columns.size());
+        ColumnMetrics.Builder column = ColumnMetrics.newBuilder();
         columns.forEach((fieldId, type) -> {
-            ColumnMetrics.Builder column = ColumnMetrics.newBuilder();
-            boolean counted = copyCount(file.valueCounts(), fieldId, column::setValueCount);
-            counted |= copyCount(file.nullValueCounts(), fieldId, column::setNullCount);
-            counted |= copyCount(file.nanValueCounts(), fieldId, column::setNanCount);
-            counted |= copyCount(file.columnSizes(), fieldId, column::setSizeBytes);
-            ByteString lower = bound(file.lowerBounds(), fieldId, type);
-            ByteString upper = bound(file.upperBounds(), fieldId, type);
-            if (lower != null) {
-                column.setLower(lower);
-            }
-            if (upper != null) {
-                column.setUpper(upper);
-            }
-            if (counted || lower != null || upper != null) {
-                all.add(column.setFieldId(fieldId)
-                        .setOrder(Bounds.orderOf(type))
-                        .build());
+            if (describe(file, fieldId, type, column.clear())) {
+                all.add(column.build());
             }
         });
         return all;
     }
 
-    /** Whether the file has statistics of a column that the table has never had. */
-    static boolean namesUnknownColumn(ContentFile<?> file, int lastColumnId) {
-        return namesAbove(file.valueCounts(), lastColumnId) || namesAbove(file.lowerBounds(), lastColumnId);
+    /** False if the file says nothing about the column. */
+    private static boolean describe(Source file, int fieldId, Type type, ColumnMetrics.Builder column) {
+        long values = file.values(fieldId);
+        long nulls = file.nulls(fieldId);
+        long nans = file.nans(fieldId);
+        long bytes = file.bytes(fieldId);
+        ByteString lower = bound(file.lower(fieldId), fieldId, type);
+        ByteString upper = bound(file.upper(fieldId), fieldId, type);
+        if (values != Source.UNCOUNTED) {
+            column.setValueCount(values);
+        }
+        if (nulls != Source.UNCOUNTED) {
+            column.setNullCount(nulls);
+        }
+        if (nans != Source.UNCOUNTED) {
+            column.setNanCount(nans);
+        }
+        if (bytes != Source.UNCOUNTED) {
+            column.setSizeBytes(bytes);
+        }
+        if (lower != null) {
+            column.setLower(lower);
+        }
+        if (upper != null) {
+            column.setUpper(upper);
+        }
+        column.setFieldId(fieldId).setOrder(Bounds.orderOf(type));
+        return (values & nulls & nans & bytes) != Source.UNCOUNTED || lower != null || upper != null;
     }
 
-    private static boolean namesAbove(@Nullable Map<Integer, ?> statistic, int lastColumnId) {
-        for (int fieldId : statistic == null ? Set.<Integer>of() : statistic.keySet()) {
-            if (fieldId > lastColumnId && fieldId < FIRST_RESERVED_ID) {
-                return true;
-            }
-        }
-        return false;
+    /** Whether the file has statistics of a column that the table has never had. */
+    static boolean namesUnknownColumn(Source file, int lastColumnId) {
+        return file.namesColumnBetween(lastColumnId, FIRST_RESERVED_ID);
     }
 
     static Metrics toIceberg(FileEntry file) {
@@ -102,24 +133,11 @@ public final class FileMetrics {
                 orNull(upper));
     }
 
-    private static boolean copyCount(@Nullable Map<Integer, Long> counts, Integer fieldId, LongConsumer target) {
-        Long count = counts == null ? null : counts.get(fieldId);
-        if (count == null) {
-            return false;
-        }
-        if (count < 0) {
-            throw Failure.INVALID.because("a count for column " + fieldId + " is negative");
-        }
-        target.accept(count);
-        return true;
-    }
-
-    private static @Nullable ByteString bound(@Nullable Map<Integer, ByteBuffer> bounds, Integer fieldId, Type type) {
-        ByteBuffer buffer = bounds == null ? null : bounds.get(fieldId);
-        if (buffer == null || buffer.remaining() > MAX_BOUND_BYTES) {
+    private static @Nullable ByteString bound(@Nullable ByteString stated, int fieldId, Type type) {
+        if (stated == null || stated.size() > MAX_BOUND_BYTES) {
             return null;
         }
-        ByteString bound = Bounds.narrowed(type, ByteString.copyFrom(buffer.duplicate()));
+        ByteString bound = Bounds.narrowed(type, stated);
         if (!Bounds.fits(type, bound)) {
             throw Failure.INVALID.because("a bound for column %d is not a value of type %s".formatted(fieldId, type));
         }

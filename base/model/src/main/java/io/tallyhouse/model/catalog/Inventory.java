@@ -10,8 +10,8 @@ public interface Inventory {
     /** @param doomed no readable snapshot needs it, so it may be gone from the store at any moment */
     record KnownObject(ObjectVersion version, boolean doomed) {}
 
-    /** In any state, dropped ones included. */
-    List<TableId> tables(int shard, Optional<TableId> after, int limit);
+    /** Those whose UUIDs have this number, in any state and whichever shard, dropped ones included. */
+    List<TableId> tables(int family, Optional<TableId> after, int limit);
 
     /** Every file and metadata object that the table has a row for, in key order, as the store lists them. */
     List<KnownObject> objects(TableId table, String afterKey, int limit);

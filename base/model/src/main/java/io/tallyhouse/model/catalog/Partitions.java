@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -18,7 +19,6 @@ import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
-import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -44,6 +44,24 @@ public final class Partitions {
     private static final byte ESCAPED_ZERO = 1;
 
     private static final Pattern TRUNCATION = Pattern.compile("truncate\\[([0-9]+)]");
+
+    /** Iceberg's own record looks its type up in a shared cache, which costs more than decoding does. */
+    private record Values(List<Object> values) implements StructLike {
+        @Override
+        public int size() {
+            return values.size();
+        }
+
+        @Override
+        public <T> T get(int position, Class<T> type) {
+            return type.cast(values.get(position));
+        }
+
+        @Override
+        public <T> void set(int position, T value) {
+            values.set(position, value);
+        }
+    }
 
     private Partitions() {}
 
@@ -105,8 +123,8 @@ public final class Partitions {
 
     /** In Iceberg's internal types. A field whose source column has been dropped is null. */
     public static StructLike values(PartitionSpec spec, ByteString encoded) {
-        StructLike partition = GenericRecord.create(spec.partitionType());
         List<Types.NestedField> fields = spec.partitionType().fields();
+        StructLike partition = new Values(Arrays.asList(new Object[fields.size()]));
         ByteBuffer in = encoded.asReadOnlyByteBuffer();
         for (int position = 0; in.hasRemaining(); position++) {
             partition.set(position, read(in, fields.get(position).type()));

@@ -22,7 +22,11 @@ public interface Pins {
             TableDescription table,
             List<DefinitionPart> parts,
             List<ByteString> snapshots,
-            Optional<Rendering> rendering) {}
+            Optional<Rendering> rendering,
+            Optional<NewestFiles> files) {}
+
+    /** All the files that the page's snapshot has from after an earlier one. */
+    record NewestFiles(long afterId, EncodedFilePage page) {}
 
     /** The pins and holds of this table's tenant, by shard, table and number, from this one on. */
     List<Listed> list(TableId from, long fromNumber, int limit);
@@ -46,6 +50,9 @@ public interface Pins {
 
     /** Extends the lease from now, but never past the longest life of a pin. */
     Pin renew(TableId table, long number, Duration lease);
+
+    /** Pins the last snapshot of a table that was dropped with its rows kept. Any other is {@code NO_SUCH_TABLE}. */
+    Pin pinDropped(TableId table, Duration lease);
 
     Pin find(TableId table, long number);
 

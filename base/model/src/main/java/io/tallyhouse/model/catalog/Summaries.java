@@ -17,6 +17,9 @@ import org.apache.iceberg.SnapshotSummary;
 public final class Summaries {
     public static final String RESTORED_ID = "restored-snapshot-id";
 
+    /** Names the SQL statement that made the snapshot. */
+    public static final String QUERY_ID = "tallyhouse.query-id";
+
     /** With {@code true}, a create-or-replace lands over the rows that were committed while it was being written. */
     public static final String DISCARDS_LATER_ROWS = "tallyhouse.discards-later-rows";
 

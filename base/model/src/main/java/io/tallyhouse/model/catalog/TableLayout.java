@@ -38,11 +38,11 @@ public record TableLayout(
 
     /** The oldest primitive columns, so that adding a column never takes statistics from another. */
     public static Map<Integer, Type> measuredColumns(Schema schema) {
-        return TypeUtil.indexById(schema.asStruct()).values().stream()
+        return new ColumnsById(TypeUtil.indexById(schema.asStruct()).values().stream()
                 .filter(field -> field.type().isPrimitiveType())
                 .sorted(Comparator.comparingInt(NestedField::fieldId))
                 .limit(MAX_MEASURED_COLUMNS)
-                .collect(ImmutableMap.toImmutableMap(NestedField::fieldId, NestedField::type));
+                .toList());
     }
 
     /** Roughly what it takes on the heap, for caches. */

@@ -1,6 +1,5 @@
 package io.tallyhouse.model.catalog;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Segments;
@@ -15,9 +14,6 @@ public final class TablePaths {
 
     /** How the names of compaction's files begin. */
     public static final String COMPACTED = "data/compacted-";
-
-    /** Some readers cut a URI at these, and would read another file than the one that was checked. */
-    private static final CharMatcher AMBIGUOUS = CharMatcher.anyOf("?#\\").or(CharMatcher.javaIsoControl());
 
     private static final int MAX_PATH_BYTES =
             ObjectStore.MAX_KEY_BYTES - new TableId(1, 1, 0).keyPrefix().length();
@@ -54,11 +50,20 @@ public final class TablePaths {
         return objectKey.substring(objectKey.indexOf('/') + 1);
     }
 
+    /** Some readers cut a URI at certain characters, and would read another file than the one that was checked. */
+    private static boolean isUnambiguous(String path) {
+        for (int index = 0; index < path.length(); index++) {
+            char next = path.charAt(index);
+            if (next == '?' || next == '#' || next == '\\' || Character.isISOControl(next)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static boolean isPlain(String path) {
         try {
-            return Segments.allPlain(path)
-                    && AMBIGUOUS.matchesNoneOf(path)
-                    && Utf8.encodedLength(path) <= MAX_PATH_BYTES;
+            return Segments.allPlain(path) && isUnambiguous(path) && Utf8.encodedLength(path) <= MAX_PATH_BYTES;
         } catch (IllegalArgumentException unpairedSurrogate) {
             return false;
         }

@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param byName the request means whichever table has the name, and the id is only a guess. Otherwise a resend gets its
  *     first answer from this table even if the name has gone
  * @param nameVersion unless it is zero, the call also fails if the table has been renamed since it had this one
+ * @param actor whom its commits name, for a request that changes threads; otherwise empty
  */
-public record TableRef(TableId id, @Nullable TableName name, boolean byName, long nameVersion) {
+public record TableRef(TableId id, @Nullable TableName name, boolean byName, long nameVersion, String actor) {
     public TableRef(TableId id, @Nullable TableName name, boolean byName) {
-        this(id, name, byName, 0);
+        this(id, name, byName, 0, "");
     }
 
     public TableRef(TableId id, @Nullable TableName name) {
@@ -37,7 +38,11 @@ public record TableRef(TableId id, @Nullable TableName name, boolean byName, lon
     }
 
     public TableRef atNameVersion(long version) {
-        return new TableRef(id, name, byName, version);
+        return new TableRef(id, name, byName, version, actor);
+    }
+
+    public TableRef by(String who) {
+        return new TableRef(id, name, byName, nameVersion, who);
     }
 
     public static TableRef byId(TableId id) {

@@ -41,23 +41,26 @@ public interface Upkeep {
      * What a turn of compaction starts from.
      *
      * @param pin on the head, with writes allowed for as long. Empty if the table is not live, has compaction turned off,
-     *     or has not changed since its last turn
+     *     or has nothing to look at
+     * @param waiting as the last turn left them. Empty without a pin, and at a level at which the shard cannot keep them
      */
-    record CompactionStart(TableId table, Head head, Optional<Pin> pin) {}
+    record CompactionStart(TableId table, Head head, Optional<Pin> pin, Optional<WaitingPartitions> waiting) {}
 
     /**
      * @param throughSnapshot becomes {@code Head.compacted_through}
      * @param again the chore is next due after this, or when enough files arrive
      * @param pin is released
+     * @param waiting takes the place of those that the turn began with
      */
     record CompactionEnd(
             TableId table,
             long throughSnapshot,
             Optional<Duration> again,
             OptionalLong pin,
-            Optional<NarrowFiles> narrowFilesLeft) {
+            Optional<NarrowFiles> narrowFilesLeft,
+            Optional<WaitingPartitions> waiting) {
         public CompactionEnd(TableId table, long throughSnapshot, Optional<Duration> again, OptionalLong pin) {
-            this(table, throughSnapshot, again, pin, Optional.empty());
+            this(table, throughSnapshot, again, pin, Optional.empty(), Optional.empty());
         }
     }
 

@@ -87,7 +87,7 @@ public final class WriterPause implements AutoCloseable {
         };
     }
 
-    private static void tryToPause(Function<Duration, Head> pauseWriters, Duration duration) {
+    public static void tryToPause(Function<Duration, Head> pauseWriters, Duration duration) {
         try {
             Head _ = pauseWriters.apply(duration);
         } catch (RequestException _) {

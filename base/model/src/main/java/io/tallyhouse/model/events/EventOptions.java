@@ -31,6 +31,8 @@ import org.apache.iceberg.types.Types;
 /**
  * What a sender says about its events, where their text alone could mean two things.
  *
+ * @param thousands the mark that groups the digits of numbers
+ * @param units such as {@code $}, which are left off numbers
  * @param timezone of the times that name none
  * @param epochUnit of the times that are numbers
  * @param ignored fields to leave out, in lower case
@@ -50,6 +52,8 @@ public record EventOptions(
         Charset charset,
         Optional<Character> delimiter,
         Optional<Character> decimalMark,
+        Optional<Character> thousands,
+        Set<String> units,
         Optional<ZoneId> timezone,
         Optional<TimeUnit> epochUnit,
         Set<String> ignored,
@@ -70,6 +74,8 @@ public record EventOptions(
                 charset,
                 delimiter,
                 decimalMark,
+                thousands,
+                units,
                 timezone,
                 epochUnit,
                 ignored,
@@ -91,6 +97,8 @@ public record EventOptions(
             "charset",
             "delimiter",
             "decimal-mark",
+            "thousands",
+            "unit",
             "timezone",
             "epoch-unit",
             "ignore",
@@ -111,6 +119,9 @@ public record EventOptions(
     public static final ImmutableBiMap<String, Character> DELIMITERS =
             ImmutableBiMap.of("comma", ',', "semicolon", ';', "tab", '\t', "pipe", '|');
 
+    public static final ImmutableBiMap<String, Character> THOUSANDS =
+            ImmutableBiMap.of("comma", ',', "point", '.', "space", ' ', "apostrophe", '\'');
+
     private static final Pattern TYPED_FIELD = Pattern.compile(
             "(.+):\\s*(string|boolean|int|long|float|double|date|time|timestamp|timestamptz|uuid|decimal\\(([1-9]\\d?), ?(\\d\\d?)\\))");
     /** Any comma but the one in a decimal type. */
@@ -128,12 +139,20 @@ public record EventOptions(
 
     /** @param given finds an option's text by its name in a URL */
     public static EventOptions parse(Function<String, Optional<String>> given) {
+        Optional<Character> thousands = choice(given, "thousands", THOUSANDS);
+        Optional<Character> decimalMark = choice(given, "decimal-mark", Map.of("point", '.', "comma", ','))
+                .or(() -> thousands.map(Map.of(',', '.', '.', ',')::get));
+        if (thousands.isPresent() && thousands.equals(decimalMark)) {
+            throw Failure.INVALID.because("thousands and decimal-mark must differ");
+        }
         return new EventOptions(
                 choice(given, "format", Map.of("auto", Format.AUTO, "json", Format.JSON, "csv", Format.CSV))
                         .orElse(Format.AUTO),
                 named(given, "charset", Charset::forName).orElse(UTF_8),
                 choice(given, "delimiter", DELIMITERS),
-                choice(given, "decimal-mark", Map.of("point", '.', "comma", ',')),
+                decimalMark,
+                thousands,
+                words(given, "unit"),
                 named(given, "timezone", ZoneId::of),
                 choice(
                         given,
@@ -153,10 +172,7 @@ public record EventOptions(
                 choice(given, "quote", Map.of("double", true, "none", false)),
                 given.apply("skip-lines").map(EventOptions::lineCount).orElse(0),
                 choice(given, "total-row", Map.of("keep", true, "skip", false)),
-                Set.copyOf(Splitter.on(',')
-                        .trimResults()
-                        .omitEmptyStrings()
-                        .splitToList(given.apply("null").orElse(""))),
+                words(given, "null"),
                 choice(given, "date-order", Map.of("dmy", true, "mdy", false)),
                 named(given, "types", EventOptions::typedFields).orElse(Map.of()),
                 choice(given, "leading-zeros", Map.of("drop", true, "refuse", false))
@@ -192,9 +208,19 @@ public record EventOptions(
         if (skipsBadEvents || !eventsPath.isEmpty()) {
             meaning.add(List.of(skipsBadEvents, eventsPath));
         }
+        if (thousands.isPresent() || !units.isEmpty()) {
+            meaning.add(List.of(thousands, new TreeSet<>(units)));
+        }
         HashFunction hash = Hashing.farmHashFingerprint64();
         return hash.hashBytes(body).asLong()
                 ^ hash.hashString(meaning.toString(), UTF_8).asLong();
+    }
+
+    private static Set<String> words(Function<String, Optional<String>> given, String name) {
+        return Set.copyOf(Splitter.on(',')
+                .trimResults()
+                .omitEmptyStrings()
+                .splitToList(given.apply(name).orElse("")));
     }
 
     private static int lineCount(String text) {

@@ -99,6 +99,11 @@ public interface ObjectStore {
         return read(object, offset, length);
     }
 
+    /** The {@code s3://} URL of this write's checksummed blocks, if they have moved to the bucket. */
+    default Optional<String> urlInBucket(StoredObject object) {
+        return Optional.empty();
+    }
+
     /** All the bytes of one write, in memory; {@code NOT_FOUND} unless the key holds that write, with that size. */
     default ByteString readWhole(SizedVersion version) {
         StoredObject object = find(version.key())

@@ -1,5 +1,6 @@
 package io.tallyhouse.model.store;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.TableId;
 import java.util.Optional;
 
@@ -16,6 +17,15 @@ public interface RenderedObjects {
      */
     Optional<FoundObject> resolve(TableId table, String path, String userAgent);
 
-    /** Hears of a small object that a tenant has stored, which may be a manifest for its next commit. It never blocks. */
-    default void noteUpload(String key, byte[] content) {}
+    /**
+     * Hears of an object that an engine has stored for its next commit. It never blocks.
+     *
+     * @param content empty unless it is small, and may be a manifest
+     */
+    default void noteUpload(String key, String receipt, ByteString content) {}
+
+    /** The same, as served by the node that an engine loaded its table from, which will get its commit too. */
+    default RenderedObjects on(String visitNode) {
+        return this;
+    }
 }

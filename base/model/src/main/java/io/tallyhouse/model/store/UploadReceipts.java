@@ -78,6 +78,16 @@ public final class UploadReceipts {
         }
     }
 
+    /** What a receipt states, for one that came straight from the node that issued it. */
+    public static Receipt statementOf(String text) {
+        byte[] bytes = Base64.getUrlDecoder().decode(text);
+        try {
+            return Receipt.parser().parseFrom(bytes, 0, bytes.length - SIGNATURE_BYTES);
+        } catch (InvalidProtocolBufferException impossible) {
+            throw new IllegalStateException("a node issued a malformed receipt", impossible);
+        }
+    }
+
     private String sign(String key, byte[] fields) {
         // Without the length, bytes could be moved between the fields and the key.
         byte[] hash = keyedHash

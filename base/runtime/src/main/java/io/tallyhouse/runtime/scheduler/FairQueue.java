@@ -70,8 +70,7 @@ public final class FairQueue<C, T> {
     }
 
     /** Passes over the callers that may not go now. */
-    @Nullable
-    T poll(Predicate<C> mayGo) {
+    public @Nullable T poll(Predicate<C> mayGo) {
         for (Flow flow : order) {
             if (mayGo.test(flow.caller)) {
                 return takeFrom(flow);

@@ -76,6 +76,9 @@ final class RunQueue {
     /** How many jobs may be open. */
     private int width;
 
+    /** Whether a job has come or gone, or a tick has passed, since it last looked for jobs to begin. */
+    private boolean mayBegin;
+
     private volatile boolean standsBack;
     private boolean stoodBackAtTick;
     private double ceiling;
@@ -99,12 +102,16 @@ final class RunQueue {
         if (oldest != null && hasWaited(oldest, isFlood ? HELD_BACK_NANOS : PATIENCE_NANOS / 2, nowNanos)) {
             return false;
         }
+        // An engine's commit passes the backlog in which its load has waited.
+        first.job.beganLate =
+                first.job.line.kind().equals(WorkLine.ENGINE_COMMIT) && waiting.size() >= SliceQueue.BURST_JOBS;
         if (waiting.hasBacklogFromBefore(first.job.line, nowNanos - HELD_BACK_NANOS)
                 || (oldest != null && hasWaited(oldest, HELD_BACK_NANOS, nowNanos))) {
             passBurstThatHasEnded(first.job, nowNanos);
         }
         first.job.sinceNanos = nowNanos;
         waiting.add(first);
+        mayBegin = true;
         return true;
     }
 
@@ -121,7 +128,10 @@ final class RunQueue {
     /** A slice to run now, if there is a place for one. Report its end to {@link #ran}. */
     @Nullable
     TimeSlice next(long nowNanos) {
-        beginJobs(nowNanos);
+        if (mayBegin) {
+            mayBegin = false;
+            beginJobs(nowNanos);
+        }
         boolean isFull = running.size() >= places();
         if (isFull && nowNanos - running.getLast().beganNanos < OVERRUN_NANOS) {
             return null;
@@ -168,6 +178,7 @@ final class RunQueue {
         boolean wouldGain = wantsPlace() ? width < mostPlaces * JOBS_PER_PLACE : !waiting.isEmpty();
         int change = wouldGain ? JOBS_PER_PLACE : Integer.signum(wantsPlace() ? 0 : restingWidth - width);
         width = Math.min(width + change, (int) ceiling);
+        mayBegin = true;
         for (LongJob job : List.copyOf(open)) {
             if (stalled < MOST_STALLED && job.runnableThreads == 0 && nowNanos - job.sinceNanos > STALLED_NANOS) {
                 stalled++;
@@ -241,7 +252,7 @@ final class RunQueue {
             open.add(first.job);
             openLines.add(first.job.line);
             openKinds.add(first.job.line.kind());
-            first.job.beganLate = hasWaited(first, LATE_NANOS, nowNanos);
+            first.job.beganLate |= hasWaited(first, LATE_NANOS, nowNanos);
             // Otherwise the line would stay first until its job had run, and take every opening meanwhile.
             waiting.charge(first.job.line, WAIT_COST_NANOS);
             // A member of a crowd begins a job so seldom that it would otherwise look light among those that run.
@@ -254,6 +265,7 @@ final class RunQueue {
         if (open.remove(job)) {
             openLines.remove(job.line);
             openKinds.remove(job.line.kind());
+            mayBegin = true;
         }
         job.state = next;
     }

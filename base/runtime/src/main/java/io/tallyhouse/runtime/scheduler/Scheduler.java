@@ -2,7 +2,8 @@ package io.tallyhouse.runtime.scheduler;
 
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
-import io.tallyhouse.runtime.Scheduling;
+import io.tallyhouse.runtime.priority.LongWorkPriority;
+import io.tallyhouse.runtime.priority.LongWorkThreads;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -36,8 +36,7 @@ public final class Scheduler {
      */
     public record Status(int places, int waitingJobs, Set<Integer> heldBack, long cpuNanos) {}
 
-    private final Executor carriers = Executors.newCachedThreadPool(Scheduling.PATIENT.threads(
-            Thread.ofPlatform().name("long-work-", 0).daemon().factory()));
+    private final Executor carriers = new LongWorkThreads("long-work", LongWorkPriority::yields);
     private final Executor afterAnOverrun =
             CompletableFuture.delayedExecutor(RunQueue.OVERRUN_NANOS, TimeUnit.NANOSECONDS, Runnable::run);
     private final int cores;
@@ -106,7 +105,8 @@ public final class Scheduler {
     public void tick(boolean isCrowded) {
         after(() -> {
                     long nowNanos = nowNanos();
-                    queue.tick(isCrowded, nowNanos);
+                    // Low threads give way by themselves, and a small pool would leave idle what short work has spared.
+                    queue.tick(isCrowded && !LongWorkPriority.yields(), nowNanos);
                     status = new Status(queue.places(), queue.waitingJobs(), queue.heldBack(nowNanos), cpuNanos);
                 })
                 .forEach(this::start);
@@ -169,10 +169,14 @@ public final class Scheduler {
     }
 
     private void start(TimeSlice first) {
+        boolean yielded = LongWorkPriority.yields();
         carriers.execute(() -> {
-            TimeSlice slice = first;
-            while (slice != null) {
+            TimeSlice slice = carry(first);
+            while (slice != null && LongWorkPriority.yields() == yielded) {
                 slice = carry(slice);
+            }
+            if (slice != null) {
+                start(slice);
             }
         });
     }

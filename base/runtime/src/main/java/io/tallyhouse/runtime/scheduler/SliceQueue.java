@@ -1,6 +1,7 @@
 package io.tallyhouse.runtime.scheduler;
 
 import com.google.common.collect.EvictingQueue;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,13 +22,17 @@ final class SliceQueue {
     private static final int QUERY_SHARES = 8;
     /** Each follows a load, and must keep up with the loads, or its reader would wait out a second backlog. */
     private static final int RENDERING_SHARES = 3;
+    /** A writer waits for each, so they must not fall behind while upkeep and its queries fill the pool. */
+    private static final int COMMIT_SHARES = 4;
+    /** Each costs about as much as its load. If it fell far behind, the node would have forgotten what that load brought. */
+    private static final int ENGINE_COMMIT_SHARES = 2;
     /** A kind that has used less than its share may then use this much at once, which is enough for a few large commits. */
     private static final long KIND_CREDIT_NANOS = 200_000_000;
     /** A kind with more waiting loses that credit, since it would spend it in every place at once. */
     private static final int FEW_SLICES = 4;
 
     /** So many of one kind in a second are a burst, and so many waiting are a backlog. */
-    private static final int BURST_JOBS = 128;
+    static final int BURST_JOBS = 128;
 
     private final class Kind {
         final FairQueue<WorkLine, TimeSlice> lines = new FairQueue<>(credit);
@@ -64,10 +69,9 @@ final class SliceQueue {
     /** @param onlyLight whether to pass over each kind whose next line has used as much as the busy ones */
     @Nullable
     TimeSlice poll(boolean onlyLight, Predicate<String> kindMayGo, Predicate<WorkLine> mayGo) {
-        List<Map.Entry<String, Kind>> inTurn = kinds.entrySet().stream()
-                .filter(named -> !named.getValue().lines.isEmpty())
-                .sorted(Comparator.comparingLong(named -> named.getValue().used))
-                .toList();
+        List<Map.Entry<String, Kind>> inTurn = new ArrayList<>(kinds.entrySet());
+        inTurn.removeIf(named -> named.getValue().lines.isEmpty());
+        inTurn.sort(Comparator.comparingLong(named -> named.getValue().used));
         for (Map.Entry<String, Kind> named : inTurn) {
             if (!kindMayGo.test(named.getKey())) {
                 continue;
@@ -89,6 +93,8 @@ final class SliceQueue {
         kind.used += switch (line.kind()) {
             case WorkLine.SHARD_QUERY -> use / QUERY_SHARES;
             case WorkLine.RENDERING -> use / RENDERING_SHARES;
+            case WorkLine.ENGINE_COMMIT -> use / ENGINE_COMMIT_SHARES;
+            case WorkLine.LARGE_COMMIT -> use / COMMIT_SHARES;
             default -> use;
         };
         kind.lines.charge(line, use);
@@ -150,7 +156,12 @@ final class SliceQueue {
     }
 
     private boolean isLight(Kind kind) {
-        return kinds.values().stream().anyMatch(other -> other.used > kind.used && !other.lines.isEmpty());
+        for (Kind other : kinds.values()) {
+            if (other.used > kind.used && !other.lines.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Kind kindOf(WorkLine line) {

@@ -15,17 +15,21 @@ class EngineBacklogTest {
 
     private final ModelledNode machine = new ModelledNode();
     private final Sender readerInTheBurst = load(1).at(1);
+    private final Sender readOnlyList = new Sender(1, "reader's rendering", 8);
+    private final Sender readOnlyLoad = new Sender(1, "reader's load", 6).at(1).then(readOnlyList);
+    private final List<Sender> engineLoads = new ArrayList<>();
     private final List<Sender> commits = new ArrayList<>();
 
     @BeforeEach
     void burst() {
         machine.otherCores = ModelledNode.CORES;
-        List<Sender> loads = new ArrayList<>();
         for (int tenant = 1; tenant <= TENANTS; tenant++) {
-            commits.add(new Sender(tenant, "engine's commit", 15));
-            loads.add(load(tenant).at(1 + 60 / tenant).then(list(tenant).then(commits.getLast())));
+            commits.add(new Sender(tenant, WorkLine.ENGINE_COMMIT, 15));
+            engineLoads.add(load(tenant).at(1 + 60 / tenant).then(list(tenant).then(commits.getLast())));
         }
+        List<Sender> loads = new ArrayList<>(engineLoads);
         loads.add(readerInTheBurst);
+        loads.add(readOnlyLoad);
         machine.step(4000, loads);
     }
 
@@ -37,6 +41,13 @@ class EngineBacklogTest {
 
         assertThat(large.done).isGreaterThanOrEqualTo(7);
         assertThat(large.longestWaitMs).isLessThanOrEqualTo(20);
+    }
+
+    @Test
+    void visitsThatHaveBegunEndBeforeManyMoreBegin() {
+        machine.step(8000, commits);
+
+        assertThat(commitsDone()).isGreaterThan(loadsDone() * 3 / 4);
     }
 
     @Test
@@ -68,6 +79,12 @@ class EngineBacklogTest {
     }
 
     @Test
+    void aReaderWhoseCredentialCannotWriteDoesNotWaitEvenInTheBurst() {
+        assertThat(List.of(readOnlyLoad, readOnlyList))
+                .allMatch(sender -> sender.done >= 3 && sender.longestWaitMs <= 100);
+    }
+
+    @Test
     void theBacklogRestsDuringABurstOfShortWorkAndOtherLongWorkGoesOn() {
         Sender listings = new Sender(1, "listing", 5).at(50);
         machine.queue.standBack(true);
@@ -81,6 +98,10 @@ class EngineBacklogTest {
         machine.queue.standBack(false);
         machine.step(200, commits);
         assertThat(commitsDone()).isGreaterThan(before);
+    }
+
+    private int loadsDone() {
+        return engineLoads.stream().mapToInt(sender -> sender.done).sum();
     }
 
     private int commitsDone() {

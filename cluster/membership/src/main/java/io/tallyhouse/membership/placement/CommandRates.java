@@ -30,6 +30,11 @@ public final class CommandRates {
         }
 
         @Override
+        public boolean servesReaders(ByteString command) {
+            return machine.servesReaders(command);
+        }
+
+        @Override
         public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
             machine.rebuilt(gap, position, rows);
         }

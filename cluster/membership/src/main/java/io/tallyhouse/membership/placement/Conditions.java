@@ -9,6 +9,8 @@ import java.util.List;
 /** What planning may assume of the nodes. */
 public record Conditions(Liveness liveness, Duration replaceAfter) {
 
+    static final Duration GONE_AFTER = Duration.ofSeconds(5);
+
     private static final Duration MOVE_PATIENCE = Duration.ofMinutes(1);
     private static final Duration CATCH_UP_PATIENCE = Duration.ofMinutes(20);
 
@@ -68,8 +70,15 @@ public record Conditions(Liveness liveness, Duration replaceAfter) {
     }
 
     /** Evening out is optional, so it waits while a node is in trouble from which it may recover. */
-    boolean areCalm(List<ClusterNode> nodes) {
+    public boolean areCalm(List<ClusterNode> nodes) {
         return nodes.stream().allMatch(node -> !node.isActive() || canTakeMore(node) || isDead(node.id()));
+    }
+
+    /** Whether the nodes that answer are all well, and the others have been gone for longer than a pause. */
+    boolean areCalmOrGone(List<ClusterNode> nodes) {
+        return areCalm(nodes.stream()
+                .filter(node -> liveness.silence(node.id()).compareTo(GONE_AFTER) <= 0)
+                .toList());
     }
 
     /**

@@ -1,7 +1,10 @@
 package io.tallyhouse.membership.placement;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.tallyhouse.membership.Assignment;
 import io.tallyhouse.membership.Liveness;
+import io.tallyhouse.membership.wire.Heartbeat;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.replication.Groups;
@@ -12,12 +15,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Hands each group that this node leads back to its preferred leader. Those are spread evenly, so nodes need not agree
- * on anything but the map, and the root group need not be up. A slow node is handed nothing, and hands on what it has.
+ * on anything but the map, and the root group need not be up. A slow node is handed nothing, and hands what it has to
+ * the nodes with most room.
  */
 public final class LeaderBalancer {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderBalancer.class);
@@ -37,7 +42,8 @@ public final class LeaderBalancer {
     private final Liveness liveness;
     private Set<Integer> readyLastRound = Set.of();
     private long restUntilNanos = System.nanoTime();
-    private int resignations;
+    private final Multiset<Integer> resignations = HashMultiset.create();
+    private final Rebounds rebounds = new Rebounds();
 
     public LeaderBalancer(
             String self, Groups groups, Replicas replicas, IntToDoubleFunction commandsPerSecond, Liveness liveness) {
@@ -52,16 +58,22 @@ public final class LeaderBalancer {
     public void runRound(List<Assignment> assignments) {
         long startNanos = System.nanoTime();
         Set<Integer> ready = new HashSet<>();
+        boolean isBusy = new Traffic(liveness, assignments.size()).isNotable();
+        rebounds.forget(node -> !liveness.isPrompt(node) || !liveness.of(node).getFit());
         for (int group : groups.ledHere()) {
             String preferred =
                     group < assignments.size() && !assignments.get(group).isMoving()
                             ? assignments.get(group).members().getFirst()
                             : self;
             try {
-                if (!preferred.equals(self) && !liveness.slow().contains(preferred) && isHealthy(group)) {
+                if (!preferred.equals(self)
+                        && isReady(preferred)
+                        && rebounds.mayHand(group, preferred, startNanos)
+                        && ((isBusy && hasLostAMember(assignments.get(group))) || isHealthy(group))) {
                     ready.add(group);
                     if (readyLastRound.contains(group) && restUntilNanos - startNanos <= SLACK.toNanos()) {
                         Futures.await(replicas.transferLeadership(group, preferred));
+                        rebounds.handed(group, preferred, startNanos);
                         restAfter(group, startNanos);
                     }
                 }
@@ -72,20 +84,43 @@ public final class LeaderBalancer {
         readyLastRound = ready;
     }
 
-    /** All groups go at once, since each exchange with a slow node takes long. Those that fail are left for the next call. */
+    /** All groups go at once, since each exchange with a slow node takes long. The root's planner will choose much as this
+     * does, but need not be waited for. A group that fails to go is offered to its next member in the next call. */
     public void resignIfSlow(List<Assignment> assignments) {
         if (!liveness.slow().contains(self)) {
+            resignations.clear();
             return;
         }
-        int turn = resignations++;
-        for (int group : new TreeSet<>(groups.ledHere()).headSet(assignments.size())) {
-            List<String> successors = assignments.get(group).everyone().stream()
-                    .filter(node -> liveness.isUp(node) && !liveness.slow().contains(node))
+        Set<Integer> led = new TreeSet<>(groups.ledHere()).headSet(assignments.size());
+        resignations.retainAll(led);
+        if (led.isEmpty()) {
+            return;
+        }
+        List<Assignment> planned =
+                new LeaderSpread(assignments, new Traffic(liveness, assignments.size()), liveness::isPrompt, 0).plan();
+        for (int group : led) {
+            List<String> successors = Stream.concat(
+                            planned.get(group).members().stream(), assignments.get(group).target().stream())
+                    .distinct()
+                    .filter(liveness::isPrompt)
                     .toList();
             if (!successors.isEmpty()) {
-                var _ = replicas.transferLeadership(group, successors.get(Math.floorMod(turn++, successors.size())));
+                var _ = replicas.transferLeadership(
+                        group, successors.get(resignations.add(group, 1) % successors.size()));
             }
         }
+    }
+
+    /** A node that is still starting has enough to do, and could lose the election that it is handed. */
+    private boolean isReady(String node) {
+        Heartbeat latest = liveness.of(node);
+        // Only a node that has made its store reports probes.
+        return liveness.isPrompt(node) && !(latest.getReturning() && latest.getLatenessUsCount() > 0);
+    }
+
+    /** Such a group cannot be healthy, but the handover itself still checks that the successor is caught up. */
+    private boolean hasLostAMember(Assignment group) {
+        return group.members().stream().anyMatch(node -> liveness.silence(node).compareTo(Conditions.GONE_AFTER) > 0);
     }
 
     private void restAfter(int group, long startNanos) {

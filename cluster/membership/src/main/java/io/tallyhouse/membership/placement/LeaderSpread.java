@@ -38,7 +38,7 @@ final class LeaderSpread {
     private final double mean;
     private int tries;
 
-    /** @param mayLead false for a node that is down */
+    /** @param mayLead false for a node that is down or slow */
     LeaderSpread(List<Assignment> groups, Traffic traffic, Predicate<String> mayLead, long version) {
         this.groups = new ArrayList<>(groups);
         this.traffic = traffic;
@@ -56,8 +56,14 @@ final class LeaderSpread {
     }
 
     List<Assignment> plan() {
-        for (int shard : List.copyOf(
-                Multimaps.filterKeys(led, node -> !loads.containsKey(node)).values())) {
+        // Those with fewest nodes to go to are placed first, and then the heaviest, so that the rest can even things
+        // out.
+        List<Integer> orphans = Multimaps.filterKeys(led, node -> !loads.containsKey(node)).values().stream()
+                .sorted(Comparator.comparingInt(
+                                (Integer shard) -> successors(shard).size())
+                        .thenComparingDouble(shard -> -weight(shard)))
+                .toList();
+        for (int shard : orphans) {
             successors(shard).stream().findFirst().ifPresent(next -> apply(new Shift(shard, next)));
         }
         for (List<Shift> chain = bestChain(); !chain.isEmpty(); chain = bestChain()) {

@@ -82,8 +82,11 @@ public final class Planner {
         Traffic traffic = new Traffic(conditions.liveness(), groups.size());
         Balancer.Kind kind = new Balancer.Kind(Role.CATALOG, 1, ARRIVING_SHARDS, true, traffic::ofReplica);
         groups = new Balancer(kind, groups, now, conditions).plan();
-        if (groups.stream().noneMatch(Assignment::isMoving) && conditions.areCalm(now.nodesWith(Role.CATALOG))) {
-            return new LeaderSpread(groups, traffic, conditions::isUp, now.nextVersion()).plan();
+        List<ClusterNode> nodes = now.nodesWith(Role.CATALOG);
+        // Elections give most of a dead node's shards to the one follower that it fed first.
+        boolean evensOut = traffic.isNotable() ? conditions.areCalmOrGone(nodes) : conditions.areCalm(nodes);
+        if (groups.stream().noneMatch(Assignment::isMoving) && evensOut) {
+            return new LeaderSpread(groups, traffic, conditions.liveness()::isPrompt, now.nextVersion()).plan();
         }
         return groups;
     }

@@ -18,17 +18,23 @@ final class Traffic {
 
     private final double[] rates;
     private final double[] byShare;
+    private final double total;
 
     /** @param groups the root, whose traffic is left out, and the shards */
     Traffic(Liveness liveness, int groups) {
         rates = IntStream.range(0, groups)
                 .mapToDouble(group -> group == Groups.ROOT ? 0 : liveness.commandsPerSecond(group))
                 .toArray();
-        double total = Arrays.stream(rates).sum();
+        total = Arrays.stream(rates).sum();
         double weight = (groups - 1) * Math.min(Math.pow(total / NOTABLE_RATE, 2), MOST_TIMES_COUNT);
         byShare = Arrays.stream(rates)
                 .map(rate -> rate == 0 ? 0 : weight * rate / total)
                 .toArray();
+    }
+
+    /** Whether an uneven spread would be felt even for the length of an outage. */
+    boolean isNotable() {
+        return total >= NOTABLE_RATE;
     }
 
     /** It goes by shares, so a light load evens out as a heavy one does. */

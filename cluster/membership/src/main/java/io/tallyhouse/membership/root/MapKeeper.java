@@ -6,6 +6,7 @@ import io.tallyhouse.membership.Cluster;
 import io.tallyhouse.membership.ClusterHome;
 import io.tallyhouse.membership.ClusterMap;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.upgrade.Level;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,6 +62,18 @@ public final class MapKeeper implements Cluster {
                 .isPresent();
     }
 
+    public Level preparedLevel() {
+        return home.preparedLevel();
+    }
+
+    public void prepare(Level level) {
+        try {
+            home.prepare(level);
+        } catch (IOException problem) {
+            throw Failure.UNAVAILABLE.because("cannot stamp the data directory: " + problem.getMessage(), problem);
+        }
+    }
+
     public boolean belongsToACluster() {
         return home.cluster().isPresent();
     }
@@ -85,7 +98,9 @@ public final class MapKeeper implements Cluster {
 
     /** Takes a map that the root group has committed, if it is newer. Empty bytes are no news. */
     public synchronized void adopt(ByteString stored) {
-        Topology offered = stored.isEmpty() ? Topology.NONE : StoredMaps.parse(stored);
+        // A root group that was rebuilt while this node was away may have lost the level, which the shards have not.
+        Topology offered = (stored.isEmpty() ? Topology.NONE : StoredMaps.parse(stored))
+                .raisedTo(topology().level());
         if (offered.version() > topology().version()
                 && (offered.identity().isKnown() || !belongsToACluster())
                 && (!awaitsIdentity() || offered.accountsForNodesOf(topology()))) {
@@ -107,5 +122,6 @@ public final class MapKeeper implements Cluster {
         if (topology.identity().isKnown()) {
             home.enter(topology.identity().id());
         }
+        home.activate(topology.level());
     }
 }

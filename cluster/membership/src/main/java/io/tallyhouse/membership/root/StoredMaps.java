@@ -16,6 +16,8 @@ import io.tallyhouse.membership.Role;
 import io.tallyhouse.membership.wire.StoredAssignment;
 import io.tallyhouse.membership.wire.StoredMap;
 import io.tallyhouse.membership.wire.StoredNode;
+import io.tallyhouse.model.catalog.ShardSplits;
+import io.tallyhouse.model.upgrade.Level;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.Iterator;
@@ -39,6 +41,7 @@ public final class StoredMaps {
         }
         return new Topology(
                 new ClusterIdentity(map.getClusterId(), map.getFoundedWithId()),
+                Level.of(map.getLevel()),
                 map.getEstablished(),
                 map.getStoreHasRun(),
                 map.getVersion(),
@@ -47,7 +50,8 @@ public final class StoredMaps {
                 map.getOpenShards(),
                 Lists.transform(map.getPlacementGroupsList(), StoredMaps::toAssignment),
                 removed(map),
-                ImmutableSet.copyOf(map.getUnconfirmedNodesList()));
+                ImmutableSet.copyOf(map.getUnconfirmedNodesList()),
+                new ShardSplits(map.getSplitsList()));
     }
 
     private static Map<String, String> removed(StoredMap map) {
@@ -72,6 +76,8 @@ public final class StoredMaps {
                 .setFormatVersion(FORMAT_VERSION)
                 .setClusterId(topology.identity().id())
                 .setFoundedWithId(topology.identity().sinceFounding())
+                .setLevel(
+                        topology.level() == Level.OLDEST ? 0 : topology.level().number())
                 .setEstablished(topology.established())
                 .setStoreHasRun(topology.storeHasRun())
                 .setVersion(topology.version())
@@ -82,6 +88,7 @@ public final class StoredMaps {
                 .addAllRemovedNodes(topology.removed().keySet())
                 .addAllRemovedAddresses(topology.removed().values())
                 .addAllUnconfirmedNodes(topology.unconfirmed())
+                .addAllSplits(topology.splits().all())
                 .build();
     }
 
@@ -94,6 +101,7 @@ public final class StoredMaps {
                 .setS3Url(node.s3Url().toString())
                 .setZone(node.zone())
                 .setState(node.state().name())
+                .setPool(node.pool())
                 .build();
     }
 
@@ -105,7 +113,8 @@ public final class StoredMaps {
                 URI.create(node.getUrl()),
                 URI.create(node.getS3Url()),
                 node.getZone(),
-                ClusterNode.State.valueOf(node.getState()));
+                ClusterNode.State.valueOf(node.getState()),
+                node.getPool());
     }
 
     private static StoredAssignment toStored(Assignment group) {

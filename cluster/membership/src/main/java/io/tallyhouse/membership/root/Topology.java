@@ -8,6 +8,8 @@ import io.tallyhouse.membership.ClusterIdentity;
 import io.tallyhouse.membership.ClusterMap;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.membership.Role;
+import io.tallyhouse.model.catalog.ShardSplits;
+import io.tallyhouse.model.upgrade.Level;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +31,7 @@ import java.util.stream.Stream;
  */
 public record Topology(
         ClusterIdentity identity,
+        Level level,
         boolean established,
         boolean storeHasRun,
         long version,
@@ -37,10 +40,22 @@ public record Topology(
         int openShards,
         List<Assignment> placementGroups,
         Map<String, String> removed,
-        Set<String> unconfirmed) {
+        Set<String> unconfirmed,
+        ShardSplits splits) {
     /** What a node knows before it has heard from any other. */
-    public static final Topology NONE =
-            new Topology(ClusterIdentity.NONE, false, false, 0, List.of(), List.of(), 0, List.of(), Map.of(), Set.of());
+    public static final Topology NONE = new Topology(
+            ClusterIdentity.NONE,
+            Level.OLDEST,
+            false,
+            false,
+            0,
+            List.of(),
+            List.of(),
+            0,
+            List.of(),
+            Map.of(),
+            Set.of(),
+            ShardSplits.NONE);
 
     public Topology {
         nodes = List.copyOf(nodes);
@@ -93,6 +108,7 @@ public record Topology(
     public Topology asNextVersion() {
         return new Topology(
                 identity,
+                level,
                 established,
                 storeHasRun,
                 nextVersion(),
@@ -101,7 +117,8 @@ public record Topology(
                 openShards,
                 placementGroups,
                 removed,
-                unconfirmed);
+                unconfirmed,
+                splits);
     }
 
     /** Adds the node, or replaces the one with its id. */
@@ -111,6 +128,7 @@ public record Topology(
                 .toList();
         return new Topology(
                 identity,
+                level,
                 established,
                 storeHasRun,
                 version,
@@ -119,7 +137,8 @@ public record Topology(
                 openShards,
                 placementGroups,
                 removed,
-                unconfirmed);
+                unconfirmed,
+                splits);
     }
 
     /** Takes a member's own word for its addresses and zone. */
@@ -131,6 +150,7 @@ public record Topology(
                 .collect(ImmutableSet.toImmutableSet());
         return new Topology(
                         identity,
+                        level,
                         established,
                         storeHasRun,
                         version,
@@ -139,13 +159,15 @@ public record Topology(
                         openShards,
                         placementGroups,
                         removed,
-                        others)
+                        others,
+                        splits)
                 .with(node);
     }
 
     public Topology withIdentity(ClusterIdentity drawn) {
         return new Topology(
                 drawn,
+                level,
                 established,
                 storeHasRun,
                 version,
@@ -154,17 +176,57 @@ public record Topology(
                 openShards,
                 placementGroups,
                 removed,
-                unconfirmed);
+                unconfirmed,
+                splits);
+    }
+
+    /** A level is never lowered. */
+    public Topology raisedTo(Level raised) {
+        return new Topology(
+                identity,
+                level.orHigher(raised),
+                established,
+                storeHasRun,
+                version,
+                nodes,
+                groups,
+                openShards,
+                placementGroups,
+                removed,
+                unconfirmed,
+                splits);
     }
 
     public Topology asEstablished() {
         return new Topology(
-                identity, true, storeHasRun, version, nodes, groups, openShards, placementGroups, removed, unconfirmed);
+                identity,
+                level,
+                true,
+                storeHasRun,
+                version,
+                nodes,
+                groups,
+                openShards,
+                placementGroups,
+                removed,
+                unconfirmed,
+                splits);
     }
 
     public Topology withStoreHavingRun() {
         return new Topology(
-                identity, established, true, version, nodes, groups, openShards, placementGroups, removed, unconfirmed);
+                identity,
+                level,
+                established,
+                true,
+                version,
+                nodes,
+                groups,
+                openShards,
+                placementGroups,
+                removed,
+                unconfirmed,
+                splits);
     }
 
     public Topology without(String node) {
@@ -172,6 +234,7 @@ public record Topology(
         gone.putIfAbsent(node, node(node).map(ClusterNode::peerAddress).orElse(""));
         return new Topology(
                 identity,
+                level,
                 established,
                 storeHasRun,
                 version,
@@ -180,12 +243,14 @@ public record Topology(
                 openShards,
                 placementGroups,
                 gone,
-                Sets.difference(unconfirmed, Set.of(node)));
+                Sets.difference(unconfirmed, Set.of(node)),
+                splits);
     }
 
     public Topology withGroups(List<Assignment> changed, int open) {
         return new Topology(
                 identity,
+                level,
                 established,
                 storeHasRun,
                 version,
@@ -194,12 +259,40 @@ public record Topology(
                 open,
                 placementGroups,
                 removed,
-                unconfirmed);
+                unconfirmed,
+                splits);
     }
 
     public Topology withPlacementGroups(List<Assignment> changed) {
         return new Topology(
-                identity, established, storeHasRun, version, nodes, groups, openShards, changed, removed, unconfirmed);
+                identity,
+                level,
+                established,
+                storeHasRun,
+                version,
+                nodes,
+                groups,
+                openShards,
+                changed,
+                removed,
+                unconfirmed,
+                splits);
+    }
+
+    public Topology withSplits(ShardSplits changed) {
+        return new Topology(
+                identity,
+                level,
+                established,
+                storeHasRun,
+                version,
+                nodes,
+                groups,
+                openShards,
+                placementGroups,
+                removed,
+                unconfirmed,
+                changed);
     }
 
     private List<ClusterNode> othersThan(String id) {

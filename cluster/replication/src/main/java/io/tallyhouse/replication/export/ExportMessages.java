@@ -21,7 +21,7 @@ public final class ExportMessages {
         return PREFIX.concat(request.build().toByteString());
     }
 
-    static boolean isOurs(ByteString request) {
+    public static boolean isOurs(ByteString request) {
         return !request.isEmpty() && request.byteAt(0) == PREFIX.byteAt(0) && request.startsWith(PREFIX);
     }
 

@@ -151,6 +151,12 @@ public final class ExportingMachine implements StateMachine {
                         query.getId(),
                         query.getIndex(),
                         (_, rows) -> RowPages.read(query.getRowsFrom(), rows).toByteString());
+            case DIGEST_FROM ->
+                checkpoints.read(
+                        query.getId(),
+                        query.getIndex(),
+                        (_, rows) -> ReplicaDigests.digest(RowPages.read(query.getDigestFrom(), rows))
+                                .toByteString());
             case QUERY ->
                 checkpoints.read(
                         query.getId(),

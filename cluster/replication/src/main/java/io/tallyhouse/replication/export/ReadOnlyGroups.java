@@ -2,6 +2,7 @@ package io.tallyhouse.replication.export;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.Groups;
 import java.util.Optional;
 import java.util.Set;
@@ -10,6 +11,12 @@ import java.util.function.BiFunction;
 
 /** Shows rows that no longer change as groups, for the clients of their state machine. */
 public record ReadOnlyGroups(BiFunction<Integer, ByteString, CompletableFuture<ByteString>> answers) implements Groups {
+    /** A question then takes its level from the rows. */
+    @Override
+    public Level level() {
+        return Level.OLDEST;
+    }
+
     @Override
     public CompletableFuture<ByteString> propose(int group, ByteString command) {
         return CompletableFuture.failedFuture(Failure.UNSUPPORTED.because("a checkpoint cannot be changed"));

@@ -4,6 +4,8 @@ import com.google.common.hash.Hashing;
 import io.tallyhouse.replication.ReplicationSettings;
 import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
+import io.tallyhouse.runtime.ThreadStarts;
+import io.tallyhouse.runtime.priority.LongWorkPriority;
 import io.tallyhouse.runtime.scheduler.Scheduler;
 import io.tallyhouse.runtime.scheduler.WorkLine;
 import java.io.IOException;
@@ -33,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class SystemPlatform implements Platform {
     private static final Logger LOG = LoggerFactory.getLogger(SystemPlatform.class);
     private static final int DISK_THREADS = 8;
+    private static final int MOST_POOL_THREADS = Short.MAX_VALUE;
+    /** For good, since a thread that a yielding one starts would yield too. */
+    private static final Duration KEPT_IDLE = Duration.ofDays(36_500);
 
     /** Its thread starts only if it is used. */
     private final ScheduledExecutorService ownLoopThread = Executors.newSingleThreadScheduledExecutor(threads("raft"));
@@ -42,6 +47,7 @@ public final class SystemPlatform implements Platform {
     private final ExecutorService disk = pool("replica-disk", DISK_THREADS, Scheduling.PATIENT);
     private final ExecutorService appliers;
     private final ExecutorService backgroundAppliers;
+    private final ExecutorService yieldingAppliers;
     private final ExecutorService queries;
     private final Scheduler scheduler;
     private final SecureRandom random = new SecureRandom();
@@ -63,9 +69,10 @@ public final class SystemPlatform implements Platform {
         int threads = Math.min(
                 settings.get(ReplicationSettings.THREADS),
                 Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
-        this.appliers = warmPool("applier", threads, Scheduling.PROMPT);
-        this.backgroundAppliers = warmPool("follower-applier", threads, Scheduling.PATIENT);
-        this.queries = warmPool("group-query", threads, Scheduling.PROMPT);
+        this.appliers = warmPool("applier", threads, Scheduling.PROMPT::applyToThisThread);
+        this.backgroundAppliers = warmPool("follower-applier", threads, () -> LongWorkPriority.enlist(false));
+        this.yieldingAppliers = warmPool("low-follower-applier", threads, () -> LongWorkPriority.enlist(true));
+        this.queries = warmPool("group-query", threads, Scheduling.PROMPT::applyToThisThread);
         this.wallClock = wallClock;
     }
 
@@ -91,7 +98,7 @@ public final class SystemPlatform implements Platform {
 
     @Override
     public Executor backgroundAppliers() {
-        return unlessClosed(backgroundAppliers);
+        return unlessClosed(LongWorkPriority.yields() ? yieldingAppliers : backgroundAppliers);
     }
 
     @Override
@@ -138,6 +145,7 @@ public final class SystemPlatform implements Platform {
         ownLoopThread.shutdownNow();
         appliers.close();
         backgroundAppliers.close();
+        yieldingAppliers.close();
         queries.close();
         disk.close();
         logWriter.close();
@@ -145,7 +153,7 @@ public final class SystemPlatform implements Platform {
 
     /** The queues need no bound of their own: whoever submits work has already counted its bytes. */
     private static ExecutorService pool(String name, int size, Scheduling scheduling) {
-        return new ThreadPoolExecutor(
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 size,
                 size,
                 0,
@@ -153,18 +161,32 @@ public final class SystemPlatform implements Platform {
                 new LinkedBlockingQueue<>(),
                 scheduling.threads(threads(name)),
                 new ThreadPoolExecutor.DiscardPolicy());
+        pool.prestartAllCoreThreads();
+        return pool;
     }
 
     /** This kind of pool wakes the thread that slept last, whose caches are still warm. */
-    private static ExecutorService warmPool(String name, int size, Scheduling scheduling) {
+    private static ExecutorService warmPool(String name, int size, Runnable setPriority) {
         ForkJoinPool.ForkJoinWorkerThreadFactory named = pool -> new ForkJoinWorkerThread(pool) {
             @Override
             protected void onStart() {
                 setName(name + "-" + getPoolIndex());
-                scheduling.applyToThisThread();
+                setPriority.run();
             }
         };
-        return new ForkJoinPool(size, named, (_, problem) -> LOG.error("A {} task failed", name, problem), true);
+        ForkJoinPool pool = new ForkJoinPool(
+                size,
+                named,
+                (_, problem) -> LOG.error("A {} task failed", name, problem),
+                true,
+                size,
+                MOST_POOL_THREADS,
+                1,
+                null,
+                KEPT_IDLE.toDays(),
+                TimeUnit.DAYS);
+        ThreadStarts.startAll(pool);
+        return pool;
     }
 
     private static Executor unlessClosed(ExecutorService pool) {

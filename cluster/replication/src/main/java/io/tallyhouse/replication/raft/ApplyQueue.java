@@ -1,12 +1,17 @@
 package io.tallyhouse.replication.raft;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.Counter;
 import io.tallyhouse.replication.rows.RowStore;
+import io.tallyhouse.replication.rows.UnstoredRun;
 import io.tallyhouse.replication.wire.Entry;
+import io.tallyhouse.replication.wire.RowChanges;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -14,15 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a group's committed entries in order, off the loop, so that no vote or acknowledgement waits for rows. Nobody
- * waits for a follower's rows either, so its entries gather and are applied in runs, while the code is in the cache.
- * Thread-safe.
+ * waits for a follower's rows either, so its entries gather until {@link SharedRows its leader's rows} come, or are applied in
+ * runs, while the code is in the cache. Thread-safe.
  */
 final class ApplyQueue {
-    private static final long RUN_BYTES = 256 << 10;
+    /** Twice what a leader stores at once. */
+    private static final long RUN_BYTES = 512 << 10;
+
     private static final long MAX_BYTES = 16 << 20;
     private static final int OVERHEAD_BYTES = 256;
     private static final Duration GATHERING = Duration.ofMillis(200);
-    private static final long BEHIND_BYTES = 4 * RUN_BYTES;
+    private static final Duration TURN = Duration.ofMillis(20);
+    private static final long BEHIND_BYTES = 2 * RUN_BYTES;
     private static final Duration BEHIND = Duration.ofSeconds(1);
     private static final Duration STALL = Duration.ofSeconds(2);
 
@@ -30,6 +38,8 @@ final class ApplyQueue {
 
     private final GroupContext context;
     private final RowStore rows;
+    private final SharedRows shared;
+    private final Counter takenEntries;
     private final Runnable onApplied;
     private final Consumer<Throwable> onFailure;
     /** An entry stays here until it has been applied. */
@@ -37,6 +47,8 @@ final class ApplyQueue {
 
     private long bytes;
     private long progressNanos;
+    /** Entries up to this one gather no longer. */
+    private long dueThrough;
     /** Someone waits for the newest entry. */
     private boolean urgent;
 
@@ -48,6 +60,8 @@ final class ApplyQueue {
     ApplyQueue(GroupContext context, RowStore rows, Runnable onApplied, Consumer<Throwable> onFailure) {
         this.context = context;
         this.rows = rows;
+        this.shared = new SharedRows(context);
+        this.takenEntries = context.metrics().counter("replication.entries.taken");
         this.onApplied = onApplied;
         this.onFailure = onFailure;
     }
@@ -63,13 +77,22 @@ final class ApplyQueue {
             waiting.add(committed);
             bytes += committed.bytes();
             urgent = awaited;
+            if (awaited || bytes >= RUN_BYTES) {
+                dueThrough = entry.getIndex();
+            }
             if (!awaited && !timed) {
                 timed = true;
                 context.loop().schedule(this::endGathering, GATHERING);
             }
         }
-        startIfDue(RUN_BYTES);
+        startIfDue();
         return committed.replies();
+    }
+
+    /** They may come before this replica knows that their entries are committed. */
+    void offer(RowChanges changes) {
+        shared.add(changes);
+        startIfDue();
     }
 
     /** Completes once every entry so far has been applied. */
@@ -108,41 +131,60 @@ final class ApplyQueue {
     /** Each group has a timer of its own. On a shared tick, all would want a core at the same moment. */
     private void endGathering() {
         synchronized (this) {
-            timed = running && !closed;
+            timed = !waiting.isEmpty() && !closed;
             if (timed) {
-                context.loop().schedule(this::endGathering, GATHERING);
+                Duration left = (shared.areExpected() ? UnstoredRun.LONGEST_SHARED : GATHERING)
+                        .minusNanos(context.platform().nanoTime()
+                                - waiting.getFirst().addedNanos());
+                if (!left.isPositive()) {
+                    dueThrough = lastIndex();
+                }
+                context.loop().schedule(this::endGathering, left.isPositive() ? left : GATHERING);
             }
         }
-        startIfDue(0);
+        startIfDue();
     }
 
-    private void startIfDue(long enoughBytes) {
-        Executor threads;
+    private void startIfDue() {
+        boolean awaited;
+        long through;
         synchronized (this) {
-            if (running || closed || waiting.isEmpty() || (!urgent && bytes < enoughBytes)) {
+            if (running || closed || waiting.isEmpty()) {
+                return;
+            }
+            through = Math.max(dueThrough, shared.lastEnd(lastIndex()));
+            if (through < waiting.getFirst().entry().getIndex()) {
                 return;
             }
             running = true;
             progressNanos = context.platform().nanoTime();
-            threads =
-                    urgent ? context.platform().appliers() : context.platform().backgroundAppliers();
+            awaited = urgent;
         }
-        threads.execute(this::run);
+        Executor threads =
+                awaited ? context.platform().appliers() : context.platform().backgroundAppliers();
+        threads.execute(() -> run(awaited, through));
     }
 
-    /** One turn takes only what was waiting, so that a busy group cannot keep a thread from the others. */
-    private void run() {
+    /**
+     * One turn takes only what was due, so that a busy group cannot keep a thread from the others. A follower's is also
+     * brief, since its thread may have a low priority, and by now the replica may lead or the cores be full.
+     */
+    private void run(boolean awaited, long through) {
+        long beganNanos = context.platform().nanoTime();
         try {
-            for (int left = size(); left > 0; left--) {
-                Committed next = first();
-                if (next == null) {
-                    return;
+            for (Committed next = first();
+                    next != null
+                            && next.entry().getIndex() <= through
+                            && (awaited || context.platform().nanoTime() - beganNanos < TURN.toNanos());
+                    next = first()) {
+                if (!takeShared(next.entry().getIndex())) {
+                    applied(next, rows.apply(next.entry(), context.machine()));
+                    if (awaited) {
+                        shared.storeAndSendIfFull(rows);
+                    } else {
+                        rows.storeIfFull();
+                    }
                 }
-                List<ByteString> replies = rows.apply(next.entry(), context.machine());
-                applied(next);
-                next.replies().complete(replies);
-                onApplied.run();
-                rows.storeIfFull();
             }
         } catch (RuntimeException | Error problem) {
             close();
@@ -151,16 +193,51 @@ final class ApplyQueue {
         synchronized (this) {
             running = false;
         }
-        startIfDue(RUN_BYTES);
+        startIfDue();
+    }
+
+    private boolean takeShared(long index) {
+        RowChanges changes = shared.reaching(index).orElse(null);
+        List<Committed> run =
+                changes == null ? List.of() : upTo(changes.getReached().getIndex());
+        if (changes == null || run.isEmpty()) {
+            return false;
+        }
+        Optional<List<List<ByteString>>> replies =
+                rows.take(changes, Lists.transform(run, Committed::entry), context.machine());
+        replies.ifPresent(each -> {
+            takenEntries.increment(run.size());
+            for (int entry = 0; entry < run.size(); entry++) {
+                applied(run.get(entry), each.get(entry));
+            }
+        });
+        return replies.isPresent();
+    }
+
+    /** Empty unless that entry is committed. */
+    private synchronized List<Committed> upTo(long index) {
+        return index > lastIndex()
+                ? List.of()
+                : waiting.stream()
+                        .takeWhile(committed -> committed.entry().getIndex() <= index)
+                        .toList();
+    }
+
+    private synchronized long lastIndex() {
+        return waiting.getLast().entry().getIndex();
     }
 
     private synchronized @Nullable Committed first() {
         return closed ? null : waiting.peek();
     }
 
-    private synchronized void applied(Committed committed) {
-        waiting.remove();
-        bytes -= committed.bytes();
-        progressNanos = context.platform().nanoTime();
+    private void applied(Committed committed, List<ByteString> replies) {
+        synchronized (this) {
+            waiting.remove();
+            bytes -= committed.bytes();
+            progressNanos = context.platform().nanoTime();
+        }
+        committed.replies().complete(replies);
+        onApplied.run();
     }
 }

@@ -190,7 +190,7 @@ final class Feed {
         Envelope.Builder envelope = outbox.envelope(peer, state.term())
                 .setQuerySequence(sentQuery)
                 .setFlowSequence(sequence)
-                .setLacksRoom(followers.needReserves());
+                .setLacksRoom(followers.needReserveOf(node()));
         long bytes = 0;
         if (isOnHeap(sentThrough + 1)) {
             Append.Builder append = Append.newBuilder().setCommitIndex(state.commitIndex());

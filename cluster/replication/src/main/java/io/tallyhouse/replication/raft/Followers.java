@@ -6,6 +6,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.NoOp;
+import io.tallyhouse.replication.raft.FullDisks.Room;
 import io.tallyhouse.replication.wire.Member;
 import java.time.Duration;
 import java.util.Comparator;
@@ -59,16 +60,19 @@ final class Followers {
         return answeredSince(follower, context.platform().nanoTime() - LATELY.toNanos());
     }
 
-    /** Whether this leader can commit only with the help of a full disk. */
-    boolean lackRoom() {
-        return context.disks().block(node.get().state().votingMembers(), this::answers);
+    /** The room of the fullest disk without which this leader cannot commit. */
+    Room room() {
+        return context.disks().ofMajority(node.get().state().votingMembers(), this::answers);
     }
 
     /** A full disk then takes all that it has missed, for which a peer's short pause is too little reason. */
-    boolean needReserves() {
+    boolean needReserveOf(String follower) {
         long sinceNanos = context.platform().nanoTime() - LONGER_THAN_A_PAUSE.toNanos();
-        return context.disks()
-                .block(node.get().state().votingMembers(), follower -> answeredSince(follower, sinceNanos));
+        Room needed = context.disks()
+                .ofMajority(node.get().state().votingMembers(), voter -> answeredSince(voter, sinceNanos));
+        // One with no room at all is spared while the others have some.
+        return needed == Room.NONE
+                || (needed == Room.FOR_READERS && context.disks().of(follower) != Room.NONE);
     }
 
     /** The leader, and the members that answered it lately, lack little and know the membership; empty on a follower. */

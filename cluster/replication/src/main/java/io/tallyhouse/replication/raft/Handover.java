@@ -9,6 +9,7 @@ import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.replication.raft.FullDisks.Room;
 import io.tallyhouse.replication.wire.Reply;
 import java.time.Duration;
 import java.util.List;
@@ -42,8 +43,7 @@ final class Handover {
             return completedFuture(LeaderReplies.DONE);
         }
         Optional<RaftEndpoint> successor = followers.caughtUp().stream()
-                .filter(member ->
-                        member.getNode().equals(target) && !context.disks().isFull(target))
+                .filter(member -> member.getNode().equals(target) && hasRoom(target))
                 .map(RaftModels::endpoint)
                 .filter(node.getCommittedMembers()::isVotingMember)
                 .filter(voter -> !followers.hasRowsBehind(voter) || noVoterIsReady())
@@ -65,6 +65,12 @@ final class Handover {
         readyVoters().forEach(voter -> {
             var _ = begin(RaftModels.member(voter).getNode());
         });
+    }
+
+    /** A full node is handed a group only by one that is fuller. */
+    private boolean hasRoom(String target) {
+        Room room = context.disks().of(target);
+        return room == Room.FOR_ALL || room.compareTo(context.disks().own()) > 0;
     }
 
     /** A leader that must go then has no better choice. */

@@ -90,7 +90,9 @@ final class LeaderDesk {
             case OUTCOME ->
                 completedFuture(forwarded.outcome(
                         request.getOrigin(), request.getBasis(), node.state().term()));
-            case QUERY -> enqueue(queries.queue(), request.getQuery(), request);
+            case QUERY ->
+                queries.runIfConfirmed(request, payer(request))
+                        .orElseGet(() -> enqueue(queries.queue(), request.getQuery(), request));
             case STANDING -> onLoop(this::rollCall);
             case CHANGE -> onLoop(() -> change(request.getChange()));
             case HAND_OVER_TO ->
@@ -113,7 +115,9 @@ final class LeaderDesk {
     void tick(boolean unfit, Duration leaderTimeout) {
         proposals.expire();
         queries.expire();
-        if (context.disks().ownIsFull() && leads() && !followers.lackRoom()) {
+        if (context.disks().ownIsFull()
+                && leads()
+                && followers.room().compareTo(context.disks().own()) > 0) {
             followers.caughtUp().forEach(member -> {
                 var _ = handover.begin(member.getNode());
             });
@@ -165,12 +169,13 @@ final class LeaderDesk {
 
     private CompletableFuture<Reply> enqueue(RequestQueue queue, ByteString payload, LeaderRequest request) {
         CompletableFuture<Reply> reply = queue.add(
-                payload,
-                new Payer(request.getTenant(), request.getIsLong()),
-                request.getOrigin(),
-                request.getBasis().getTerm());
+                payload, payer(request), request.getOrigin(), request.getBasis().getTerm());
         wake();
         return reply;
+    }
+
+    private static Payer payer(LeaderRequest request) {
+        return new Payer(request.getTenant(), request.getIsLong());
     }
 
     private CompletableFuture<Reply> onLoop(Supplier<CompletableFuture<Reply>> task) {

@@ -2,7 +2,9 @@ package io.tallyhouse.replication.raft;
 
 import com.google.protobuf.ByteString;
 import io.microraft.QueryPolicy;
+import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.statemachine.NoOp;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -12,18 +14,25 @@ import io.tallyhouse.replication.platform.DamagedException;
 import io.tallyhouse.replication.rows.RowSnapshot;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Applied;
+import io.tallyhouse.replication.wire.LeaderRequest;
 import io.tallyhouse.replication.wire.Reply;
+import io.tallyhouse.replication.wire.Second;
+import io.tallyhouse.runtime.scheduler.Payer;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Confirms with a majority that this replica still leads, then runs the queries that arrived before it asked. */
+/**
+ * Runs a query once a majority has been in this leader's term since the query began. The leader and the voter that
+ * forwarded it may be one already. Otherwise it asks, once for all that wait. No clock is trusted: journal/design/reads.md.
+ */
 final class LinearizableReads {
     private static final Logger LOG = LoggerFactory.getLogger(LinearizableReads.class);
 
@@ -60,6 +69,24 @@ final class LinearizableReads {
         return queue;
     }
 
+    /** From any thread. Empty if the query needs a confirmation. */
+    Optional<CompletableFuture<Reply>> runIfConfirmed(LeaderRequest request, Payer payer) {
+        int term = node.state().term();
+        Optional<LogPosition> now = hasMajority(request.getSecond(), term) ? clock.nowIn(term) : Optional.empty();
+        return now.map(confirmedAt -> {
+            RequestQueue.Request admitted = queue.admit(request.getQuery(), payer);
+            if (!admitted.reply().isDone()) {
+                List<RequestQueue.Request> requests = List.of(admitted);
+                waiting.add(requests);
+                if (queue.isClosed()) {
+                    redirect(requests);
+                }
+                runOnceApplied(requests, confirmedAt);
+            }
+            return admitted.reply();
+        });
+    }
+
     void confirmWaiting() {
         if (queue.isEmpty()) {
             return;
@@ -71,8 +98,7 @@ final class LinearizableReads {
                     if (confirmed == null) {
                         redirect(requests);
                     } else {
-                        LogPosition confirmedAt = clock.now();
-                        var _ = applying.caughtUp().thenRunAsync(() -> runAll(requests, confirmedAt), readers);
+                        runOnceApplied(requests, clock.now());
                     }
                 });
     }
@@ -88,6 +114,20 @@ final class LinearizableReads {
     void close() {
         queue.close();
         waiting.forEach(this::redirect);
+    }
+
+    private boolean hasMajority(Second second, int term) {
+        RaftGroupMembersState members = node.state().effectiveGroupMembers();
+        RaftEndpoint self = node.getLocalEndpoint();
+        RaftEndpoint other = RaftModels.endpoint(second.getMember());
+        boolean isSeconded = second.getTerm() == term
+                && second.getGeneration() == rows.applied().getGeneration()
+                && members.remoteVotingMembers().contains(other);
+        return members.isVotingMember(self) && (isSeconded ? 2 : 1) >= members.getMajorityQuorumSize();
+    }
+
+    private void runOnceApplied(List<RequestQueue.Request> requests, LogPosition confirmedAt) {
+        var _ = applying.caughtUp().thenRunAsync(() -> runAll(requests, confirmedAt), readers);
     }
 
     private void redirect(List<RequestQueue.Request> requests) {

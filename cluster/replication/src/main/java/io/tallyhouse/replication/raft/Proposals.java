@@ -6,8 +6,10 @@ import io.microraft.Ordered;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.upgrade.Change;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.platform.StepTimer;
+import io.tallyhouse.replication.raft.FullDisks.Room;
 import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Batch;
 import io.tallyhouse.replication.wire.Entry;
@@ -53,6 +55,7 @@ final class Proposals {
     private final StepTimer replicatingTimes;
     private final StepTimer applyingTimes;
     private final Reply unknown;
+    private final Reply disksFull;
     private final ApplyQueue applying;
     private final Followers followers;
     private final Runnable wake;
@@ -86,6 +89,8 @@ final class Proposals {
         this.queuedTimes = new StepTimer("replication.entry.queued", context.metrics(), context.platform());
         this.replicatingTimes = new StepTimer("replication.entry.replicating", context.metrics(), context.platform());
         this.applyingTimes = new StepTimer("replication.entry.applying", context.metrics(), context.platform());
+        this.disksFull = LeaderReplies.failure(
+                Failure.UNAVAILABLE, "too many of the disks of group " + context.group() + " are full");
         this.unknown = LeaderReplies.failure(
                 Failure.UNKNOWN, "group " + context.group() + " did not confirm the command, which may yet be applied");
     }
@@ -101,12 +106,9 @@ final class Proposals {
 
     void appendNext() {
         RaftState state = node.state();
-        boolean lacksRoom = followers.lackRoom();
-        if (lacksRoom) {
-            queue.answer(
-                    queue.takeAll(),
-                    LeaderReplies.failure(
-                            Failure.UNAVAILABLE, "too many of the disks of group " + context.group() + " are full"));
+        Room room = followers.room();
+        if (room != Room.FOR_ALL) {
+            queue.keepOnly(command -> fits(command, room), disksFull);
         }
         // Around a change of members, each entry must tell the followers that the one before it is committed.
         boolean settled = state.commitIndex() - state.effectiveGroupMembers().getLogIndex() >= ENTRIES_AFTER_CHANGE;
@@ -125,7 +127,7 @@ final class Proposals {
                 && now.logTimeMs() - rows.applied().getLogTimeMs() < IDLE_ENTRY_MS) {
             return;
         }
-        List<RequestQueue.Request> requests = take(lacksRoom ? 0 : ENTRY_COMMANDS);
+        List<RequestQueue.Request> requests = take(room);
         Batch.Builder batch = Batch.newBuilder().setLogTimeMs(now.logTimeMs()).setWallTimeMs(now.wallTimeMs());
         if (afterBackup) {
             batch.setAfterBackup(true);
@@ -176,16 +178,26 @@ final class Proposals {
     }
 
     /** The sender of a command for an earlier term may have been told that it lapsed, and have sent it again. */
-    private List<RequestQueue.Request> take(int maxCount) {
+    private List<RequestQueue.Request> take(Room room) {
         List<RequestQueue.Request> taken = new ArrayList<>();
-        for (RequestQueue.Request request : queue.take(maxCount, Feed.APPEND_BYTES)) {
+        for (RequestQueue.Request request : queue.take(ENTRY_COMMANDS, Feed.APPEND_BYTES)) {
             if (request.isForAnotherTermThan(node.state().term())) {
                 queue.answer(request, LeaderReplies.LAPSED);
+            } else if (!fits(request.payload(), room)) {
+                queue.answer(request, disksFull);
             } else {
                 taken.add(request);
             }
         }
         return taken;
+    }
+
+    private boolean fits(ByteString command, Room room) {
+        return room == Room.FOR_ALL
+                || (room == Room.FOR_READERS
+                        && context.disks().own() != Room.NONE
+                        && context.transport().has(Change.ROOM_FOR_READERS)
+                        && context.machine().servesReaders(command));
     }
 
     private boolean isOverdue(Sent sent) {

@@ -16,6 +16,8 @@ import io.tallyhouse.replication.wire.LogPoint;
 import io.tallyhouse.replication.wire.Members;
 import io.tallyhouse.replication.wire.ReplicaState;
 import io.tallyhouse.replication.wire.Reply;
+import io.tallyhouse.replication.wire.RowChanges;
+import io.tallyhouse.replication.wire.Second;
 import io.tallyhouse.replication.wire.Standing;
 import java.time.Duration;
 import java.util.List;
@@ -44,7 +46,7 @@ public final class RaftGroup {
     private final Inbox inbox;
     private final LeaderDesk desk;
     private final Consumer<Throwable> onHalt;
-    private boolean stopped;
+    private volatile boolean stopped;
 
     /**
      * @param tail the log's entries after those that the rows have applied
@@ -114,6 +116,11 @@ public final class RaftGroup {
         }
     }
 
+    /** From any thread. */
+    public void offer(RowChanges changes) {
+        applying.offer(changes);
+    }
+
     /** A sole voter would lead with no election. A replica can become one by entries that it has once forgotten. */
     public boolean isSoleVoterBelowFloor() {
         return node.state().remoteVotingMembers().isEmpty() && !inbox.reachesFloor(last());
@@ -150,6 +157,16 @@ public final class RaftGroup {
     /** From any thread. */
     public CompletableFuture<Reply> submit(LeaderRequest request) {
         return desk.submit(request);
+    }
+
+    /** From any thread. Once it has stopped, the replica's next session may have moved on to a later term. */
+    public Optional<Second> second() {
+        Second second = Second.newBuilder()
+                .setMember(RaftModels.member(node.getLocalEndpoint()))
+                .setTerm(node.state().term())
+                .setGeneration(rows.applied().getGeneration())
+                .build();
+        return stopped ? Optional.empty() : Optional.of(second);
     }
 
     /** From any thread: the last entry that was applied. */

@@ -17,22 +17,28 @@ final class ReadExecutor implements Executor {
 
     @Override
     public void execute(Runnable query) {
-        runOn(platform.queries(), query);
-    }
-
-    void executeFor(Payer payer, Runnable query) {
-        runOn(payer.isLong() ? platform.longQueries(payer.tenant()) : platform.queries(), query);
-    }
-
-    private void runOn(Executor threads, Runnable query) {
         begun();
-        threads.execute(() -> {
-            try {
-                query.run();
-            } finally {
-                finished();
-            }
-        });
+        platform.queries().execute(() -> run(query));
+    }
+
+    /** A long query counts only once it runs. Its wait for its tenant's turn would be no shorter at another leader. */
+    void executeFor(Payer payer, Runnable query) {
+        if (payer.isLong()) {
+            platform.longQueries(payer.tenant()).execute(() -> {
+                begun();
+                run(query);
+            });
+        } else {
+            execute(query);
+        }
+    }
+
+    private void run(Runnable query) {
+        try {
+            query.run();
+        } finally {
+            finished();
+        }
     }
 
     synchronized boolean areStalled() {

@@ -132,6 +132,17 @@ final class RequestQueue {
         return request.reply;
     }
 
+    /** A request that need not wait. It counts against the bound until it is answered, which it is at once if refused. */
+    Request admit(ByteString payload, Payer payer) {
+        Request request = new Request(payload, payer, Origin.getDefaultInstance(), 0, nanoTime.getAsLong());
+        count(request).ifPresent(refusal -> answer(request, refusal));
+        return request;
+    }
+
+    synchronized boolean isClosed() {
+        return closed;
+    }
+
     synchronized boolean isEmpty() {
         return shortLane.waiting.isEmpty() && longLane.waiting.isEmpty();
     }
@@ -157,6 +168,21 @@ final class RequestQueue {
     /** The short ones come first. */
     List<Request> takeAll() {
         return removeOldest(_ -> true);
+    }
+
+    /** Refuses those that are not to be kept. The rest go to the back of their tenants' lines, in their order. */
+    void keepOnly(Predicate<ByteString> kept, Reply refusal) {
+        List<Request> refused = new ArrayList<>();
+        synchronized (this) {
+            for (Request request : takeAll()) {
+                if (kept.test(request.payload)) {
+                    laneOf(request).waiting.add(request.payer.tenant(), request);
+                } else {
+                    refused.add(request);
+                }
+            }
+        }
+        answer(refused, refusal);
     }
 
     /** Tells it how long the latest entry took to reach a majority. */
@@ -207,17 +233,21 @@ final class RequestQueue {
 
     /** Returns the refusal, if any. */
     private synchronized Optional<Reply> enqueue(Request request) {
+        Optional<Reply> refusal = count(request);
+        if (refusal.isEmpty()) {
+            laneOf(request).waiting.add(request.payer.tenant(), request);
+        }
+        return refusal;
+    }
+
+    private synchronized Optional<Reply> count(Request request) {
         FairQueue<Integer, Request> waiting = laneOf(request).waiting;
         int tenant = request.payer.tenant();
         long excessBytes = bytes.addAndGet(request.bytes()) - MAX_BYTES;
         if (excessBytes > 0 && (excessBytes > RESERVE_BYTES || waiting.oldestOf(tenant) != null)) {
             return Optional.of(overloaded);
         }
-        if (closed) {
-            return Optional.of(LeaderReplies.NOT_LEADER);
-        }
-        waiting.add(tenant, request);
-        return Optional.empty();
+        return closed ? Optional.of(LeaderReplies.NOT_LEADER) : Optional.empty();
     }
 
     private synchronized List<Request> removeOldest(Predicate<Request> test) {

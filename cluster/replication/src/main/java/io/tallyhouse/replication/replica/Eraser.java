@@ -8,6 +8,7 @@ import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.platform.Platform;
 import io.tallyhouse.replication.raft.RaftGroup;
+import io.tallyhouse.replication.rows.RowStore;
 import io.tallyhouse.replication.wire.Standing;
 import io.tallyhouse.runtime.ErasureTime;
 import java.io.IOException;
@@ -54,15 +55,25 @@ record Eraser(
         }
     }
 
-    /** A compaction that met damage or a full disk would stop rows that can still serve, so both are ruled out first. */
+    /**
+     * A purge erases only what was deleted before a mark, which is set well ahead of it, so that the usual compactions do
+     * most of its work. One that met damage or a full disk would stop rows that can still serve, so both are ruled out first.
+     */
     private void purgeIfDue(Replica replica) {
         replica.withRows(rows -> {
             long nowMs = platform.wallTimeMs();
-            if (ErasureTime.hasPassed(limit.dividedBy(2), rows.lastPurgeMs(nowMs), nowMs)
+            long purgedThroughMs = rows.lastPurgeMs(nowMs);
+            if (!ErasureTime.hasPassed(limit.dividedBy(4), purgedThroughMs, nowMs)) {
+                return;
+            }
+            RowStore.Mark mark = rows.markForPurge(nowMs);
+            if (ErasureTime.hasPassed(limit.dividedBy(2), purgedThroughMs, nowMs)
                     && disk.hasRoomFor(rows.sizeBytes())) {
-                replica.scrubIfDue(Duration.ZERO);
+                if (rows.needsPurge(mark)) {
+                    replica.scrubIfDue(Duration.ZERO);
+                }
                 if (rows.damage().isEmpty() && !replica.isDamaged()) {
-                    rows.purge(nowMs);
+                    rows.purge(mark);
                 }
             }
         });

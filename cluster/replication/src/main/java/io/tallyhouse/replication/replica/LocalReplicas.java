@@ -28,6 +28,7 @@ import io.tallyhouse.replication.wire.CopyRequest;
 import io.tallyhouse.replication.wire.Envelope;
 import io.tallyhouse.replication.wire.Probe;
 import io.tallyhouse.replication.wire.ReplicaState;
+import io.tallyhouse.replication.wire.RowChanges;
 import io.tallyhouse.replication.wire.Standing;
 import io.tallyhouse.runtime.ErasureTime;
 import io.tallyhouse.runtime.Settings;
@@ -116,10 +117,14 @@ public final class LocalReplicas implements AutoCloseable {
         transport.onMessage(Service.RAFT, (node, bytes) -> {
             Envelope envelope = Messages.parse(Envelope.parser(), bytes);
             if (envelope.hasDiskFull()) {
-                disks.heardFrom(node);
+                disks.heardFrom(node, envelope);
             } else if (!log.isFailing()) {
                 find(envelope.getGroup()).ifPresent(replica -> replica.receive(node, envelope, bytes.size()));
             }
+        });
+        transport.onMessage(Service.SHARED_ROWS, (_, bytes) -> {
+            RowChanges changes = Messages.parse(RowChanges.parser(), bytes);
+            find(changes.getGroup()).flatMap(Replica::raft).ifPresent(raft -> raft.offer(changes));
         });
         transport.onCall(Service.RAFT, (node, bytes) -> {
             Probe probe = Messages.parse(Probe.parser(), bytes);
@@ -330,7 +335,7 @@ public final class LocalReplicas implements AutoCloseable {
     }
 
     private void tellPeersOfFullDisk() {
-        ByteString news = Envelope.newBuilder().setDiskFull(true).build().toByteString();
+        ByteString news = disks.news().toByteString();
         replicas.values().stream()
                 .flatMap(replica -> replica.nodes().stream())
                 .filter(node -> !node.equals(transport.self()))

@@ -6,6 +6,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.upgrade.Change;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.platform.Messages;
 import io.tallyhouse.replication.platform.Platform;
@@ -71,6 +73,11 @@ public final class Router implements Groups {
     public void close() {
         closed = true;
         routes.values().forEach(LeaderRoute::wakeAll);
+    }
+
+    @Override
+    public Level level() {
+        return transport.level();
     }
 
     @Override
@@ -208,6 +215,12 @@ public final class Router implements Groups {
             LeaderRequest open = inquiry;
             if (open != null) {
                 return open;
+            }
+            if (request.hasQuery() && !node.equals(transport.self()) && transport.has(Change.SECONDED_READS)) {
+                return raft(request.getGroup())
+                        .flatMap(RaftGroup::second)
+                        .map(second -> request.toBuilder().setSecond(second).build())
+                        .orElse(request);
             }
             return request.hasCommand() && !node.equals(transport.self())
                     ? request.toBuilder()

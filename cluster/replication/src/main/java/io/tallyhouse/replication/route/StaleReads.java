@@ -3,9 +3,11 @@ package io.tallyhouse.replication.route;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.StateMachine;
+import io.tallyhouse.replication.export.ReplicaDigests;
 import io.tallyhouse.replication.platform.Disk;
 import io.tallyhouse.replication.platform.Messages;
 import io.tallyhouse.replication.platform.Platform;
@@ -24,7 +26,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Adds reads that need no leader to a {@link Router}. A replica's answer follows the index that its rows have reached. */
-public record StaleReads(Router router, LocalReplicas local, Transport transport, Platform platform) implements Groups {
+public record StaleReads(Router router, LocalReplicas local, Transport transport, Platform platform)
+        implements Groups, ReplicaDigests.EachReplica {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     public void start() {
@@ -37,16 +40,14 @@ public record StaleReads(Router router, LocalReplicas local, Transport transport
     }
 
     @Override
+    public Level level() {
+        return router.level();
+    }
+
+    @Override
     public CompletableFuture<ByteString> queryStale(int group, ByteString query) {
-        ByteString request = LeaderRequest.newBuilder()
-                .setGroup(group)
-                .setQuery(query)
-                .build()
-                .toByteString();
         List<CompletableFuture<ByteString>> answers = router.nodes(group).stream()
-                .map(node -> transport
-                        .call(node, Service.STALE_QUERY, request, TIMEOUT)
-                        .exceptionally(_ -> ByteString.EMPTY))
+                .map(node -> call(node, group, query).exceptionally(_ -> ByteString.EMPTY))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> answers.stream()
@@ -57,6 +58,16 @@ public record StaleReads(Router router, LocalReplicas local, Transport transport
                         .orElseThrow(
                                 () -> Failure.UNAVAILABLE.because("no replica of group " + group + " can be reached"))
                         .substring(Long.BYTES));
+    }
+
+    @Override
+    public List<String> nodes(int group) {
+        return router.nodes(group);
+    }
+
+    @Override
+    public CompletableFuture<ByteString> ask(String node, int group, ByteString query) {
+        return call(node, group, query).thenApply(answer -> answer.substring(Long.BYTES));
     }
 
     @Override
@@ -77,6 +88,12 @@ public record StaleReads(Router router, LocalReplicas local, Transport transport
     @Override
     public Set<Integer> ledHere() {
         return router.ledHere();
+    }
+
+    private CompletableFuture<ByteString> call(String node, int group, ByteString query) {
+        LeaderRequest request =
+                LeaderRequest.newBuilder().setGroup(group).setQuery(query).build();
+        return transport.call(node, Service.STALE_QUERY, request.toByteString(), TIMEOUT);
     }
 
     private static ByteString answer(RowStore rows, StateMachine machine, ByteString query) {

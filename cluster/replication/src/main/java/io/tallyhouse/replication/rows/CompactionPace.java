@@ -26,8 +26,11 @@ final class CompactionPace extends AbstractEventListener {
     static final int AT_ONCE = 3;
     static final long LEAST_BYTES_PER_SECOND = 16 << 20;
 
-    /** One more than start a compaction. Each further one doubles the pace, long before RocksDB slows writes at 20. */
-    private static final int TOLERATED_FILES = 5;
+    /** They span the few minutes for which an append's row lives, so that most such rows are never rewritten. */
+    static final int FLUSHES_A_COMPACTION = 8;
+
+    /** Each further one doubles the pace, long before RocksDB slows writes at 20. */
+    private static final int TOLERATED_FILES = FLUSHES_A_COMPACTION + 1;
 
     private static final int MOST_DOUBLINGS = 8;
 

@@ -8,13 +8,12 @@ import io.tallyhouse.runtime.FlushWatch;
 import io.tallyhouse.runtime.RocksWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -42,15 +41,12 @@ final class RocksDatabase implements Database {
     private final RocksDB database;
     private final ReadOptions readOptions;
     private final RocksView storedRows;
+    private final FilteredRows filteredRows;
     private final RowBuffer rows;
     private final WriteBatch batch = new WriteBatch();
     private final RocksWriter writer = new RocksWriter(new WriteOptions().setDisableWAL(true));
     private final FlushWatch flushes = new FlushWatch();
-    /** The flag must have been set once for a running compaction to watch it. */
-    private final CompactRangeOptions purging = new CompactRangeOptions()
-            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)
-            .setExclusiveManualCompaction(false)
-            .setCanceled(false);
+    private final RocksPurge purge;
 
     /** Once a flush has found the disk full, RocksDB only serves reads. All later writes stay in {@link #rows}. */
     private volatile @Nullable RocksDBException lackOfRoom;
@@ -60,9 +56,11 @@ final class RocksDatabase implements Database {
     RocksDatabase(Path directory, Options options, ColumnFamilyOptions bulky) {
         families = RocksFamilies.open(directory, options, bulky);
         database = families.database();
+        purge = new RocksPurge(families, options.targetFileSizeBase());
         readOptions = new ReadOptions();
         storedRows = new RocksView(families, readOptions);
-        rows = new RowBuffer(storedRows, CACHED_BYTES);
+        filteredRows = new FilteredRows(storedRows, storedRows::keys, CACHED_BYTES / 2);
+        rows = new RowBuffer(filteredRows, CACHED_BYTES);
     }
 
     @Override
@@ -73,6 +71,11 @@ final class RocksDatabase implements Database {
     @Override
     public boolean isFull() {
         return rows.waitingRows() >= FULL_ROWS || rows.waitingBytes() >= FULL_BYTES;
+    }
+
+    @Override
+    public void forEachWaiting(BiConsumer<byte[], byte @Nullable []> target) {
+        rows.forEachWaiting(target);
     }
 
     @Override
@@ -147,27 +150,36 @@ final class RocksDatabase implements Database {
         }
     }
 
+    @Override
+    public long mark() {
+        return database.getLatestSequenceNumber();
+    }
+
+    @Override
+    public boolean needsPurge(long mark) {
+        flush();
+        return purge.hasWork(mark);
+    }
+
     /** It runs at the {@link CompactionPace}, beside the usual compactions. */
     @Override
-    public void purge() {
-        requireAllWritten();
+    public void purge(long mark) {
+        flush();
         try {
-            for (ColumnFamilyHandle family : families.both()) {
-                database.compactRange(family, null, null, purging);
-            }
+            purge.run(mark);
         } catch (RocksDBException problem) {
-            if (!purging.canceled()) {
+            if (!purge.isCanceled()) {
                 throw RocksErrors.unchecked(problem);
             }
         }
-        if (purging.canceled()) {
+        if (purge.isCanceled()) {
             throw Failure.UNAVAILABLE.because("the replica has stopped");
         }
     }
 
     @Override
     public void cancelPurges() {
-        purging.setCanceled(true);
+        purge.cancel();
     }
 
     @Override
@@ -230,7 +242,7 @@ final class RocksDatabase implements Database {
         batch.close();
         writer.close();
         readOptions.close();
-        purging.close();
+        purge.close();
     }
 
     private void addToBatch(byte[] key, byte @Nullable [] value) {
@@ -238,6 +250,7 @@ final class RocksDatabase implements Database {
             if (value == null) {
                 batch.delete(families.of(key), key);
             } else {
+                filteredRows.adding(key);
                 batch.put(families.of(key), key, value);
             }
         } catch (RocksDBException problem) {

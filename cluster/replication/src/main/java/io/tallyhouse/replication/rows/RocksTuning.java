@@ -87,9 +87,11 @@ public final class RocksTuning implements Databases {
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setBottommostCompressionOptions(fastCompression)
-                .setMaxBytesForLevelBase(128 << 20)
-                // Commits land all over the keys, so a level is rewritten whole. Nearer sizes rewrite less.
-                .setMaxBytesForLevelMultiplier(4)
+                .setLevel0FileNumCompactionTrigger(CompactionPace.FLUSHES_A_COMPACTION)
+                .setMaxBytesForLevelBase(256 << 20)
+                // Commits land all over the keys, so a level is rewritten whole. Nearer sizes rewrite less, and let
+                // more rows die above the last level: journal/design/growing-rows.md.
+                .setMaxBytesForLevelMultiplier(2)
                 .setTargetFileSizeBase(32 << 20)
                 // Otherwise a purge would leave deleted values in any blob file that has a live one.
                 .setEnableBlobGarbageCollection(true)

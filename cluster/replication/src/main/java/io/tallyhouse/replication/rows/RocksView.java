@@ -2,14 +2,17 @@ package io.tallyhouse.replication.rows;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.replication.Rows;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 
 /**
  * Rows as one thread sees them. It closes the cursors that their user forgot, and remembers a storage error even if
@@ -45,6 +48,25 @@ final class RocksView implements Rows {
         cursors.add(cursor);
         cursor.start(from);
         return cursor;
+    }
+
+    /** See {@link FilteredRows.Lister}. Deleted rows count as work too. */
+    Optional<List<byte[]>> keys(byte[] prefix, int most) {
+        List<byte[]> keys = new ArrayList<>();
+        try (Slice end = new Slice(Rows.after(prefix));
+                ReadOptions bounded = new ReadOptions(options)
+                        .setIterateUpperBound(end)
+                        .setMaxSkippableInternalKeys(most)
+                        .setFillCache(false);
+                RocksIterator iterator = iterate(prefix, bounded)) {
+            for (iterator.seek(prefix); iterator.isValid() && keys.size() <= most; iterator.next()) {
+                keys.add(iterator.key());
+            }
+            iterator.status();
+        } catch (RocksDBException tooManyDeletedOrUnreadable) {
+            return Optional.empty();
+        }
+        return keys.size() <= most ? Optional.of(keys) : Optional.empty();
     }
 
     RuntimeException failed(RocksDBException problem) {

@@ -6,6 +6,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.replication.LogPosition;
 import io.tallyhouse.replication.StateMachine;
 import io.tallyhouse.replication.WritableRows;
+import io.tallyhouse.replication.export.ExportMessages;
 import io.tallyhouse.replication.export.ExportingMachine;
 import io.tallyhouse.replication.export.HeldCheckpoints;
 import io.tallyhouse.replication.platform.DamagedException;
@@ -14,6 +15,7 @@ import io.tallyhouse.replication.wire.Applied;
 import io.tallyhouse.replication.wire.Batch;
 import io.tallyhouse.replication.wire.Entry;
 import io.tallyhouse.replication.wire.Members;
+import io.tallyhouse.replication.wire.RowChanges;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowStore {
     private static final int FORMAT_VERSION = 1;
-    /** Raise it in each release in which a state machine makes other rows of a command than it did before. */
+    /** Releases before 0.5.0 made other rows of the same commands. It never rises again: later changes go by the level. */
     private static final int RULES_VERSION = 5;
 
     private static final byte[] APPLIED_KEY = {(byte) 0xFF};
@@ -46,12 +48,15 @@ public final class RowStore {
     /** What the database has stored; the writes of later entries still wait in it. */
     private Applied stored = Applied.getDefaultInstance();
 
+    private UnstoredRun unstored = new UnstoredRun(0);
+
     /** An entry failed partway, so nothing more may be stored or read. */
     private boolean broken;
 
     /** It may have reached only a flush or a copy, and the replica must still learn that it was the disk. */
     private @Nullable RuntimeException storeFailure;
 
+    private @Nullable Mark mark;
     private boolean closed;
     private volatile boolean closing;
     private volatile @Nullable Throwable damage;
@@ -113,18 +118,9 @@ public final class RowStore {
     /** Applies the next entry, and returns the replies to its commands. */
     public synchronized List<ByteString> apply(Entry entry, StateMachine own) {
         ExportingMachine machine = around(own, applied);
-        if (entry.getIndex() != applied.getIndex() + 1) {
-            throw new IllegalStateException(
-                    "entry %d cannot follow %d".formatted(entry.getIndex(), applied.getIndex()));
-        }
         Batch commands = entry.getBatch();
-        LogPosition position = new LogPosition(
-                entry.getIndex(),
-                Math.max(applied.getLogTimeMs(), commands.getLogTimeMs()),
-                Longs.max(
-                        applied.getWallTimeMs(),
-                        commands.getWallTimeMs(),
-                        entry.getRebuild().getWallTimeMs()));
+        Applied.Builder reached = applied.toBuilder();
+        LogPosition position = advance(reached, entry);
         requireWhole();
         broken = true;
         if (commands.getAfterBackup()) {
@@ -139,20 +135,94 @@ public final class RowStore {
             if (entry.getRebuild().getSuspendsAccess()) {
                 change(rows -> machine.suspendAccess(position, rows));
             }
-            choose();
         }
         broken = false;
-        applied = machine.recordIn(applied.toBuilder())
-                .setGeneration(
+        applied = machine.recordIn(reached).build();
+        unstored.add(replies, position.logTimeMs());
+        machine.afterEntry(position, this::snapshot);
+        return replies;
+    }
+
+    /**
+     * Applies the next entries by storing what they did to another replica's rows. Its run may have begun earlier, since
+     * a row that it wrote last has the same value either way. Returns each entry's replies, or nothing if they must be run.
+     */
+    public synchronized Optional<List<List<ByteString>>> take(
+            RowChanges changes, List<Entry> entries, StateMachine own) {
+        if (isOutdated()
+                || changes.getAfterIndex() > applied.getIndex()
+                || !entries.stream().allMatch(RowStore::changesOnlyRows)) {
+            return Optional.empty();
+        }
+        Applied.Builder reached = applied.toBuilder();
+        List<LogPosition> positions = new ArrayList<>(entries.size());
+        entries.forEach(entry -> positions.add(advance(reached, entry)));
+        if (!common(reached.build()).equals(changes.getReached())) {
+            return Optional.empty();
+        }
+        requireWhole();
+        broken = true;
+        change(rows -> {
+            for (int row = 0; row < changes.getKeysCount(); row++) {
+                rows.put(
+                        changes.getKeys(row).toByteArray(),
+                        changes.getValues(row).toByteArray());
+            }
+            changes.getDeletedKeysList().forEach(key -> rows.delete(key.toByteArray()));
+        });
+        broken = false;
+        applied = reached.build();
+        around(own, applied).afterEntry(positions.getLast(), this::snapshot);
+        store();
+        return Optional.of(lastReplies(changes, entries));
+    }
+
+    private static boolean changesOnlyRows(Entry entry) {
+        return !entry.hasRebuild()
+                && !entry.getBatch().getAfterBackup()
+                && entry.getBatch().getCommandsList().stream().noneMatch(ExportMessages::isOurs);
+    }
+
+    /** Copies, since a reply that is kept would otherwise keep the whole message. */
+    private static List<List<ByteString>> lastReplies(RowChanges changes, List<Entry> entries) {
+        List<List<ByteString>> replies = new ArrayList<>(entries.size());
+        int end = changes.getRepliesCount();
+        for (Entry entry : entries.reversed()) {
+            int start = end - entry.getBatch().getCommandsCount();
+            replies.add(changes.getRepliesList().subList(start, end).stream()
+                    .map(reply -> ByteString.copyFrom(reply.asReadOnlyByteBuffer()))
+                    .toList());
+            end = start;
+        }
+        return replies.reversed();
+    }
+
+    private static Applied common(Applied applied) {
+        return applied.toBuilder().clearPurgedAtMs().build();
+    }
+
+    /** Moves past the entry, as far as that does not depend on its commands. */
+    private static LogPosition advance(Applied.Builder applied, Entry entry) {
+        if (entry.getIndex() != applied.getIndex() + 1) {
+            throw new IllegalStateException(
+                    "entry %d cannot follow %d".formatted(entry.getIndex(), applied.getIndex()));
+        }
+        applied.setGeneration(
                         Math.max(applied.getGeneration(), entry.getRebuild().getGeneration()))
                 .setIndex(entry.getIndex())
                 .setTerm(entry.getTerm())
-                .setLogTimeMs(position.logTimeMs())
-                .setWallTimeMs(position.wallTimeMs())
-                .setMembers(entry.hasChange() ? entry.getChange().getMembers() : applied.getMembers())
-                .build();
-        machine.afterEntry(position, this::snapshot);
-        return replies;
+                .setLogTimeMs(Math.max(applied.getLogTimeMs(), entry.getBatch().getLogTimeMs()))
+                .setWallTimeMs(Longs.max(
+                        applied.getWallTimeMs(),
+                        entry.getBatch().getWallTimeMs(),
+                        entry.getRebuild().getWallTimeMs()));
+        if (entry.hasChange()) {
+            applied.setMembers(entry.getChange().getMembers());
+        }
+        if (entry.hasRebuild()) {
+            applied.setRulesVersion(RULES_VERSION);
+        }
+        return new LogPosition(entry.getIndex(), applied.getLogTimeMs(), applied.getWallTimeMs());
     }
 
     /** What serves the group's commands and queries once its rows are at this entry. */
@@ -173,14 +243,27 @@ public final class RowStore {
 
     /** Call it after each entry, once its replies are on their way. */
     public synchronized void storeIfFull() {
-        if (!closed && database.isFull()) {
+        if (isFull()) {
             store();
         }
     }
 
+    /** The same, and returns what it has stored, if other replicas should {@link #take} that. */
+    public synchronized Optional<RowChanges.Builder> storeAndShareIfFull() {
+        if (!isFull()) {
+            return Optional.empty();
+        }
+        Optional<RowChanges.Builder> changes = unstored.toShare(database, common(applied));
+        store();
+        return changes;
+    }
+
+    private boolean isFull() {
+        return !closed && (database.isFull() || unstored.isFull());
+    }
+
     public synchronized RowSnapshot snapshot() {
         requireWhole();
-        store();
         use();
         return database.snapshot(this::release);
     }
@@ -227,13 +310,38 @@ public final class RowStore {
         return applied.getPurgedAtMs();
     }
 
-    /** Waits until no file holds anything that was deleted before now, unless a query still reads it. */
-    public void purge(long nowMs) {
+    /** A moment up to which the next purge erases. It is not stored, so after a restart that purge has more to do. */
+    public record Mark(long write, long atMs) {}
+
+    /** The first call after a purge sets it. */
+    public synchronized Mark markForPurge(long nowMs) {
+        if (mark == null) {
+            use();
+            try {
+                store();
+                mark = new Mark(database.mark(), nowMs);
+            } finally {
+                release();
+            }
+        }
+        return mark;
+    }
+
+    public boolean needsPurge(Mark through) {
         use();
         try {
-            store();
-            database.purge();
-            recordPurge(nowMs);
+            return database.needsPurge(through.write());
+        } finally {
+            release();
+        }
+    }
+
+    /** Waits until no file holds anything that was deleted before the mark, unless a query still reads it. */
+    public void purge(Mark through) {
+        use();
+        try {
+            database.purge(through.write());
+            recordPurge(through.atMs());
             flush(_ -> {});
         } finally {
             release();
@@ -242,6 +350,7 @@ public final class RowStore {
 
     private synchronized void recordPurge(long atMs) {
         applied = applied.toBuilder().setPurgedAtMs(atMs).build();
+        mark = null;
     }
 
     /** Why a read has failed, if one has. The other rows go on serving. */
@@ -315,6 +424,7 @@ public final class RowStore {
     private synchronized void resumeFrom(Applied found) {
         applied = found;
         stored = found;
+        unstored = new UnstoredRun(found.getIndex());
     }
 
     /** Brings the database up to the last applied entry, if it can be, and returns the index that it is at. */
@@ -323,6 +433,7 @@ public final class RowStore {
             try {
                 database.store(APPLIED_KEY, applied.toByteArray());
                 stored = applied;
+                unstored = new UnstoredRun(stored.getIndex());
             } catch (RuntimeException problem) {
                 broken = true;
                 storeFailure = problem;

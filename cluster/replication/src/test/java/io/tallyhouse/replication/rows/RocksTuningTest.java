@@ -1,11 +1,13 @@
 package io.tallyhouse.replication.rows;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -71,8 +74,8 @@ class RocksTuningTest {
     @Test
     void aCompactionIsNoFasterThanThePace() {
         Stopwatch sinceLastFlush = Stopwatch.createUnstarted();
-        for (int file = 0; file < 4; file++) {
-            write(CompactionPace.LEAST_BYTES_PER_SECOND / 2);
+        for (int file = 0; file < CompactionPace.FLUSHES_A_COMPACTION; file++) {
+            write(2 * CompactionPace.LEAST_BYTES_PER_SECOND / CompactionPace.FLUSHES_A_COMPACTION);
             sinceLastFlush.reset().start();
             database.flush();
         }
@@ -176,7 +179,7 @@ class RocksTuningTest {
 
         for (Runnable needsTheDisk : List.<Runnable>of(
                 database::flush,
-                database::purge,
+                this::purge,
                 () -> database.checkpoint(copy.resolve("rows")),
                 () -> write(RocksDatabase.MOST_UNWRITTEN_BYTES + (1 << 20)))) {
             assertThatThrownBy(needsTheDisk::run).rootCause().hasMessageContaining("No space");
@@ -193,18 +196,64 @@ class RocksTuningTest {
         byte[] key = Bytes.concat(new byte[] {keyStart, 0, 0, 0}, RawDisk.marker(1));
         byte[] value = RawDisk.marker(2);
         flushWith(rows -> rows.put(key, value));
-        database.purge();
+        purge();
         flushWith(rows -> rows.delete(key));
         assertThat(RawDisk.filesWith(key, directory)).anyMatch(file -> file.startsWith("MANIFEST"));
         assertThat(RawDisk.filesWith(value, directory)).anyMatch(file -> file.endsWith(inBlobFiles ? ".blob" : ".sst"));
 
-        database.purge();
+        purge();
         flushWith(_ -> {});
 
         await().atMost(PATIENCE)
                 .untilAsserted(
                         () -> assertThat(RawDisk.filesWith(key, directory)).isEmpty());
         assertThat(RawDisk.filesWith(value, directory)).isEmpty();
+    }
+
+    @Test
+    void aPurgeRewritesOnlyTheFilesThatWritesBeforeItsMarkHaveReached(@TempDir Path directory) {
+        database.close();
+        tuning.options().setTargetFileSizeBase(128 << 10).setMaxBytesForLevelBase(1 << 20);
+        database = (RocksDatabase) tuning.create(directory);
+        byte[] key = Ints.toByteArray(1 << 29);
+        byte[] value = RawDisk.marker(3);
+        write(4 << 20);
+        flushWith(rows -> rows.put(key, value));
+        purge();
+        Set<String> before = tableFiles(directory);
+        long mark = database.mark();
+
+        storeAlone(rows -> rows.delete(key));
+        assertThat(database.needsPurge(mark)).isFalse();
+        database.purge(mark);
+        assertThat(tableFiles(directory)).hasSizeGreaterThan(15).containsAll(before);
+
+        purge();
+        await().atMost(PATIENCE)
+                .untilAsserted(
+                        () -> assertThat(RawDisk.filesWith(value, directory)).isEmpty());
+        assertThat(Sets.difference(before, tableFiles(directory))).hasSizeBetween(1, 3);
+
+        storeAlone(_ -> {});
+        assertThat(database.needsPurge(database.mark())).isFalse();
+    }
+
+    @Test
+    void aValueThatAQueryKeptThroughOnePurgeGoesWithTheNext(@TempDir Path directory) {
+        database.close();
+        database = (RocksDatabase) tuning.create(directory);
+        byte[] value = RawDisk.marker(4);
+        flushWith(rows -> rows.put(key(1), value));
+        try (RowSnapshot _ = database.snapshot(() -> {})) {
+            flushWith(rows -> rows.delete(key(1)));
+            purge();
+            assertThat(RawDisk.filesWith(value, directory)).isNotEmpty();
+        }
+        purge();
+
+        await().atMost(PATIENCE)
+                .untilAsserted(
+                        () -> assertThat(RawDisk.filesWith(value, directory)).isEmpty());
     }
 
     @Test
@@ -215,7 +264,7 @@ class RocksTuningTest {
         }
         CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS).execute(database::cancelPurges);
 
-        assertThatThrownBy(database::purge).hasMessage("the replica has stopped");
+        assertThatThrownBy(this::purge).hasMessage("the replica has stopped");
         assertThat(database.uncompactedFiles()).isEqualTo(3);
     }
 
@@ -284,6 +333,22 @@ class RocksTuningTest {
             return ByteString.EMPTY;
         });
         write(20 * VALUE_BYTES);
+    }
+
+    private void storeAlone(Consumer<WritableRows> change) {
+        database.run(rows -> {
+            change.accept(rows);
+            return ByteString.EMPTY;
+        });
+        write(0);
+    }
+
+    private void purge() {
+        database.purge(database.mark());
+    }
+
+    private static Set<String> tableFiles(Path directory) {
+        return Set.of(requireNonNull(directory.toFile().list((_, name) -> name.endsWith(".sst"))));
     }
 
     private void flushWith(Consumer<WritableRows> change) {

@@ -78,6 +78,43 @@ class RowsTest {
     }
 
     @Test
+    void noFilterHidesARow() {
+        MemoryRows model = new MemoryRows();
+        for (int seed = 0; seed < 600; seed++) {
+            Random forModel = new Random(seed);
+            Random forStore = new Random(seed);
+            int round = seed;
+            assertThat(apply(rows -> lookUpLongKeys(rows, round, forStore)))
+                    .as("seed %d", seed)
+                    .isEqualTo(lookUpLongKeys(model, round, forModel));
+            store.storeIfFull();
+            if (seed % 150 == 0) {
+                store.flush(_ -> {});
+            }
+        }
+    }
+
+    /** Neighbouring ranges fill, are emptied and fill again, and most look-ups fail. */
+    private static String lookUpLongKeys(WritableRows rows, int round, Random random) {
+        StringBuilder seen = new StringBuilder();
+        for (int i = 0; i < 200; i++) {
+            byte[] key = new byte[Rows.RANGE_BYTES + 4];
+            key[0] = KEY_BYTES[random.nextInt(KEY_BYTES.length)];
+            key[Rows.RANGE_BYTES - 1] = (byte) random.nextInt(-1, 1);
+            key[Rows.RANGE_BYTES] = (byte) random.nextInt();
+            key[Rows.RANGE_BYTES + 1] = (byte) random.nextInt(key[0] == 0 ? 16 : 1);
+            if (random.nextInt(8) > 0) {
+                seen.append(rows.get(key) == null ? '-' : '+');
+            } else if (round / 100 % 2 == 0) {
+                rows.put(key, key);
+            } else {
+                rows.delete(key);
+            }
+        }
+        return seen.toString();
+    }
+
+    @Test
     void aSnapshotShowsNoLaterCommand() {
         apply(rows -> put(rows, 1));
         try (RowSnapshot snapshot = store.snapshot()) {

@@ -8,9 +8,9 @@ import com.google.common.io.BaseEncoding;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.CredentialIssuer;
+import io.tallyhouse.model.access.CredentialIssuer.Access;
 import io.tallyhouse.model.access.SecretId;
-import io.tallyhouse.model.store.CredentialIssuer;
-import io.tallyhouse.model.store.CredentialIssuer.Access;
 import io.tallyhouse.model.store.StorageCredentials;
 import io.tallyhouse.s3.S3Error;
 import io.tallyhouse.s3.proto.SessionToken;
@@ -33,7 +33,8 @@ public final class SignedCredentials implements CredentialIssuer {
     }
 
     @Override
-    public StorageCredentials issue(SecretId holder, TableId table, Access access, Instant expiresAt) {
+    public StorageCredentials issue(
+            SecretId holder, TableId table, Access access, Instant expiresAt, String visitNode) {
         String token = TEXT.encode(SessionToken.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setTenant(table.tenant())
@@ -43,6 +44,7 @@ public final class SignedCredentials implements CredentialIssuer {
                 .setSecretSerial(holder.serial())
                 .setWritable(access == Access.READ_WRITE)
                 .setExpiresAtMs(expiresAt.toEpochMilli())
+                .setVisitNode(visitNode)
                 .build()
                 .toByteArray());
         byte[] hash = keyedHash.hashString(token, UTF_8).asBytes();
@@ -63,7 +65,11 @@ public final class SignedCredentials implements CredentialIssuer {
         }
         TableId table = new TableId(fields.getTenant(), fields.getShard(), fields.getSerial());
         return new Verified(
-                new Grant(table, fields.getWritable(), Instant.ofEpochMilli(fields.getExpiresAtMs())),
+                new Grant(
+                        table,
+                        fields.getWritable(),
+                        Instant.ofEpochMilli(fields.getExpiresAtMs()),
+                        fields.getVisitNode()),
                 new SecretId(fields.getHomeShard(), fields.getTenant(), fields.getSecretSerial()),
                 secret(hash));
     }

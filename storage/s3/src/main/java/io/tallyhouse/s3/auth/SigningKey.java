@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
-import com.google.common.hash.Hashing;
 import io.tallyhouse.s3.S3Error;
+import io.tallyhouse.s3.digest.Digests;
 import java.security.InvalidKeyException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -42,7 +42,7 @@ final class SigningKey {
 
     /** @param text one character a byte, as headers are read */
     static String sha256Hex(String text) {
-        return Hashing.sha256().hashBytes(text.getBytes(ISO_8859_1)).toString();
+        return HexFormat.of().formatHex(Digests.SHA256.start().digest(text.getBytes(ISO_8859_1)));
     }
 
     /** Takes the same time wherever the two differ. */

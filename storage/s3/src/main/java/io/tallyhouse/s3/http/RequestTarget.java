@@ -9,15 +9,19 @@ import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 
-/** A request's URI, decoded: {@code /bucket/key?query}. */
-public record RequestTarget(String path, Map<String, String> query) {
+/**
+ * A request's URI, decoded: {@code /bucket/key?query}.
+ *
+ * @param key empty in a call on the bucket
+ */
+public record RequestTarget(String path, String key, Map<String, String> query) {
     public static RequestTarget parse(String uri) {
         if (!uri.startsWith("/")) {
             throw S3Error.INVALID_ARGUMENT.because("the URI must be a path");
         }
         int mark = uri.indexOf('?');
         if (mark < 0) {
-            return new RequestTarget(PercentCoding.decode(uri), Map.of());
+            return of(PercentCoding.decode(uri), Map.of());
         }
         Map<String, String> query = new HashMap<>();
         for (String pair : Splitter.on('&')
@@ -29,7 +33,7 @@ public record RequestTarget(String path, Map<String, String> query) {
                 throw S3Error.INVALID_ARGUMENT.because("a query parameter is repeated");
             }
         }
-        return new RequestTarget(PercentCoding.decode(uri.substring(0, mark)), query);
+        return of(PercentCoding.decode(uri.substring(0, mark)), query);
     }
 
     public String bucket() {
@@ -37,19 +41,22 @@ public record RequestTarget(String path, Map<String, String> query) {
         return path.substring(1, slash < 0 ? path.length() : slash);
     }
 
-    /** Empty in a call on the bucket. */
-    public String key() {
+    private static RequestTarget of(String path, Map<String, String> query) {
         int slash = path.indexOf('/', 1);
-        return slash < 0 ? "" : path.substring(slash + 1);
+        return new RequestTarget(path, slash < 0 ? "" : path.substring(slash + 1), query);
     }
 
     /** The two lines that are signed. Clients escape differently on the wire, but all sign this form. */
-    public String canonical() {
+    public void appendCanonical(StringBuilder text) {
+        text.append(PercentCoding.encodePath(path)).append('\n');
+        if (query.isEmpty()) {
+            return;
+        }
         SortedMap<String, String> sorted = new TreeMap<>();
         query.forEach(
                 (name, value) -> sorted.put(PercentCoding.encodeComponent(name), PercentCoding.encodeComponent(value)));
         StringJoiner pairs = new StringJoiner("&");
         sorted.forEach((name, value) -> pairs.add(name + "=" + value));
-        return PercentCoding.encodePath(path) + "\n" + pairs;
+        text.append(pairs);
     }
 }

@@ -3,6 +3,7 @@ package io.tallyhouse.s3.payload;
 import io.tallyhouse.s3.S3Error;
 import io.tallyhouse.s3.S3Exception;
 import io.tallyhouse.s3.auth.SignatureChain;
+import io.tallyhouse.s3.digest.Digests;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
@@ -29,7 +30,7 @@ final class AwsChunkedStream extends BulkStream {
     private final InputStream framed;
     private final @Nullable SignatureChain signatures;
     private final Map<String, String> trailers = new TreeMap<>();
-    private final MessageDigest chunkHash = ChecksumAlgorithm.messageDigest("SHA-256");
+    private final MessageDigest chunkHash = Digests.SHA256.start();
     private String chunkSignature = "";
     private long chunkRemainingBytes;
     private boolean ended;

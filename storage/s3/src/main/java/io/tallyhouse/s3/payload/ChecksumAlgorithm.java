@@ -2,8 +2,8 @@ package io.tallyhouse.s3.payload;
 
 import com.google.common.primitives.Longs;
 import io.tallyhouse.s3.S3Error;
+import io.tallyhouse.s3.digest.Digests;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.zip.Checksum;
@@ -19,6 +19,8 @@ public enum ChecksumAlgorithm {
     SHA512;
 
     public static final String HEADER_PREFIX = "x-amz-checksum-";
+
+    private final String header = HEADER_PREFIX + name().toLowerCase(Locale.ROOT);
 
     /** A checksum being computed. */
     public interface Running {
@@ -37,7 +39,7 @@ public enum ChecksumAlgorithm {
     }
 
     String header() {
-        return HEADER_PREFIX + name().toLowerCase(Locale.ROOT);
+        return header;
     }
 
     public Running start() {
@@ -45,19 +47,11 @@ public enum ChecksumAlgorithm {
             case CRC32 -> running(new java.util.zip.CRC32(), Integer.BYTES);
             case CRC32C -> running(new java.util.zip.CRC32C(), Integer.BYTES);
             case CRC64NVME -> running(new Crc64Nvme(), Long.BYTES);
-            case MD5 -> running(messageDigest("MD5"));
-            case SHA1 -> running(messageDigest("SHA-1"));
-            case SHA256 -> running(messageDigest("SHA-256"));
-            case SHA512 -> running(messageDigest("SHA-512"));
+            case MD5 -> running(Digests.MD5.start());
+            case SHA1 -> running(Digests.SHA1.start());
+            case SHA256 -> running(Digests.SHA256.start());
+            case SHA512 -> running(Digests.SHA512.start());
         };
-    }
-
-    public static MessageDigest messageDigest(String name) {
-        try {
-            return MessageDigest.getInstance(name);
-        } catch (NoSuchAlgorithmException impossible) {
-            throw new IllegalStateException(impossible);
-        }
     }
 
     private static Running running(Checksum crc, int widthBytes) {

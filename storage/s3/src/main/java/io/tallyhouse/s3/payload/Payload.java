@@ -1,18 +1,23 @@
 package io.tallyhouse.s3.payload;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
 import io.tallyhouse.s3.S3Error;
 import io.tallyhouse.s3.auth.Authenticator;
 import io.tallyhouse.s3.auth.SignatureChain;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +27,11 @@ import org.jspecify.annotations.Nullable;
  * @param checksums the {@code x-amz-checksum} values among those, which a reply repeats
  */
 public record Payload(InputStream content, long lengthBytes, List<DeclaredChecksum> checksums) {
-    private static final Pattern SHA256_HEX = Pattern.compile("\\p{XDigit}{64}");
+    private static final AsciiString DECODED_LENGTH = AsciiString.cached("x-amz-decoded-content-length");
+    private static final AsciiString TRAILER = AsciiString.cached("x-amz-trailer");
+    private static final int SHA256_DIGITS = 64;
+    private static final CharMatcher HEX =
+            CharMatcher.anyOf("0123456789abcdefABCDEF").precomputed();
 
     /** @param inHeaders checksum headers that describe this body; those of a completion describe the object instead */
     public static Payload read(
@@ -39,9 +48,9 @@ public record Payload(InputStream content, long lengthBytes, List<DeclaredChecks
             default -> null;
         };
         long lengthBytes =
-                length(headers.get(chunks == null ? "content-length" : "x-amz-decoded-content-length"), maxBytes);
+                length(headers.get(chunks == null ? HttpHeaderNames.CONTENT_LENGTH : DECODED_LENGTH), maxBytes);
         List<DeclaredChecksum> checksums = new ArrayList<>(inHeaders);
-        String trailer = headers.get("x-amz-trailer");
+        String trailer = headers.get(TRAILER);
         if (trailer != null) {
             checksums.add(inTrailer(trailer.toLowerCase(Locale.ROOT), chunks == null ? Map.of() : chunks.trailers()));
         }
@@ -50,7 +59,7 @@ public record Payload(InputStream content, long lengthBytes, List<DeclaredChecks
         if (md5 != null) {
             all.add(new DeclaredChecksum(ChecksumAlgorithm.MD5, () -> md5));
         }
-        if (SHA256_HEX.matcher(mode).matches()) {
+        if (mode.length() == SHA256_DIGITS && HEX.matchesAllOf(mode)) {
             all.add(DeclaredChecksum.of(ChecksumAlgorithm.SHA256, HexFormat.of().parseHex(mode)));
         } else if (chunks == null && !mode.equals("UNSIGNED-PAYLOAD")) {
             throw S3Error.INVALID_ARGUMENT.because(
@@ -65,6 +74,20 @@ public record Payload(InputStream content, long lengthBytes, List<DeclaredChecks
             throw S3Error.ENTITY_TOO_LARGE.because(
                     lengthBytes + " bytes are more than the " + maxBytes + " allowed here");
         }
+    }
+
+    /** For a body that has arrived, and is small. */
+    public byte[] readAll(int arrivedBytes) {
+        // A chunked body may claim any length.
+        byte[] bytes = new byte[(int) Math.min(lengthBytes, arrivedBytes)];
+        try {
+            content.readNBytes(bytes, 0, bytes.length);
+            // Only the end of the stream verifies it.
+            checkState(content.read() < 0, "a body is longer than its request");
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+        return bytes;
     }
 
     /** Call once the content has been read. */

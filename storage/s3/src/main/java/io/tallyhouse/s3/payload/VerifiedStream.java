@@ -3,6 +3,7 @@ package io.tallyhouse.s3.payload;
 import io.tallyhouse.s3.S3Error;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Ends normally only if the bytes had the declared length and checksums. Otherwise it throws, and nothing is stored. */
@@ -17,8 +18,8 @@ public final class VerifiedStream extends BulkStream {
         this.source = source;
         this.remainingBytes = lengthBytes;
         this.declared = declared;
-        this.running =
-                declared.stream().map(checksum -> checksum.algorithm().start()).toList();
+        this.running = new ArrayList<>(declared.size());
+        declared.forEach(checksum -> running.add(checksum.algorithm().start()));
     }
 
     @Override

@@ -11,7 +11,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.CountingInputStream;
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tallyhouse.model.store.CredentialIssuer.Access;
+import io.tallyhouse.model.access.CredentialIssuer.Access;
 import io.tallyhouse.s3.Front;
 import io.tallyhouse.s3.WatchedStore;
 import io.tallyhouse.s3.WireRequest;

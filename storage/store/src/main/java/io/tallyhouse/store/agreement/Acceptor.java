@@ -1,9 +1,7 @@
 package io.tallyhouse.store.agreement;
 
 import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.store.disk.Blocks;
 import io.tallyhouse.store.disk.DiskThreads;
 import io.tallyhouse.store.disk.Index;
@@ -16,7 +14,9 @@ import io.tallyhouse.store.format.Prepare;
 import io.tallyhouse.store.format.Proposal;
 import io.tallyhouse.store.format.Response;
 import io.tallyhouse.store.format.Row;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -30,6 +30,9 @@ public final class Acceptor {
     private static final int PROMISE_BITS = 20;
     /** More keys than this would hold up other messages on an I/O thread, even if they were all in memory. */
     private static final int INLINE_KEYS = 16;
+
+    private static final CompletableFuture<OptionalLong> NO_PROMISE =
+            CompletableFuture.completedFuture(OptionalLong.empty());
 
     private final StoreDisk disk;
     private final BallotClock ballots;
@@ -69,7 +72,7 @@ public final class Acceptor {
             if (row == null) {
                 List<String> rest = keys.subList(response.getVotesCount(), keys.size());
                 return threads.run(rest.stream().mapToInt(String::length).sum(), () -> {
-                    rest.forEach(other -> response.addVotes(index.row(other).getVote()));
+                    index.rows(rest).forEach(read -> response.addVotes(read.getVote()));
                     return response.build();
                 });
             }
@@ -79,14 +82,38 @@ public final class Acceptor {
     }
 
     /** False on a node that is idle, or whose disk hangs or fails. */
-    public boolean canPromiseAtOnce(long ballot) {
+    private boolean canPromiseAtOnce(long ballot) {
         return ballot <= disk.index().state().getBallotCeiling()
                 && !disk.writer().isFailing();
     }
 
+    /**
+     * Promises a ballot, and gives the floor if it was new and the key has no vote here. A node that would have to wait
+     * for its writer gives none, since the other two need not wait for it.
+     */
+    public CompletableFuture<OptionalLong> promiseIfNew(String key, long ballot) {
+        if (!canPromiseAtOnce(ballot) || !disk.space().hasRoomFor(key, false)) {
+            return NO_PROMISE;
+        }
+        OptionalLong promisedFloor;
+        synchronized (this) {
+            promisedFloor = ballot > promised(key) ? OptionalLong.of(floor) : OptionalLong.empty();
+            promise(key, ballot);
+        }
+        // In this order: a batch that fails says so before its keys count as synced.
+        if (promisedFloor.isEmpty() || unsyncedKeys.contains(key) || !canPromiseAtOnce(ballot)) {
+            return NO_PROMISE;
+        }
+        Row row = disk.index().rowInMemory(key);
+        return row != null
+                ? CompletableFuture.completedFuture(row.hasVote() ? OptionalLong.empty() : promisedFloor)
+                : lookupThreads.run(
+                        key.length(), () -> disk.index().row(key).hasVote() ? OptionalLong.empty() : promisedFloor);
+    }
+
     public CompletableFuture<Response> prepare(Prepare prepare) {
         if (prepare.getCreating()) {
-            disk.space().requireRoom(prepare.getKeysList().stream().allMatch(Acceptor::isResult));
+            prepare.getKeysList().forEach(disk.space()::requireRoomFor);
         }
         List<String> keys = prepare.getKeysList();
         long ballot = prepare.getBallot();
@@ -94,13 +121,13 @@ public final class Acceptor {
         synchronized (this) {
             // Strictly above, so that of two proposers who drew the same ballot only one can get a majority.
             keys.forEach(key -> response.addGranted(ballot > promised(key)));
-            promise(keys, ballot);
+            keys.forEach(key -> promise(key, ballot));
             response.setFloor(floor);
         }
         DiskState state = disk.index().state();
         response.setClock(ballots.next())
                 .setUnsureThrough(Math.max(state.getUnsureThrough(), state.getMissedThrough()));
-        boolean diskIsBehind = !canPromiseAtOnce(ballot) || keys.stream().anyMatch(unsyncedKeys::contains);
+        boolean diskIsBehind = keys.stream().anyMatch(unsyncedKeys::contains) || !canPromiseAtOnce(ballot);
         CompletableFuture<Response> votes =
                 diskIsBehind ? disk.writer().flush().thenCompose(_ -> votes(keys, response)) : votes(keys, response);
         return prepare.getCreating()
@@ -111,13 +138,16 @@ public final class Acceptor {
 
     /**
      * @param admit throws unless this node may vote on the keys; nothing comes between that and the votes' queueing
-     * @param binding whether a pact concerns a key's holders
+     * @param binding whether a pact keeps the sender out of a key's holders
      */
     public CompletableFuture<Response> accept(
             Accept accept, Consumer<List<String>> admit, BiPredicate<String, Pact> binding) {
-        List<Proposal> proposals =
-                accept.getProposalsList().stream().map(this::checked).toList();
-        List<String> keys = Lists.transform(proposals, Proposal::getKey);
+        List<Proposal> proposals = new ArrayList<>(accept.getProposalsCount());
+        List<String> keys = new ArrayList<>(accept.getProposalsCount());
+        for (Proposal proposal : accept.getProposalsList()) {
+            proposals.add(checked(proposal));
+            keys.add(proposal.getKey());
+        }
         Response.Builder response = Response.newBuilder();
         CompletableFuture<DiskState> synced;
         synchronized (this) {
@@ -126,14 +156,15 @@ public final class Acceptor {
                 response.addGranted(admit(proposals.get(position), ballotOf(accept, position), accept.getRelayed()));
             }
             unsyncedKeys.addAll(keys);
-            synced = disk.writer().submit(accept.getSerializedSize(), accept.getUnhurried(), batch -> {
-                for (int position = 0; position < proposals.size(); position++) {
-                    Proposal proposal = proposals.get(position);
-                    boolean granted = response.getGranted(position)
-                            && (!accept.getRelayed() || completesPromise(batch, proposal.getKey(), binding));
-                    response.setGranted(position, granted && batch.vote(ballotOf(accept, position), proposal));
-                }
-            });
+            synced = disk.writer()
+                    .submit(accept.getSerializedSize(), accept.getUnhurried() ? 0 : keys.size(), batch -> {
+                        for (int position = 0; position < proposals.size(); position++) {
+                            Proposal proposal = proposals.get(position);
+                            boolean granted = response.getGranted(position)
+                                    && (!accept.getRelayed() || completesPromise(batch, proposal.getKey(), binding));
+                            response.setGranted(position, granted && batch.vote(ballotOf(accept, position), proposal));
+                        }
+                    });
         }
         return synced.whenComplete((_, _) -> keys.forEach(unsyncedKeys::remove))
                 .thenApply(state -> response.setClock(state.getStamp()).build());
@@ -147,7 +178,7 @@ public final class Acceptor {
     private boolean admit(Proposal proposal, long ballot, boolean relayed) {
         String key = proposal.getKey();
         boolean granted = relayed ? ballot > promised(key) : ballot > floor && ballot >= promised(key);
-        promise(List.of(key), ballot);
+        promise(key, ballot);
         if (!proposal.hasWrite()) {
             raise(deletions, key, ballot);
         }
@@ -157,7 +188,8 @@ public final class Acceptor {
     /** With the sender's, this node's promise shows that nothing was decided before, if the two are a quorum. */
     private static boolean completesPromise(IndexBatch batch, String key, BiPredicate<String, Pact> binding) {
         return !batch.row(key).hasVote()
-                && batch.state().getPactsList().stream().noneMatch(pact -> binding.test(key, pact));
+                && (batch.state().getPactsCount() == 0
+                        || batch.state().getPactsList().stream().noneMatch(pact -> binding.test(key, pact)));
     }
 
     private Proposal checked(Proposal proposal) {
@@ -165,22 +197,18 @@ public final class Acceptor {
             return proposal;
         }
         Blocks.requireIntact(proposal.getKey(), 0, proposal.getPayload().getBlocks());
-        return disk.space().hasRoom(proposal.getCompleting() || isResult(proposal.getKey()))
+        return disk.space().hasRoomFor(proposal.getKey(), proposal.getCompleting())
                 ? proposal
                 : proposal.toBuilder().clearPayload().build();
-    }
-
-    private static boolean isResult(String key) {
-        return key.startsWith(ObjectStore.QUERY_RESULTS);
     }
 
     private long promised(String key) {
         return Math.max(floor, promises[slotOf(key)]);
     }
 
-    private void promise(List<String> keys, long ballot) {
+    private void promise(String key, long ballot) {
         ballots.observe(ballot);
-        keys.forEach(key -> raise(promises, key, ballot));
+        raise(promises, key, ballot);
     }
 
     private synchronized long deletedBy(List<String> keys) {

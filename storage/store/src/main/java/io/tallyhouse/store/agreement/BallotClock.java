@@ -1,6 +1,5 @@
 package io.tallyhouse.store.agreement;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,7 +19,8 @@ public final class BallotClock {
     }
 
     public long next() {
-        long now = Duration.between(Instant.EPOCH, clock.instant()).toNanos();
+        Instant time = clock.instant();
+        long now = Math.addExact(Math.multiplyExact(time.getEpochSecond(), SECOND), time.getNano());
         return latest.updateAndGet(last -> Math.max(last + 1, now));
     }
 

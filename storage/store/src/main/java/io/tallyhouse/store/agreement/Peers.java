@@ -1,7 +1,9 @@
 package io.tallyhouse.store.agreement;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.upgrade.Gate;
 import io.tallyhouse.store.disk.Formats;
 import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
@@ -59,6 +61,10 @@ public final class Peers {
         return transport.self();
     }
 
+    public Gate gate() {
+        return transport;
+    }
+
     public boolean isConnected(String node) {
         return transport.isConnected(node);
     }
@@ -75,20 +81,22 @@ public final class Peers {
     public void serve(BiFunction<String, Request, CompletableFuture<Response>> handler) {
         local = handler;
         Transport.CallHandler remote = (from, bytes) ->
-                answer(from, Formats.parse(Request.parser(), bytes)).thenApply(Response::toByteString);
+                answer(from, Formats.parseInPlace(Request.parser(), bytes)).thenApply(Response::toByteString);
         transport.onCall(Service.STORE_CONTROL, remote);
         transport.onCall(Service.STORE_DATA, remote);
         transport.onCall(Service.STORE_WRITES, remote);
     }
 
     public CompletableFuture<Response> call(String node, Request request) {
-        if (node.equals(self())) {
-            return answer(node, request);
-        }
+        return node.equals(self()) ? answer(node, request) : callOther(node, request, request.toByteString());
+    }
+
+    /** For a request that goes to several nodes, and is encoded once. */
+    CompletableFuture<Response> callOther(String node, Request request, ByteString encoded) {
         Health peer = healthOf(node);
         peer.unanswered.incrementAndGet();
         return transport
-                .call(node, serviceFor(request), request.toByteString(), callTimeout)
+                .call(node, serviceFor(request), encoded, callTimeout)
                 .whenComplete((_, failure) -> {
                     peer.unanswered.decrementAndGet();
                     if (failure != null) {

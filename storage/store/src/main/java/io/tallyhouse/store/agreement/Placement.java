@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Booleans;
 import io.tallyhouse.membership.Assignment;
 import io.tallyhouse.membership.Cluster;
 import io.tallyhouse.membership.ClusterMap;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -85,6 +87,13 @@ public final class Placement {
 
     public Holders holders(String key) {
         return groups.get(holderSets.size() == 1 ? 0 : groupOf(key));
+    }
+
+    /** Tells by a key's hash whether all of these nodes hold it. */
+    public IntPredicate heldByAll(List<String> together) {
+        boolean[] held = Booleans.toArray(
+                Lists.transform(groups, holders -> holders.all().containsAll(together)));
+        return keyHash -> held[HomeGroups.groupOf(keyHash, held.length)];
     }
 
     public Set<String> nodes() {

@@ -1,7 +1,9 @@
 package io.tallyhouse.store.agreement;
 
+import com.google.protobuf.ByteString;
 import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.Outcome;
+import io.tallyhouse.store.format.Proposal;
 import io.tallyhouse.store.format.Request;
 import io.tallyhouse.store.format.Response;
 import java.util.ArrayList;
@@ -11,20 +13,23 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The writes of a {@link WriteRelay} that go to the same two holders in one message, and the count of their votes. */
+/** The writes of a {@link WriteRelay} that go to the same holders in one message, and the count of their votes. */
 final class RelayedBatch {
     /** One write, whose ballot this node has promised. */
     private static final class Tally {
         final Holders holders;
-        final Accept offer;
+        final long ballot;
+        final Proposal proposal;
         final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
         final Map<String, Response> votes = HashMap.newHashMap(3);
-        int unanswered = 2;
+        int unanswered;
         boolean mayHaveVotes;
 
-        Tally(Holders holders, Accept offer) {
+        Tally(Holders holders, long ballot, Proposal proposal, int asked) {
+            this.unanswered = asked;
             this.holders = holders;
-            this.offer = offer;
+            this.ballot = ballot;
+            this.proposal = proposal;
         }
 
         /** True for the first vote, which shows that the write is safe to vote for here. */
@@ -52,16 +57,18 @@ final class RelayedBatch {
     private final List<String> others;
     private final List<Tally> writes = new ArrayList<>();
     private long lowestFloor = Long.MAX_VALUE;
+    /** Otherwise the other two most likely decide without it. */
+    private volatile boolean needsOwnVote;
 
-    RelayedBatch(Peers peers, List<String> holders) {
+    RelayedBatch(Peers peers, List<String> others) {
         this.peers = peers;
-        this.others = new ArrayList<>(holders);
-        others.remove(peers.self());
+        this.others = others;
+        this.needsOwnVote = others.size() == 1;
     }
 
     /** Before {@link #send}. */
-    CompletableFuture<Outcome> add(Holders holders, Accept offer, long floorOfPromise) {
-        writes.add(new Tally(holders, offer));
+    CompletableFuture<Outcome> add(Holders holders, long ballot, Proposal proposal, long floorOfPromise) {
+        writes.add(new Tally(holders, ballot, proposal, others.size()));
         lowestFloor = Math.min(lowestFloor, floorOfPromise);
         return writes.getLast().outcome;
     }
@@ -70,18 +77,22 @@ final class RelayedBatch {
         return writes.size();
     }
 
-    boolean isDone() {
-        return writes.getLast().outcome.isDone();
+    CompletableFuture<Outcome> lastOutcome() {
+        return writes.getLast().outcome;
     }
 
     void send() {
         Request request = request(writes, Accept.newBuilder().setRelayed(true).setFloor(lowestFloor));
-        others.forEach(node -> ask(node, request, writes));
+        ByteString encoded = request.toByteString();
+        others.forEach(node -> count(node, peers.callOther(node, request, encoded), writes));
     }
 
-    private void ask(String node, Request request, List<Tally> asked) {
-        var _ = peers.call(node, request).whenComplete((answer, failure) -> {
+    private void count(String node, CompletableFuture<Response> votes, List<Tally> asked) {
+        var _ = votes.whenComplete((answer, failure) -> {
             boolean mayHaveVoted = failure != null && !WriteRelay.wasRefused(failure);
+            if (failure != null) {
+                needsOwnVote = true;
+            }
             List<Tally> safe = new ArrayList<>();
             for (int position = 0; position < asked.size(); position++) {
                 Response vote = answer != null && answer.getGranted(position) ? answer : null;
@@ -90,7 +101,8 @@ final class RelayedBatch {
                 }
             }
             if (!safe.isEmpty()) {
-                ask(peers.self(), request(safe, Accept.newBuilder().setUnhurried(true)), safe);
+                Request own = request(safe, Accept.newBuilder().setUnhurried(!needsOwnVote));
+                count(peers.self(), peers.call(peers.self(), own), safe);
             }
         });
     }
@@ -98,7 +110,7 @@ final class RelayedBatch {
     private static Request request(List<Tally> writes, Accept.Builder accept) {
         Request.Builder request = Request.newBuilder();
         for (Tally write : writes) {
-            accept.addBallots(write.offer.getBallot()).addProposals(write.offer.getProposals(0));
+            accept.addBallots(write.ballot).addProposals(write.proposal);
             request.addEpochs(write.holders.epoch());
         }
         return request.setAccept(accept).build();

@@ -11,6 +11,7 @@ import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.Outcome;
 import io.tallyhouse.store.format.Proposal;
 import io.tallyhouse.store.format.Request;
+import io.tallyhouse.store.format.Response;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -61,41 +62,37 @@ public final class WriteOffers {
     /** The ballot is drawn here, so that an offer which arrives after the object's deletion is refused. */
     private Offer make(Holders holders, Proposal proposal) {
         long ballot = coordinator.ballots().next();
-        Request request = Request.newBuilder()
-                .setEpoch(holders.epoch())
-                .setOffer(Accept.newBuilder().setBallot(ballot).addProposals(proposal))
-                .build();
         CompletableFuture<Outcome> inTime = new CompletableFuture<>();
         Timeout patience = TIMER.newTimeout(
                 _ -> inTime.complete(Outcome.OPEN),
                 Math.clamp(PATIENCE_OVER_USUAL * usualNanos.get(), LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS),
                 NANOSECONDS);
         long startNanos = System.nanoTime();
-        CompletableFuture<Outcome> outcome = coordinator
-                .peers()
-                .call(relayFor(holders, proposal.getKey()), request)
-                .handle((response, failure) -> {
-                    patience.cancel();
-                    Outcome known = failure == null
-                            ? response.getOutcome()
-                            : WriteRelay.wasRefused(failure) ? Outcome.DECLINED : Outcome.OPEN;
-                    if (known == Outcome.DECIDED) {
-                        long tookNanos = Math.min(System.nanoTime() - startNanos, MOST_PATIENCE_NANOS);
-                        usualNanos.updateAndGet(usual -> usual + (tookNanos - usual) / OFFERS_AVERAGED);
-                    }
-                    inTime.complete(known);
-                    return known;
-                });
+        CompletableFuture<Outcome> outcome = send(holders, ballot, proposal).handle((answer, failure) -> {
+            patience.cancel();
+            Outcome known = failure == null ? answer : WriteRelay.wasRefused(failure) ? Outcome.DECLINED : Outcome.OPEN;
+            if (known == Outcome.DECIDED) {
+                long tookNanos = Math.min(System.nanoTime() - startNanos, MOST_PATIENCE_NANOS);
+                usualNanos.updateAndGet(usual -> usual + (tookNanos - usual) / OFFERS_AVERAGED);
+            }
+            inTime.complete(known);
+            return known;
+        });
         return new Offer(holders, ballot, proposal, outcome, inTime);
     }
 
-    private String relayFor(Holders holders, String key) {
+    private CompletableFuture<Outcome> send(Holders holders, long ballot, Proposal proposal) {
         Peers peers = coordinator.peers();
-        if (holders.all().contains(peers.self())) {
-            return peers.self();
+        if (holders.all().contains(peers.self()) && coordinator.relay().isFit()) {
+            return coordinator.relay().relay(holders, ballot, proposal);
         }
+        Request request = Request.newBuilder()
+                .setEpoch(holders.epoch())
+                .setOffer(Accept.newBuilder().setBallot(ballot).addProposals(proposal))
+                .build();
         List<String> candidates = new ArrayList<>(holders.all());
-        Collections.rotate(candidates, key.hashCode());
-        return peers.bestFirst(candidates).next();
+        candidates.remove(peers.self());
+        Collections.rotate(candidates, proposal.getKey().hashCode());
+        return peers.call(peers.bestFirst(candidates).next(), request).thenApply(Response::getOutcome);
     }
 }

@@ -1,22 +1,20 @@
 package io.tallyhouse.store.agreement;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Iterables;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.store.disk.DiskSpace;
-import io.tallyhouse.store.format.Accept;
 import io.tallyhouse.store.format.Outcome;
-import io.tallyhouse.store.format.Prepare;
-import io.tallyhouse.store.format.Request;
-import io.tallyhouse.store.format.Response;
+import io.tallyhouse.store.format.Proposal;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Both phases of a ballot in one round trip, for a key that has no row. This holder promises, and sends the write with
@@ -30,17 +28,33 @@ public final class WriteRelay {
     /** Even a busy node sends a single write now and then. */
     private static final int SINGLES_OF_LONE_WRITER = 3;
 
-    private static final Response NO_PROMISE =
-            Response.newBuilder().addGranted(false).build();
+    /** So many pay for a message and a sync. A burst passes a window at a time, so each wait would count many times over. */
+    private static final int ENOUGH_WRITES = 12;
+
+    private static final CompletableFuture<Outcome> DECLINED = CompletableFuture.completedFuture(Outcome.DECLINED);
+
+    /** @param others the holders with which this node may be a quorum */
+    public record Promise(long floor, List<String> others) {}
+
+    /** This node as a holder. */
+    @FunctionalInterface
+    public interface Promiser {
+        /** Empty unless it has promised the ballot, and has no row for the key. */
+        CompletableFuture<Optional<Promise>> promise(Holders holders, String key, long ballot);
+    }
 
     private final Peers peers;
     private final long gapNanos;
     private final ScheduledExecutorService timers;
 
-    /** By their holders. */
+    /** By the holders that they go to. */
     private final Map<List<String>, RelayedBatch> waiting = new HashMap<>();
 
+    private final AtomicInteger undecided = new AtomicInteger();
+    private volatile Promiser promiser = (_, _, _) -> CompletableFuture.completedFuture(Optional.empty());
+    private volatile boolean isFit = true;
     private int waitingBytes;
+    private int waitingWrites;
     private boolean timed;
     private long nextSendNanos = System.nanoTime();
     private List<RelayedBatch> lastSent = List.of();
@@ -64,39 +78,44 @@ public final class WriteRelay {
                 && (refusal.failure() == Failure.UNAVAILABLE || refusal.failure() == DiskSpace.FULL);
     }
 
-    /** Never blocks. */
-    public CompletableFuture<Outcome> relay(Holders holders, Accept offer) {
-        Prepare.Builder prepare = Prepare.newBuilder()
-                .setBallot(offer.getBallot())
-                .addKeys(offer.getProposals(0).getKey())
-                .setCreating(true);
-        return peers.call(
-                        peers.self(),
-                        Request.newBuilder()
-                                .setEpoch(holders.epoch())
-                                .setPrepare(prepare)
-                                .build())
-                .exceptionally(_ -> NO_PROMISE)
-                .thenCompose(promise -> isForNewKey(promise, holders)
-                        ? enqueue(holders, offer, promise.getFloor())
-                        : CompletableFuture.completedFuture(Outcome.DECLINED));
+    public void promiseWith(Promiser holder) {
+        promiser = holder;
     }
 
-    private static boolean isForNewKey(Response promise, Holders holders) {
-        return promise.getGranted(0)
-                && promise.getVotes(0).getBallot() == 0
-                && !Iterables.any(promise.getPactsList(), holders::areBoundBy);
+    /** A hint. While this node catches up, its promises would be refused, so its own writes go to another relay. */
+    public void setFit(boolean fit) {
+        isFit = fit;
     }
 
-    private CompletableFuture<Outcome> enqueue(Holders holders, Accept offer, long floor) {
+    boolean isFit() {
+        return isFit;
+    }
+
+    /** Never blocks, and never fails. */
+    public CompletableFuture<Outcome> relay(Holders holders, long ballot, Proposal proposal) {
+        CompletableFuture<Optional<Promise>> promised;
+        try {
+            promised = promiser.promise(holders, proposal.getKey(), ballot);
+        } catch (RuntimeException refusal) {
+            return DECLINED;
+        }
+        return promised.exceptionally(_ -> Optional.empty())
+                .thenCompose(promise ->
+                        promise.isPresent() && !promise.get().others().isEmpty()
+                                ? enqueue(holders, ballot, proposal, promise.get())
+                                : DECLINED);
+    }
+
+    private CompletableFuture<Outcome> enqueue(Holders holders, long ballot, Proposal proposal, Promise promise) {
         CompletableFuture<Outcome> outcome;
         List<RelayedBatch> due = List.of();
         synchronized (this) {
-            outcome = waiting.computeIfAbsent(holders.all(), all -> new RelayedBatch(peers, all))
-                    .add(holders, offer, floor);
-            waitingBytes += offer.getSerializedSize();
+            outcome = waiting.computeIfAbsent(promise.others(), others -> new RelayedBatch(peers, others))
+                    .add(holders, ballot, proposal, promise.floor());
+            waitingBytes += proposal.getSerializedSize();
+            waitingWrites++;
             long waitNanos = nextSendNanos - System.nanoTime();
-            if (waitingBytes >= ENOUGH_BYTES || (!timed && (waitNanos <= 0 || hasLoneWriter()))) {
+            if (isEnough() || (!timed && (waitNanos <= 0 || hasLoneWriter()))) {
                 due = take();
             } else if (!timed) {
                 timed = true;
@@ -108,9 +127,16 @@ public final class WriteRelay {
         return outcome;
     }
 
+    /** While more are on their way than wait here, the holders have work, and smaller messages would only add to it. */
+    private boolean isEnough() {
+        return waitingBytes >= ENOUGH_BYTES
+                || (waitingWrites >= ENOUGH_WRITES * waiting.size() && waitingWrites >= undecided.get());
+    }
+
     /** Such a writer has nobody to share a message with, and is not held up. */
     private boolean hasLoneWriter() {
-        return singlesInARow == SINGLES_OF_LONE_WRITER && lastSent.getFirst().isDone();
+        return singlesInARow == SINGLES_OF_LONE_WRITER
+                && lastSent.getFirst().lastOutcome().isDone();
     }
 
     private void endGap() {
@@ -126,8 +152,13 @@ public final class WriteRelay {
         lastSent = List.copyOf(waiting.values());
         boolean isSingle = lastSent.size() == 1 && lastSent.getFirst().size() == 1;
         singlesInARow = isSingle ? Math.min(singlesInARow + 1, SINGLES_OF_LONE_WRITER) : 0;
+        for (RelayedBatch batch : lastSent) {
+            undecided.addAndGet(batch.size());
+            var _ = batch.lastOutcome().thenRun(() -> undecided.addAndGet(-batch.size()));
+        }
         waiting.clear();
         waitingBytes = 0;
+        waitingWrites = 0;
         nextSendNanos = System.nanoTime() + gapNanos;
         return lastSent;
     }

@@ -49,6 +49,7 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The requests to this cluster's part of the bucket. Each failure is {@code UNAVAILABLE}, and is logged here. */
 public final class BucketClient implements Closeable {
@@ -69,6 +70,7 @@ public final class BucketClient implements Closeable {
     private static final long SLOWEST_BYTES_PER_SECOND = 16 << 10;
     private static final String PROBE = "probe";
     private static final int ATTEMPTS = 2;
+    private static final int WITNESSES = 8;
     private static final int REMEMBERED_DAMAGES = 10_000;
     private static final double WARNINGS_PER_SECOND = 0.1;
     private static final long LEAST_PART_BLOCKS = 512;
@@ -130,7 +132,7 @@ public final class BucketClient implements Closeable {
         isOwner = owner;
     }
 
-    BucketAddress address() {
+    public BucketAddress address() {
         return address;
     }
 
@@ -182,6 +184,34 @@ public final class BucketClient implements Closeable {
         }));
         vainWaitNanos = null;
         return response;
+    }
+
+    Duration timeToMove(long bytes) {
+        return attemptLimit.plusSeconds(bytes / slowBytesPerSecond.get());
+    }
+
+    /** The bucket's keys of a few other objects. Copies sort before marks. */
+    List<String> otherThan(CopyName name) {
+        return call(() -> reads.listObjectsV2(request ->
+                        request.bucket(address.bucket()).prefix(keyOf("")).maxKeys(WITNESSES)))
+                .contents()
+                .stream()
+                .map(S3Object::key)
+                .filter(key -> !key.equals(keyOf(name)) && !key.endsWith("/"))
+                .toList();
+    }
+
+    boolean canRead(String bucketKey) {
+        try {
+            call(() -> reads.getObjectAsBytes(request -> {
+                request.bucket(address.bucket()).key(bucketKey);
+                // A mark is empty, and so has no range.
+                nameOf(bucketKey).ifPresent(_ -> request.range("bytes=0-0"));
+            }));
+            return true;
+        } catch (RequestException _) {
+            return false;
+        }
     }
 
     void noteVainWait(RequestException failure) {
@@ -237,10 +267,8 @@ public final class BucketClient implements Closeable {
         metadata.put(OWNED_METADATA, "true");
         long blocks = Blocks.count(size);
         long partBlocks = Math.max(LEAST_PART_BLOCKS, Math.ceilDiv(blocks, MAX_PARTS));
-        Duration limit =
-                attemptLimit.plusSeconds(Math.min(blocks, partBlocks) * Blocks.BLOCK_BYTES / slowBytesPerSecond.get());
         AwsRequestOverrideConfiguration bounded = AwsRequestOverrideConfiguration.builder()
-                .apiCallAttemptTimeout(limit)
+                .apiCallAttemptTimeout(timeToMove(Math.min(blocks, partBlocks) * Blocks.BLOCK_BYTES))
                 .build();
         if (blocks <= partBlocks) {
             call(() -> chores.putObject(
@@ -352,7 +380,7 @@ public final class BucketClient implements Closeable {
                 problem);
     }
 
-    /** Where this node's reads have last met damage in each copy. */
+    /** Where this node's reads have last met damage in each copy, or failed for all their time. */
     Map<CopyName, Read> damagedRanges() {
         return damagedRanges.asMap();
     }

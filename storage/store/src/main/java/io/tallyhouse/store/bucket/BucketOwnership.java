@@ -17,6 +17,7 @@ import io.tallyhouse.store.repair.PartnerPoller;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,6 +58,7 @@ public final class BucketOwnership {
     private final String self;
     private final String directory;
     private final String givenCode;
+    private final Set<String> loggedPlaces = new HashSet<>();
     private volatile BucketTitle title = BucketTitle.UNPROVEN;
     private Optional<Mark> mark = Optional.empty();
     private long readDueNanos = System.nanoTime();
@@ -162,8 +164,9 @@ public final class BucketOwnership {
 
     /** The mark of a node that has been down since the copies were made fits its copy too, so one is not enough. */
     private boolean isBackedBy(Map<String, Report> reports) {
-        List<BucketTitle> partners =
-                reports.values().stream().map(Report::getBucketTitle).toList();
+        List<BucketTitle> partners = reports.entrySet().stream()
+                .map(partner -> titleHere(partner.getKey(), partner.getValue()))
+                .toList();
         int unproven = Collections.frequency(partners, BucketTitle.UNPROVEN);
         return partners.contains(BucketTitle.OWNER)
                 || (title == BucketTitle.MARKED && Collections.frequency(partners, BucketTitle.MARKED) >= unproven)
@@ -174,6 +177,19 @@ public final class BucketOwnership {
                         && reports.keySet().containsAll(duties.coordinator().partners())
                         && !placeIsTaken
                         && becomeFirstOwner());
+    }
+
+    /** What a partner has shown of another place says nothing of whose this one is. */
+    private BucketTitle titleHere(String partner, Report report) {
+        String its = report.getBucketPlace();
+        String own = duties.bucket().address().toString();
+        if (its.isEmpty() || its.equals(own)) {
+            return report.getBucketTitle();
+        }
+        if (loggedPlaces.add(its)) {
+            LOG.warn("Node {} uses {}, but this node {}: correct {}", partner, its, own, StoreSettings.BUCKET.key());
+        }
+        return BucketTitle.UNPROVEN;
     }
 
     /** Release 0.4.0 left files but no marks. */

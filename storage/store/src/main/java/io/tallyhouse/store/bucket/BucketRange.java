@@ -1,12 +1,15 @@
 package io.tallyhouse.store.bucket;
 
-import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.store.agreement.Deadline;
 import io.tallyhouse.store.disk.Blocks;
 import io.tallyhouse.store.format.Read;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.SocketTimeoutException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
@@ -47,7 +50,7 @@ final class BucketRange implements Closeable {
         }
         byte[] bytes = new byte[(int) Math.min(end - start, (long) read.getBlockCount() * Blocks.FRAMED_BLOCK_BYTES)];
         try {
-            ByteStreams.readFully(response, bytes);
+            readInTime(response, bytes);
             position += bytes.length;
             if (position == end) {
                 response.close();
@@ -64,6 +67,21 @@ final class BucketRange implements Closeable {
             return Optional.empty();
         }
         return Optional.of(blocks);
+    }
+
+    /** The client's limits end with an answer's headers, and the socket's timeout bounds no body that trickles. */
+    private void readInTime(InputStream body, byte[] bytes) throws IOException {
+        Deadline deadline = new Deadline(bucket.timeToMove(bytes.length));
+        for (int filled = 0; filled < bytes.length; ) {
+            if (deadline.remainingNanos() < 0) {
+                throw new SocketTimeoutException("the answer came too slowly");
+            }
+            int count = body.read(bytes, filled, bytes.length - filled);
+            if (count < 0) {
+                throw new EOFException("the answer ended early");
+            }
+            filled += count;
+        }
     }
 
     /** Closing the response would read the rest of it. */

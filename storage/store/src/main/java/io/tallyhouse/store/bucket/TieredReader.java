@@ -7,7 +7,6 @@ import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.agreement.Coordinator;
 import io.tallyhouse.store.agreement.Deadline;
 import io.tallyhouse.store.agreement.Placement;
-import io.tallyhouse.store.disk.Blocks;
 import io.tallyhouse.store.disk.Index;
 import io.tallyhouse.store.format.Read;
 import io.tallyhouse.store.format.Write;
@@ -41,22 +40,23 @@ public final class TieredReader implements Closeable {
         this.write = lookUp.get();
     }
 
-    /** Whether the bucket has an object of the right name and size. */
     static boolean hasCopy(Optional<BucketClient> bucket, Placement placement, String key, Write write) {
-        return require(bucket)
-                .find(CopyName.of(placement, Index.Claim.of(key, write)))
-                .filter(found -> found.framedSize() == Blocks.framedSize(write.getSize()))
-                .isPresent();
+        return check(bucket, placement, key, write).exists();
     }
 
-    /** The same, unless a read has met damage in it that is still there. */
-    public static boolean hasSoundCopy(Optional<BucketClient> bucket, Placement placement, String key, Write write) {
-        CopyName name = CopyName.of(placement, Index.Claim.of(key, write));
-        Read suspect = require(bucket).damagedRanges().get(name);
-        try (BucketRange range = new BucketRange(require(bucket), name, write.getSize(), write.getSize())) {
-            return hasCopy(bucket, placement, key, write)
-                    && (suspect == null || range.fetchIfIntact(suspect).isPresent());
-        }
+    public static boolean hasSoundCopy(
+            Optional<BucketClient> bucket, Coordinator coordinator, String key, Write write) {
+        return check(bucket, coordinator.placement(), key, write).isSound(coordinator.timeout());
+    }
+
+    public static Optional<String> urlOfCopy(
+            Optional<BucketClient> bucket, Placement placement, String key, Write write) {
+        return bucket.filter(_ -> write.getInBucket())
+                .map(client -> client.urlOf(CopyName.of(placement, Index.Claim.of(key, write))));
+    }
+
+    private static CopyCheck check(Optional<BucketClient> bucket, Placement placement, String key, Write write) {
+        return new CopyCheck(require(bucket), CopyName.of(placement, Index.Claim.of(key, write)), write.getSize());
     }
 
     public ByteString fetch(Read read) {
@@ -68,6 +68,9 @@ public final class TieredReader implements Closeable {
             return fetchPatiently(read);
         } catch (RequestException failure) {
             bucket.ifPresent(client -> client.noteVainWait(failure));
+            if (write.getInBucket()) {
+                require(bucket).damagedRanges().put(nameOf(read), read);
+            }
             throw failure;
         }
     }
@@ -111,8 +114,11 @@ public final class TieredReader implements Closeable {
     }
 
     private BucketRange newRange(Read read) {
-        CopyName name = CopyName.of(coordinator.placement(), Index.Claim.of(read.getKey(), write));
-        return new BucketRange(require(bucket), name, write.getSize(), endOffset);
+        return new BucketRange(require(bucket), nameOf(read), write.getSize(), endOffset);
+    }
+
+    private CopyName nameOf(Read read) {
+        return CopyName.of(coordinator.placement(), Index.Claim.of(read.getKey(), write));
     }
 
     private static BucketClient require(Optional<BucketClient> bucket) {

@@ -14,12 +14,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchQueue<T> {
     private static final int MAX_BATCH = 1_024;
+
+    /** So many pay for a sync, and need not wait for more. */
+    private static final int ENOUGH_AWAITED = 24;
+
     private static final long IDLE_NANOS = Duration.ofHours(1).toNanos();
 
     private final long spacingNanos;
     private final long rideNanos;
     private final Queue<T> waiting = new ArrayDeque<>();
     private long earliestNanos = System.nanoTime();
+    private int awaitedWrites;
     private long dueNanos;
     private long wakeNanos;
     private @Nullable Thread sleeper;
@@ -30,11 +35,14 @@ final class BatchQueue<T> {
         this.rideNanos = ride.toNanos();
     }
 
-    void add(T change, boolean unhurried) {
+    /** @param awaited how many writes in the change somebody waits for */
+    void add(T change, int awaited) {
         Thread toWake = null;
         synchronized (this) {
             long nowNanos = System.nanoTime();
-            long wantedNanos = nowNanos + Math.max(unhurried ? rideNanos : 0, earliestNanos - nowNanos);
+            awaitedWrites += awaited;
+            long spaceNanos = awaitedWrites >= ENOUGH_AWAITED ? 0 : earliestNanos - nowNanos;
+            long wantedNanos = nowNanos + Math.max(awaited == 0 ? rideNanos : 0, spaceNanos);
             if (waiting.isEmpty() || wantedNanos - dueNanos < 0) {
                 dueNanos = wantedNanos;
             }
@@ -71,6 +79,7 @@ final class BatchQueue<T> {
         while (batch.size() < MAX_BATCH && !waiting.isEmpty()) {
             batch.add(waiting.remove());
         }
+        awaitedWrites = 0;
         // A lone caller has nobody to share a sync with, and is not held up.
         earliestNanos = nowNanos + (batch.size() > 1 ? spacingNanos : 0);
         return batch;

@@ -26,7 +26,7 @@ public final class BatchWriter implements Closeable {
 
     /** How long an unhurried change waits for a sync that another asks for. */
     private static final Duration RIDE = Duration.ofMillis(2);
-    /** A batch of more rows keeps a core for long enough that commits' threads should be able to take it. */
+    /** A batch of more rows keeps a core for long enough that commits' threads should be able to take it, unless writers wait for them. */
     private static final int PROMPT_ROWS = 64;
 
     private record Step(Consumer<IndexBatch> action, CompletableFuture<DiskState> done) {}
@@ -58,12 +58,12 @@ public final class BatchWriter implements Closeable {
 
     /** Runs {@code action} after all that were submitted before, and completes once its batch is synced. */
     public CompletableFuture<DiskState> submit(int bytes, Consumer<IndexBatch> action) {
-        return submit(bytes, false, action);
+        return submit(bytes, 1, action);
     }
 
-    /** @param unhurried it may wait a little longer, to share another's sync */
-    public CompletableFuture<DiskState> submit(int bytes, boolean unhurried, Consumer<IndexBatch> action) {
-        return budget.admit(bytes, () -> enqueue(new Step(action, new CompletableFuture<>()), unhurried));
+    /** @param awaited how many changes in it somebody waits for. With none it waits a little, to share another's sync */
+    public CompletableFuture<DiskState> submit(int bytes, int awaited, Consumer<IndexBatch> action) {
+        return budget.admit(bytes, () -> enqueue(new Step(action, new CompletableFuture<>()), awaited));
     }
 
     public DiskState commit(Consumer<IndexBatch> action) {
@@ -90,16 +90,16 @@ public final class BatchWriter implements Closeable {
     public void close() {
         synchronized (this) {
             closed = true;
-            steps.add(STOP, false);
+            steps.add(STOP, 1);
         }
         Uninterruptibles.joinUninterruptibly(thread);
     }
 
-    private synchronized CompletableFuture<DiskState> enqueue(Step step, boolean unhurried) {
+    private synchronized CompletableFuture<DiskState> enqueue(Step step, int awaited) {
         if (closed) {
             return CompletableFuture.failedFuture(Failure.UNAVAILABLE.because("the store is stopping"));
         }
-        steps.add(step, unhurried);
+        steps.add(step, awaited);
         return step.done();
     }
 
@@ -147,7 +147,7 @@ public final class BatchWriter implements Closeable {
         IndexBatch batch = batches.get();
         try {
             taken.forEach(step -> step.action().accept(batch));
-            schedule(batch.changedRows() > PROMPT_ROWS ? Scheduling.PATIENT : Scheduling.PROMPT);
+            schedule(batch.changedRowsWithoutBytes() > PROMPT_ROWS ? Scheduling.PATIENT : Scheduling.PROMPT);
             DiskState state = batch.commit();
             space.wrote(batch.packedBytes());
             if (!state.getRecovering()) {

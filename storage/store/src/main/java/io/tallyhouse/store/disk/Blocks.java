@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.model.ByteArrays;
 import io.tallyhouse.model.Failure;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -36,7 +37,8 @@ public final class Blocks {
         for (int start = 0; start < data.length; start += BLOCK_BYTES) {
             int length = Math.min(BLOCK_BYTES, data.length - start);
             framed.put(data, start, length);
-            framed.putInt(checksum(key, firstBlock + start / BLOCK_BYTES, ByteBuffer.wrap(data, start, length)));
+            framed.putInt(checksum(
+                    key, firstBlock + start / BLOCK_BYTES, UnsafeByteOperations.unsafeWrap(data, start, length)));
         }
         return UnsafeByteOperations.unsafeWrap(framed.array());
     }
@@ -56,7 +58,8 @@ public final class Blocks {
         for (int start = 0; start < framed.limit(); start += FRAMED_BLOCK_BYTES) {
             int length = Math.min(FRAMED_BLOCK_BYTES, framed.limit() - start) - Integer.BYTES;
             long block = firstBlock + start / FRAMED_BLOCK_BYTES;
-            if (length <= 0 || framed.getInt(start + length) != checksum(key, block, framed.slice(start, length))) {
+            if (length <= 0
+                    || framed.getInt(start + length) != checksum(key, block, blocks.substring(start, start + length))) {
                 return false;
             }
         }
@@ -69,11 +72,11 @@ public final class Blocks {
         }
     }
 
-    private static int checksum(String key, long block, ByteBuffer data) {
+    private static int checksum(String key, long block, ByteString data) {
         CRC32C crc = new CRC32C();
         crc.update(key.getBytes(UTF_8));
         crc.update(Longs.toByteArray(block));
-        crc.update(data);
+        ByteArrays.forEachIn(data, crc::update);
         return (int) crc.getValue();
     }
 }

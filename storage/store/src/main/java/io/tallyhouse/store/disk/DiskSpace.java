@@ -1,6 +1,8 @@
 package io.tallyhouse.store.disk;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.store.RenderedObjects;
 import java.nio.file.Path;
 
 /** Keeps a reserve of the disk from new objects, so that deletes, compaction and the catalog can still write. */
@@ -35,7 +37,7 @@ public final class DiskSpace {
     }
 
     public boolean isFull() {
-        return !hasRoom(false);
+        return usableBytes < reservedBytes;
     }
 
     public boolean isNearlyFull() {
@@ -48,17 +50,41 @@ public final class DiskSpace {
         return usableBytes / 2 >= bytes;
     }
 
-    /** What readers wait for may take half of the reserve: a copy that completes a write, or a small result. */
-    public boolean hasRoom(boolean forReads) {
-        return usableBytes >= (forReads ? reservedBytes / 2 : reservedBytes);
+    /** @param completing whether the copy completes a write, which cannot be read until then */
+    public boolean hasRoomFor(String key, boolean completing) {
+        return usableBytes >= leftFreeBy(key, completing, false);
+    }
+
+    public void requireRoomFor(String key) {
+        require(hasRoomFor(key, false));
+    }
+
+    public void requireRoomForLarge(String key, boolean completing) {
+        require(usableBytes >= leftFreeBy(key, completing, true));
     }
 
     public void requireRoom() {
-        requireRoom(false);
+        require(!isFull());
     }
 
-    public void requireRoom(boolean forReads) {
-        if (!hasRoom(forReads)) {
+    /** What readers wait for may take part of the reserve. Large objects stop first, and so leave room for the rest. */
+    private long leftFreeBy(String key, boolean completing, boolean large) {
+        boolean isRendered = key.startsWith(RenderedObjects.DIRECTORY, key.indexOf('/') + 1);
+        if (isRendered && !large) {
+            // With the defaults, that is where the catalog stops taking loads.
+            return reservedBytes / 8;
+        }
+        if (completing) {
+            return reservedBytes / 2;
+        }
+        if (isRendered || key.startsWith(ObjectStore.QUERY_RESULTS)) {
+            return reservedBytes / 2 + (large ? reservedBytes / 16 : 0);
+        }
+        return reservedBytes;
+    }
+
+    private static void require(boolean hasRoom) {
+        if (!hasRoom) {
             throw FULL.because("the disk is full");
         }
     }

@@ -12,8 +12,10 @@ import io.tallyhouse.runtime.scheduler.Payer;
 import java.io.Closeable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -33,10 +35,17 @@ public final class DiskThreads implements Closeable {
 
     public DiskThreads(String name, int count, Scheduling scheduling, DiskHealth health) {
         this.health = health;
-        threads = Executors.newFixedThreadPool(
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 count,
+                count,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
                 scheduling.threads(
                         Thread.ofPlatform().name(name + "-", 0).daemon().factory()));
+        // One that long work started would inherit its low priority.
+        pool.prestartAllCoreThreads();
+        threads = pool;
     }
 
     /** For the store's own work. */

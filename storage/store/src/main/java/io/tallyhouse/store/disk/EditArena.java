@@ -68,6 +68,32 @@ final class EditArena {
                 one, keyStart(first), keyEnd(one, first), other, keyStart(second), keyEnd(other, second));
     }
 
+    /** How many bytes of two keys are equal after the first {@code skipped}, or -1 if all are. */
+    int mismatch(long first, long second, int skipped) {
+        byte[] one = slabOf(first);
+        byte[] other = slabOf(second);
+        int oneEnd = keyEnd(one, first);
+        int otherEnd = keyEnd(other, second);
+        return Arrays.mismatch(
+                one,
+                Math.min(keyStart(first) + skipped, oneEnd),
+                oneEnd,
+                other,
+                Math.min(keyStart(second) + skipped, otherEnd),
+                otherEnd);
+    }
+
+    /** Some bytes of a key as one number, with zeros past its end. */
+    long keyDigits(long address, int skipped, int count) {
+        byte[] slab = slabOf(address);
+        int end = keyEnd(slab, address);
+        long digits = 0;
+        for (int at = keyStart(address) + skipped, left = count; left > 0; at++, left--) {
+            digits = digits << Byte.SIZE | (at < end ? Byte.toUnsignedInt(slab[at]) : 0);
+        }
+        return digits;
+    }
+
     private void beginSlab(int bytes) {
         byte[][] more = ++lastSlab < slabs.length ? slabs : Arrays.copyOf(slabs, 2 * lastSlab);
         more[lastSlab] = new byte[bytes];

@@ -1,6 +1,7 @@
 package io.tallyhouse.store.disk;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -13,6 +14,17 @@ public final class Formats {
     public static <T> T parse(Parser<T> parser, ByteString bytes) {
         try {
             return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException damage) {
+            throw new UncheckedIOException(damage);
+        }
+    }
+
+    /** Copies no field of bytes, so each keeps all of the message from being freed. */
+    public static <T> T parseInPlace(Parser<T> parser, ByteString bytes) {
+        CodedInputStream input = bytes.newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return parser.parseFrom(input);
         } catch (InvalidProtocolBufferException damage) {
             throw new UncheckedIOException(damage);
         }

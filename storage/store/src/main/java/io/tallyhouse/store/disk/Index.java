@@ -2,16 +2,21 @@ package io.tallyhouse.store.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.tallyhouse.store.agreement.Placement;
 import io.tallyhouse.store.format.DiskState;
 import io.tallyhouse.store.format.Extent;
 import io.tallyhouse.store.format.FeedEntry;
 import io.tallyhouse.store.format.Row;
 import io.tallyhouse.store.format.Tenures;
+import io.tallyhouse.store.format.Vote;
 import io.tallyhouse.store.format.Write;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads this node's rows and the queues derived from them. Only a {@link IndexBatch} changes them. */
 public final class Index {
+    private static final byte[] NO_ROW = {};
+
     public record Wanted(long sinceMs, String key) {}
 
     /** One copy in the bucket, or one attempt at it. */
@@ -31,9 +38,13 @@ public final class Index {
         }
     }
 
+    /** What a batch leaves beside its rows. */
+    record Summary(DiskState state, Tenures tenures, List<RecentVotes.Cast> votes, boolean gaveUpVotes) {}
+
     private final IndexDatabase database;
     private final Overlay overlay;
     private final RedoLog log;
+    private final RecentVotes recentVotes = new RecentVotes();
     private volatile DiskState state;
     private volatile Tenures tenures;
 
@@ -49,12 +60,21 @@ public final class Index {
                 .orElse(Tenures.getDefaultInstance());
     }
 
+    public RecentVotes recentVotes() {
+        return recentVotes;
+    }
+
     public Tenures tenures() {
         return tenures;
     }
 
     void purge() {
         database.purge();
+    }
+
+    /** Call now and then, on one thread. Without it, look-ups of new keys only cost more. */
+    public void renewFilterIfDue() {
+        database.renewFilterIfDue(state.getObjects() + state.getTombstones());
     }
 
     /** For good, since a purge cannot be interrupted. */
@@ -84,6 +104,13 @@ public final class Index {
     /** The default row if there is none. */
     public Row row(String key) {
         return parse(overlay.get(Section.ROWS.key(key)));
+    }
+
+    /** As {@link #row} for each, at two thirds of the cost. */
+    public List<Row> rows(List<String> keys) {
+        return overlay.getAll(Lists.transform(keys, Section.ROWS::key)).stream()
+                .map(Index::parse)
+                .toList();
     }
 
     public List<Map.Entry<String, Row>> rows(String prefix, String after, int limit) {
@@ -121,7 +148,7 @@ public final class Index {
     /** The keys on which a partner's entries show a later vote than this node has. */
     public List<String> missed(List<FeedEntry> entries) {
         return entries.stream()
-                .filter(entry -> row(entry.getKey()).getVote().getBallot() < entry.getBallot())
+                .filter(entry -> ballotOf(entry.getKey()) < entry.getBallot())
                 .map(FeedEntry::getKey)
                 .toList();
     }
@@ -190,23 +217,49 @@ public final class Index {
     }
 
     /** Syncs {@code edits} and {@code extents} with new rows, of which a default one is a removal, and the new state. */
-    void commit(
-            List<IndexDatabase.Edit> edits,
-            List<Extent> extents,
-            Map<String, Row> rows,
-            DiskState next,
-            Tenures nextTenures)
+    void commit(List<IndexDatabase.Edit> edits, List<Extent> extents, Map<String, Row> rows, Summary summary)
             throws IOException {
+        DiskState next = summary.state();
+        Tenures nextTenures = summary.tenures();
         rows.forEach((key, row) ->
                 edits.add(new IndexDatabase.Edit(Section.ROWS.key(key), row.hasVote() ? row.toByteArray() : null)));
         edits.add(new IndexDatabase.Edit(Section.STATE.key(), next.toByteArray()));
         if (!nextTenures.equals(tenures)) {
             edits.add(new IndexDatabase.Edit(Section.GROUPS.key(), nextTenures.toByteArray()));
         }
-        log.commit(edits, extents);
+        log.commit(edits, extents, summary.votes().size());
+        if (summary.gaveUpVotes()) {
+            recentVotes.clear();
+        } else {
+            recentVotes.add(state.getLastSequence(), summary.votes());
+        }
         // In this order, so that a group never shows as held before the recovery that it needs does.
         state = next;
         tenures = nextTenures;
+    }
+
+    /** Each vote is held against both partners' feeds, so the rest of its row is not decoded. Zero if there is none. */
+    private long ballotOf(String key) {
+        CodedInputStream row =
+                CodedInputStream.newInstance(overlay.get(Section.ROWS.key(key)).orElse(NO_ROW));
+        try {
+            if (!skipTo(Row.VOTE_FIELD_NUMBER, row)) {
+                return 0;
+            }
+            var _ = row.pushLimit(row.readRawVarint32());
+            return skipTo(Vote.BALLOT_FIELD_NUMBER, row) ? row.readSFixed64() : 0;
+        } catch (IOException damage) {
+            throw new UncheckedIOException(damage);
+        }
+    }
+
+    private static boolean skipTo(int field, CodedInputStream message) throws IOException {
+        int tag = message.readTag();
+        while (tag != 0 && WireFormat.getTagFieldNumber(tag) != field) {
+            message.skipField(tag);
+            tag = message.readTag();
+        }
+        return tag != 0;
     }
 
     private static Row parse(Optional<byte[]> row) {

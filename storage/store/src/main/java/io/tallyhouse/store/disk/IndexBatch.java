@@ -44,7 +44,10 @@ public final class IndexBatch {
     private final List<Extent> extents = new ArrayList<>();
     private final Map<Long, Long> liveBytesByPack = new HashMap<>();
     private final List<Long> claimedUploads = new ArrayList<>();
+    private final List<RecentVotes.Cast> votes = new ArrayList<>();
+    private boolean gaveUpVotes;
     private Tenures tenures;
+    private long packedBytes;
 
     IndexBatch(Index index, Packs packs, LargeFiles files, BallotClock ballots, long nowMs) {
         this.index = index;
@@ -66,12 +69,12 @@ public final class IndexBatch {
         return state;
     }
 
-    int changedRows() {
-        return rows.size();
+    int changedRowsWithoutBytes() {
+        return rows.size() - extents.size();
     }
 
     long packedBytes() {
-        return extents.stream().mapToLong(extent -> extent.getBlocks().size()).sum();
+        return packedBytes;
     }
 
     public Row row(String key) {
@@ -111,6 +114,7 @@ public final class IndexBatch {
         }
         row.setFirstSequence(old.getFirstSequence() == 0 ? old.getSequence() : old.getFirstSequence());
         replace(proposal.getKey(), old, row.setVote(vote).setSequence(advanceFeed()));
+        votes.add(RecentVotes.Cast.of(proposal.getKey(), ballot, row.getSequence()));
         return true;
     }
 
@@ -174,6 +178,12 @@ public final class IndexBatch {
 
     /** Removes a row without a trace, unless it has been voted on since {@code sequence}. */
     public void forget(String key, long sequence) {
+        gaveUpVotes = true;
+        purge(key, sequence);
+    }
+
+    /** The same for a tombstone that every partner has, so that none can offer an earlier vote. */
+    public void purge(String key, long sequence) {
         Row old = row(key);
         if (old.getSequence() == sequence) {
             replace(key, old, Row.newBuilder());
@@ -182,6 +192,7 @@ public final class IndexBatch {
 
     /** Enters a row in queues and totals that have nothing of it. */
     void deriveFrom(String key, Row row) {
+        gaveUpVotes = true;
         trackVote(key, row, 1);
         trackLocation(key, row, 1);
         trackWanted(key, row, 1);
@@ -201,7 +212,7 @@ public final class IndexBatch {
         liveBytesByPack.forEach(
                 (pack, bytes) -> edit(Section.PACK_USE.key(pack), bytes > 0, () -> Longs.toByteArray(bytes)));
         state.setStamp(ballots.next()).setBallotCeiling(state.getStamp() + CEILING_MARGIN);
-        index.commit(edits, extents, rows, state.build(), tenures);
+        index.commit(edits, extents, rows, new Index.Summary(state.build(), tenures, votes, gaveUpVotes));
         packs.committed(liveBytesByPack);
         return index.state();
     }
@@ -215,6 +226,7 @@ public final class IndexBatch {
         if (payload.hasBlocks()) {
             Location location = packs.append(payload.getBlocks());
             if (location.getPack() != 0) {
+                packedBytes += payload.getBlocks().size();
                 extents.add(Extent.newBuilder()
                         .setPack(location.getPack())
                         .setOffset(location.getOffset())

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,8 @@ public final class IndexDatabase implements Closeable {
     private static final long BLOCK_CACHE_BYTES = 128L << 20;
     private static final long WRITE_BUFFER_BYTES = 32L << 20;
     private static final long REOPEN_PAUSE_NANOS = 1_000_000_000;
+    private static final int LEAST_FILTERED_ROWS = 1 << 20;
+    private static final int PAGE_KEYS = 4096;
 
     @FunctionalInterface
     private interface Access<T> {
@@ -67,6 +70,7 @@ public final class IndexDatabase implements Closeable {
     private final RocksWriter synced = new RocksWriter(new WriteOptions().setSync(true));
     private final StampedLock closing = new StampedLock();
     private final FlushWatch flushes = new FlushWatch();
+    private final RowPresence presence = new RowPresence(LEAST_FILTERED_ROWS);
     private final Path directory;
     private RocksDB rocks;
     private boolean closed;
@@ -115,11 +119,32 @@ public final class IndexDatabase implements Closeable {
     }
 
     public Optional<byte[]> get(byte[] key) {
-        return access(() -> Optional.ofNullable(rocks.get(key)));
+        return presence.mayHave(key) ? access(() -> Optional.ofNullable(rocks.get(key))) : Optional.empty();
+    }
+
+    /** In the order of the keys, with a delete for each that is absent. */
+    List<Edit> getAll(List<byte[]> keys) {
+        List<byte[]> likely = keys.stream().filter(presence::mayHave).toList();
+        List<byte[]> values = likely.isEmpty() ? List.of() : access(() -> rocks.multiGetAsList(likely));
+        List<Edit> found = new ArrayList<>(keys.size());
+        int next = 0;
+        for (byte[] key : keys) {
+            byte[] value = null;
+            if (next < likely.size() && Arrays.equals(likely.get(next), key)) {
+                value = values.get(next++);
+                // It gives null for a failure too, which a single read tells from absence.
+                value = value != null ? value : get(key).orElse(null);
+            }
+            found.add(new Edit(key, value));
+        }
+        return found;
     }
 
     /** False if the filters in memory rule the key out. Never touches the disk. */
     boolean mayHave(byte[] key) {
+        if (!presence.mayHave(key)) {
+            return false;
+        }
         // Not while another instance takes over, which waits for reads that may hang.
         long stamp = closing.tryReadLock();
         if (stamp == 0) {
@@ -151,6 +176,37 @@ public final class IndexDatabase implements Closeable {
         });
     }
 
+    /** Call now and then, on one thread. It may read the key of every row. */
+    void renewFilterIfDue(long rows) {
+        if (presence.isDue()) {
+            presence.renew(rows, this::keysOfRows);
+        }
+    }
+
+    /** A filter that has just been begun may have missed the keys of a write that is under way, or has failed and may yet appear. */
+    private synchronized void requireSettled() {
+        if (writeFailure != null || Thread.currentThread().isInterrupted()) {
+            throw Failure.UNAVAILABLE.because("the store's index is failing or stopping");
+        }
+    }
+
+    private List<byte[]> keysOfRows(byte[] from) {
+        requireSettled();
+        return access(() -> {
+            List<byte[]> keys = new ArrayList<>();
+            try (Slice end = new Slice(Section.ROWS.end());
+                    ReadOptions once =
+                            new ReadOptions().setIterateUpperBound(end).setFillCache(false);
+                    RocksIterator rows = rocks.newIterator(once)) {
+                for (rows.seek(from); rows.isValid() && keys.size() < PAGE_KEYS; rows.next()) {
+                    keys.add(rows.key());
+                }
+                rows.status();
+            }
+            return keys;
+        });
+    }
+
     /** Applies and syncs all of the edits or none. RocksDB inserts them fastest in order. */
     public void write(Iterator<Edit> edits) {
         change(() -> {
@@ -160,6 +216,7 @@ public final class IndexDatabase implements Closeable {
                     if (edit.value == null) {
                         batch.delete(edit.key);
                     } else {
+                        presence.put(edit.key);
                         batch.put(edit.key, edit.value);
                     }
                 }

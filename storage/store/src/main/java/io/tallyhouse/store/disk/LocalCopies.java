@@ -1,5 +1,6 @@
 package io.tallyhouse.store.disk;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.micrometer.core.instrument.Counter;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -41,7 +43,7 @@ public final class LocalCopies {
 
     public ByteString readVerified(Read read) {
         try (OpenFiles files = new OpenFiles()) {
-            return readVerified(read, files);
+            return readVerified(read, disk.index().row(read.getKey()), files);
         }
     }
 
@@ -65,10 +67,12 @@ public final class LocalCopies {
     /** Gives nothing for an object of which this node has no intact copy. */
     public List<ByteString> readAll(List<Read> reads) {
         List<ByteString> found = new ArrayList<>();
+        Iterator<Row> rows =
+                disk.index().rows(Lists.transform(reads, Read::getKey)).iterator();
         try (OpenFiles files = new OpenFiles()) {
             for (Read read : reads) {
                 try {
-                    found.add(readVerified(read, files));
+                    found.add(readVerified(read, rows.next(), files));
                 } catch (RequestException noCopy) {
                     found.add(ByteString.EMPTY);
                 }
@@ -77,9 +81,8 @@ public final class LocalCopies {
         return found;
     }
 
-    private ByteString readVerified(Read read, OpenFiles files) {
+    private ByteString readVerified(Read read, Row row, OpenFiles files) {
         String key = read.getKey();
-        Row row = disk.index().row(key);
         if (!VoteTally.isFor(row.getVote(), read.getWriteId()) || !row.hasLocation()) {
             throw Failure.NOT_FOUND.because("no copy of " + key);
         }

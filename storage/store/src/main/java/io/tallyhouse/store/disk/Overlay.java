@@ -76,6 +76,27 @@ final class Overlay {
         return Optional.ofNullable(edit.value());
     }
 
+    List<Optional<byte[]>> getAll(List<byte[]> keys) {
+        Laps now = laps;
+        List<Optional<byte[]>> values = new ArrayList<>(keys.size());
+        List<byte[]> unknown = new ArrayList<>();
+        List<Integer> places = new ArrayList<>();
+        for (byte[] key : keys) {
+            Edit edit = now.inMemory(key, RedoEdits.hash(key));
+            if (edit == null) {
+                unknown.add(key);
+                places.add(values.size());
+            }
+            values.add(Optional.ofNullable(edit).map(Edit::value));
+        }
+        Iterator<Integer> place = places.iterator();
+        for (Edit read : database.getAll(unknown)) {
+            now.noteRead(read, RedoEdits.hash(read.key()));
+            values.set(place.next(), Optional.ofNullable(read.value()));
+        }
+        return values;
+    }
+
     /** The key's last edit, which is a delete if it has had none. Null if only the disk can tell. */
     @Nullable
     Edit peek(byte[] key) {

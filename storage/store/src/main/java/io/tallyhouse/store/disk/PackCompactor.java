@@ -1,5 +1,6 @@
 package io.tallyhouse.store.disk;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -18,6 +19,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -25,11 +27,17 @@ import java.util.stream.Stream;
 /**
  * Rewrites the live objects of packs that are at least half garbage, so a byte is moved once for each one freed. An old
  * pack with any garbage goes too, so deleted bytes really leave the disk, for one more move of a byte in that time. A
- * disk that is nearly full pays more, since a new node's share leaves only a little garbage in each pack.
+ * disk that is nearly full pays more, since a new node's share leaves only a little garbage in each pack. One with room to
+ * spare pays a third, by waiting until three quarters are garbage.
  */
 public final class PackCompactor {
     private static final int OBJECTS_PER_STEP = 64;
     private static final int MOST_MOVED_PER_FREED_BYTE = 100;
+    private static final int FREED_PER_MOVED_BYTE_IF_ROOMY = 3;
+    /** A disk is roomy while so many times its garbage would fit. */
+    private static final int ROOM_PER_GARBAGE_BYTE = 4;
+    /** Fewer are soon moved, and a quiet node should not keep garbage for their sake. */
+    private static final int MANY_LIVE_BYTES = 4 << 20;
 
     private record Move(String key, Location from, ByteString blocks) {}
 
@@ -50,8 +58,10 @@ public final class PackCompactor {
     public void compactAll() throws IOException {
         List<Packs.Use> uses = disk.packs().uses();
         draining.look(uses);
+        long garbageBytes = uses.stream().mapToLong(Packs.Use::garbageBytes).sum();
+        boolean isRoomy = !disk.space().isNearlyFull() && disk.space().fits(ROOM_PER_GARBAGE_BYTE * garbageBytes);
         List<Packs.Use> wasteful = uses.stream()
-                .filter(use -> isWorthMoving(use) || (use.garbageBytes() > 0 && isOld(use.pack())))
+                .filter(use -> isWorthMoving(use, isRoomy) || (use.garbageBytes() > 0 && isOld(use.pack())))
                 .sorted(Comparator.comparingLong(Packs.Use::liveBytes))
                 .toList();
         for (Packs.Use use : wasteful) {
@@ -77,7 +87,12 @@ public final class PackCompactor {
         }
     }
 
-    private boolean isWorthMoving(Packs.Use use) {
+    private boolean isWorthMoving(Packs.Use use, boolean isRoomy) {
+        if (isRoomy
+                && use.liveBytes() > MANY_LIVE_BYTES
+                && use.garbageBytes() < FREED_PER_MOVED_BYTE_IF_ROOMY * use.liveBytes()) {
+            return false;
+        }
         int movedPerFreedByte = disk.space().isNearlyFull() ? MOST_MOVED_PER_FREED_BYTE : 1;
         return use.garbageBytes() * movedPerFreedByte >= use.liveBytes()
                 && (disk.space().isFull() || !draining.isDraining(use));
@@ -152,9 +167,11 @@ public final class PackCompactor {
 
     private List<Move> read(long pack, List<Map.Entry<Long, String>> page) {
         List<Move> moves = new ArrayList<>();
+        Iterator<Row> rows =
+                disk.index().rows(Lists.transform(page, Map.Entry::getValue)).iterator();
         try (OpenFiles files = new OpenFiles()) {
             for (Map.Entry<Long, String> packed : page) {
-                Row row = disk.index().row(packed.getValue());
+                Row row = rows.next();
                 if (row.getLocation().getPack() == pack) {
                     copies.readIntact(packed.getValue(), row, 0, Blocks.CHUNK_BLOCKS, files)
                             .ifPresent(blocks -> moves.add(new Move(packed.getValue(), row.getLocation(), blocks)));

@@ -1,10 +1,8 @@
 package io.tallyhouse.store.disk;
 
 import com.google.common.collect.Iterators;
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import io.tallyhouse.store.disk.IndexDatabase.Edit;
-import java.security.SecureRandom;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -17,10 +15,6 @@ import org.jspecify.annotations.Nullable;
  * thousands, which live just long enough to cost the garbage collector most, so none of them is an object.
  */
 final class RedoEdits {
-    /** Keyed, so that a tenant cannot choose keys that collide. */
-    private static final HashFunction HASH =
-            Hashing.sipHash24(new SecureRandom().nextLong(), new SecureRandom().nextLong());
-
     /** A slot is zero, or holds a key's hash, then one bit that cancels its edit, then the edit's address. */
     private static final int ADDRESS_BITS = 37;
 
@@ -44,7 +38,7 @@ final class RedoEdits {
     }
 
     static int hash(byte[] key) {
-        return (int) (HASH.hashBytes(key).asLong() >>> HASH_SHIFT);
+        return (int) (SecretHash.of(key) >>> HASH_SHIFT);
     }
 
     @Nullable
@@ -93,16 +87,15 @@ final class RedoEdits {
     /** In order, which is how RocksDB inserts fastest. */
     Iterator<Edit> all() {
         AtomicLongArray table = slots;
-        return IntStream.range(0, table.length())
+        long[] addresses = IntStream.range(0, table.length())
                 .mapToLong(table::get)
                 .filter(RedoEdits::isLive)
                 .map(RedoEdits::addressIn)
-                // Neighbours in memory are compared first, and the queues' keys are then in order already.
+                // Memory is then read from end to end, and the queues' keys are in order already.
                 .sorted()
-                .boxed()
-                .sorted(arena::compareKeys)
-                .map(arena::read)
-                .iterator();
+                .toArray();
+        KeyOrder.sort(arena, addresses);
+        return Iterators.transform(Longs.asList(addresses).iterator(), arena::read);
     }
 
     /** The index of the key's slot, or else the complement of the one that it would take. */

@@ -21,7 +21,7 @@ import java.util.zip.CRC32C;
  * bytes inside them pass for the next. Each has pages of its own, so a torn write spoils no other.
  */
 final class RedoFile implements Closeable {
-    private static final int PAGE_BYTES = 4 << 10;
+    private static final int PAGE_BYTES = DirectWrites.PAGE_BYTES;
     private static final int GROWTH_BYTES = 256 << 10;
     /** An error that passes must not cost the rest of the log. */
     private static final int READ_TRIES = 3;
@@ -50,14 +50,21 @@ final class RedoFile implements Closeable {
     private final Path path;
     private final Syncer syncer;
     private final FileChannel file;
-    private final ByteBuffer scratch = ByteBuffer.allocateDirect(1 << 20);
+    private final FileChannel pages;
+    private final ByteBuffer scratch = DirectWrites.allocate(2 << 20);
     private volatile long size;
 
     RedoFile(Path path, Syncer syncer) throws IOException {
         this.path = path;
         this.syncer = syncer;
         file = FileChannel.open(path, CREATE, READ, WRITE);
-        size = file.size();
+        try {
+            size = file.size();
+            pages = DirectWrites.open(path);
+        } catch (IOException problem) {
+            file.close();
+            throw problem;
+        }
     }
 
     /** Syncs a record. After a failure, the next one takes its place. */
@@ -75,19 +82,19 @@ final class RedoFile implements Closeable {
         record.putInt(0, checksum(record, length))
                 .put(ZEROS, 0, padded - record.position())
                 .put(ZEROS, 0, growth);
-        store(at.offset(), record.flip());
+        store(pages, at.offset(), record.flip());
         return new Position(at.offset() + padded, id);
     }
 
     /** For a record whose sync may have failed. The kernel still shows it then, but no later sync would write it. */
     void writeAgain(Position from, Position to) throws IOException {
-        store(from.offset(), read(from.offset(), Math.toIntExact(Math.min(to.offset(), size) - from.offset())));
+        store(file, from.offset(), read(from.offset(), Math.toIntExact(Math.min(to.offset(), size) - from.offset())));
     }
 
-    private void store(long offset, ByteBuffer bytes) throws IOException {
+    private void store(FileChannel channel, long offset, ByteBuffer bytes) throws IOException {
         for (int done = 0; done < bytes.limit(); ) {
             // In pieces, since the JDK would keep a native copy as large as the largest record.
-            done += file.write(bytes.slice(done, Math.min(bytes.limit() - done, scratch.capacity())), offset + done);
+            done += channel.write(bytes.slice(done, Math.min(bytes.limit() - done, scratch.capacity())), offset + done);
         }
         sync();
         size = Math.max(size, offset + bytes.limit());
@@ -128,7 +135,9 @@ final class RedoFile implements Closeable {
 
     @Override
     public void close() throws IOException {
-        file.close();
+        try (file) {
+            pages.close();
+        }
     }
 
     private ByteBuffer read(long offset, int length) throws UnreadableException {

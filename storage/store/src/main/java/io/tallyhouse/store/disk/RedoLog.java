@@ -31,6 +31,9 @@ public final class RedoLog implements Closeable {
     /** A lap ends early if its keys would take more of the heap than it may of the disk. */
     private static final int HEAP_BYTES_PER_KEY = 256;
 
+    /** Each upload adds this to that limit. A burst of small ones would wait longer for a second sync than for the copy. */
+    private static final long COPIED_BYTES_PER_UPLOAD = 8 << 10;
+
     private static final int SYNC_PACKS_AFTER_BYTES = 1 << 20;
 
     private static final class Lap {
@@ -133,8 +136,12 @@ public final class RedoLog implements Closeable {
         packSyncFailed = false;
     }
 
-    /** The writer's thread only. The extents have been written to their packs, but not synced. */
-    void commit(List<Edit> edits, List<Extent> extents) throws IOException {
+    /**
+     * The writer's thread only. The extents have been written to their packs, but not synced.
+     *
+     * @param votes how many the batch has cast, as against objects that it only moves or refills
+     */
+    void commit(List<Edit> edits, List<Extent> extents, int votes) throws IOException {
         if (open.end.offset() > 0 && (isLapFull() || (ended == null && !filesToErase.isEmpty()))) {
             checkpoint();
             endLap();
@@ -146,7 +153,9 @@ public final class RedoLog implements Closeable {
         }
         Redo.Builder builder = Redo.newBuilder();
         edits.forEach(edit -> builder.addEdits(edit.toRecord()));
-        if (extents.stream().mapToLong(extent -> extent.getBlocks().size()).sum() <= MOST_COPIED_BYTES) {
+        long bytes =
+                extents.stream().mapToLong(extent -> extent.getBlocks().size()).sum();
+        if (bytes <= MOST_COPIED_BYTES + COPIED_BYTES_PER_UPLOAD * Math.min(votes, extents.size())) {
             builder.addAllExtents(extents);
         } else {
             syncPacks(extents.stream().map(Extent::getPack).collect(Collectors.toSet()));

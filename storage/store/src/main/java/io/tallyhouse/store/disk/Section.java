@@ -2,7 +2,6 @@ package io.tallyhouse.store.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -51,13 +50,21 @@ public enum Section {
     }
 
     public byte[] key(long... numbers) {
-        ByteBuffer key = ByteBuffer.allocate(1 + numbers.length * Long.BYTES).put(tag);
-        key.asLongBuffer().put(numbers);
-        return key.array();
+        return begin(numbers, 0).array();
     }
 
     public byte[] key(String text, long... numbersBefore) {
-        return Bytes.concat(key(numbersBefore), text.getBytes(UTF_8));
+        byte[] bytes = text.getBytes(UTF_8);
+        return begin(numbersBefore, bytes.length).put(bytes).array();
+    }
+
+    private ByteBuffer begin(long[] numbers, int moreBytes) {
+        ByteBuffer key =
+                ByteBuffer.allocate(1 + numbers.length * Long.BYTES + moreBytes).put(tag);
+        for (long number : numbers) {
+            key.putLong(number);
+        }
+        return key;
     }
 
     /** Above every key of the section. */

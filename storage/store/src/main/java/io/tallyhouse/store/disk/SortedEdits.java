@@ -52,7 +52,7 @@ final class SortedEdits {
         int count = addedCount;
         if (count > older.length + newer.length) {
             long[] news = Arrays.copyOfRange(added, older.length + newer.length, count);
-            Longs.asList(news).sort(arena::compareKeys);
+            KeyOrder.sort(arena, news);
             newer = merge(newer, news);
         }
         if (newer.length > MAX_NEWER) {

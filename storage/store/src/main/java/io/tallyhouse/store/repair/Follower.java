@@ -18,7 +18,7 @@ public final class Follower {
 
     public void follow() {
         // Staying a round behind leaves time for votes that are on their way here anyway.
-        Response latest = feed.readThrough(feed.holdings().aligned(), previous.getHead(), repairer::repair);
+        Response latest = feed.skimThrough(feed.holdings().aligned(), previous.getHead(), repairer::repair);
         // Only now can none of the partner's tombstones lie ahead, to be copied back after this node has purged its
         // own.
         if (feed.disk().index().cursorInto(feed.partner()) >= previous.getHead()) {

@@ -163,7 +163,7 @@ public final class StoreRecovery {
     /** Takes the operator's word that the copies which are left will do. */
     public void rebuild(Rebuild order) {
         coordinator.ballots().observe(order.getBallot());
-        var _ = disk.writer().submit(0, false, batch -> MissedRebuild.enter(order.getBallot(), batch.state()));
+        var _ = disk.writer().submit(0, batch -> MissedRebuild.enter(order.getBallot(), batch.state()));
         if (!isCaughtUp()) {
             ordered = order;
             LOG.warn("The store goes on from the copies that are left, on an operator's word");

@@ -54,10 +54,10 @@ public final class TombstoneSweeper {
     private boolean purge(List<FeedEntry> tombstones) {
         long last = tombstones.getLast().getSequence();
         AtomicBoolean purged = new AtomicBoolean();
-        Futures.await(disk.writer().submit(0, true, batch -> {
+        Futures.await(disk.writer().submit(0, 0, batch -> {
             // Asked again in the writer's order: a partner that has fenced since must learn of every purge.
             if (last <= acknowledgements.ofAll()) {
-                tombstones.forEach(tombstone -> batch.forget(tombstone.getKey(), tombstone.getSequence()));
+                tombstones.forEach(tombstone -> batch.purge(tombstone.getKey(), tombstone.getSequence()));
                 batch.state().setPurgedThrough(Math.max(last, batch.state().getPurgedThrough()));
                 purged.set(true);
             }

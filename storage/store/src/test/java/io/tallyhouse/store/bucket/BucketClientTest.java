@@ -10,6 +10,7 @@ import io.tallyhouse.membership.ClusterIdentity;
 import io.tallyhouse.runtime.Settings;
 import io.tallyhouse.store.StoreSettings;
 import io.tallyhouse.store.disk.Blocks;
+import io.tallyhouse.store.format.Read;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -92,6 +93,26 @@ class BucketClientTest {
         });
 
         assertRunsOutOfTime(() -> client.find(COPY));
+    }
+
+    @Test
+    void andAReadWhoseBodyDoes() {
+        connect(Duration.ofSeconds(1), reply -> {
+            reply.print("HTTP/1.1 206 Partial Content\r\nContent-Length: 100000\r\n\r\n");
+            while (!ended.isDone()) {
+                reply.print('x');
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+            }
+        });
+        Read first = Read.newBuilder().setKey("k").setBlockCount(1).build();
+
+        try (BucketRange range = new BucketRange(client, COPY, 50_000, 50_000)) {
+            assertThat(threads.submit(() -> range.fetch(first)))
+                    .failsWithin(Duration.ofSeconds(30))
+                    .withThrowableThat()
+                    .havingRootCause()
+                    .withMessageContaining("too slowly");
+        }
     }
 
     private void assertRunsOutOfTime(Runnable request) {

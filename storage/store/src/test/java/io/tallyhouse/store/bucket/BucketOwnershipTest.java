@@ -106,6 +106,28 @@ class BucketOwnershipTest extends BucketCase {
         assertThat(bucket.get("cold/ours/owners/elsewhere")).isNotEqualTo(former);
     }
 
+    /** As when only some nodes of a trial copy are given a prefix of their own. */
+    @Test
+    void partnersThatOwnAnotherPrefixGiveNoTitleToThisOne() throws IOException {
+        Blob originals = new Blob(ByteString.copyFromUtf8("another-directory 7"), Map.of());
+        bucket.put("cold/ours/owners/c", originals);
+        set(StoreSettings.BUCKET, "s3://bucket/trial");
+        cluster.startAll();
+        awaitOwners();
+
+        set(StoreSettings.BUCKET, "s3://bucket/cold");
+        cluster.restart("c");
+        cluster.awaitCaughtUp("c");
+        staysSo(() -> {
+            assertThat(cluster.metric("c", "store.bucket.owned")).isZero();
+            assertThat(bucket.get("cold/ours/owners/c").content()).isEqualTo(originals.content());
+        });
+
+        set(StoreSettings.BUCKET, "s3://bucket/trial/");
+        cluster.restart("c");
+        awaitOwners();
+    }
+
     @Test
     void aTakeoverDeposesNoNodeOfItsOwnCluster() throws IOException {
         bucket.put("cold/ours/owners/elsewhere", new Blob(ByteString.EMPTY, Map.of()));

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,16 +95,19 @@ class BucketTest extends BucketCase {
     @Test
     void aHolderThatDoesNotSeeTheCopyKeepsItsOwn() throws IOException {
         cluster.startAll();
-        set(StoreSettings.BUCKET, "s3://bucket/mistyped");
-        cluster.restart(moverOf("k"));
-        cluster.awaitRepaired();
-        staysSo(() -> assertThat(total("store.recovering")).isZero());
-        StoredObject object = put("k", LARGE);
+        // A mover with another prefix would own nothing, and so move nothing. Endpoints are not compared.
+        try (LoopbackBucket another = new LoopbackBucket()) {
+            set(StoreSettings.BUCKET_ENDPOINT, another.endpoint());
+            cluster.restart(moverOf("k"));
+            cluster.awaitRepaired();
+            staysSo(() -> assertThat(total("store.recovering")).isZero());
+            StoredObject object = put("k", LARGE);
 
-        eventually(() -> assertThat(total("store.bucket.missing")).isGreaterThan(4));
+            eventually(() -> assertThat(total("store.bucket.missing")).isGreaterThan(4));
 
-        assertThat(total("store.object.bytes")).isGreaterThanOrEqualTo(2.0 * LARGE);
-        assertReadable(object);
+            assertThat(total("store.object.bytes")).isGreaterThanOrEqualTo(2.0 * LARGE);
+            assertReadable(object);
+        }
     }
 
     @Test
@@ -123,6 +127,33 @@ class BucketTest extends BucketCase {
         bucket.delete(copy);
         assertUnreadable(object, "has lost");
         assertThat(store().findIntact(List.of("k"))).containsExactly(Optional.empty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyThatTheServerCannotReadIsToldFromAnOutage(boolean hasNeighbour) throws IOException {
+        cluster.startAll();
+        StoredObject object = put("k", JUST_LARGE);
+        awaitMoved(1);
+        String copy = bucket.copies().getFirst();
+        if (hasNeighbour) {
+            put("neighbour", JUST_LARGE);
+            awaitMoved(2);
+        }
+        cluster.restartWith(CLIENT, StoreSettings.REQUEST_TIMEOUT, 1_000);
+
+        bucket.refuse((step, _) -> step == Step.GET);
+        eventually(() -> assertThatThrownBy(() -> cluster.read(CLIENT, object)).hasMessageContaining("for now"));
+        assertThatThrownBy(() -> store().findIntact(List.of("k"))).hasMessageContaining("for now");
+
+        bucket.refuse((step, request) -> step == Step.GET && request.contains(copy));
+        assertThat(store().findIntact(List.of("k"))).containsExactly(Optional.empty());
+        bucket.refuse((_, request) -> request.contains(copy));
+        assertThat(store().findIntact(List.of("k"))).containsExactly(Optional.empty());
+
+        AtomicInteger refusals = new AtomicInteger(4);
+        bucket.refuse((_, request) -> request.contains(copy) && refusals.getAndDecrement() > 0);
+        assertThat(store().findIntact(List.of("k"))).containsExactly(Optional.of(object));
     }
 
     @ParameterizedTest

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.gaul.s3proxy.S3Proxy;
 import org.gaul.s3proxy.auth.AuthenticationType;
@@ -52,6 +53,7 @@ public final class LoopbackBucket implements AutoCloseable {
 
     private final BlobStore store = new TransientNio2BlobStore();
     private volatile Consumer<Step> beforeStep = _ -> {};
+    private volatile BiPredicate<Step, String> refused = (_, _) -> false;
     private S3Proxy server;
     private int port;
 
@@ -68,6 +70,11 @@ public final class LoopbackBucket implements AutoCloseable {
     /** The action may block or throw. The requests with which a node checks the bucket pass it by. */
     public void before(Consumer<Step> action) {
         beforeStep = action;
+    }
+
+    /** The test gets each request's step, and a text that holds its object's key. */
+    public void refuse(BiPredicate<Step, String> test) {
+        refused = test;
     }
 
     public static RuntimeException slowDown() {
@@ -94,10 +101,11 @@ public final class LoopbackBucket implements AutoCloseable {
 
     /** The copies of objects that clusters have made. */
     public List<String> copies() {
-        return store.list(NAME).contents().stream()
-                .map(S3Object::key)
-                .filter(key -> key.matches(".*/\\w{16}-\\w{16}"))
-                .toList();
+        return keys().stream().filter(key -> key.matches(".*/\\w{16}-\\w{16}")).toList();
+    }
+
+    public List<String> keys() {
+        return store.list(NAME).contents().stream().map(S3Object::key).toList();
     }
 
     void beginUpload(String key) {
@@ -141,7 +149,9 @@ public final class LoopbackBucket implements AutoCloseable {
                 .blobStore((BlobStore) Proxy.newProxyInstance(
                         BlobStore.class.getClassLoader(),
                         new Class<?>[] {BlobStore.class},
-                        (_, method, arguments) -> serve(method, arguments)))
+                        // The server copies an object only within one store.
+                        (self, method, arguments) ->
+                                method.getName().equals("equals") ? self == arguments[0] : serve(method, arguments)))
                 .endpoint(URI.create(endpoint()))
                 .awsAuthentication(AuthenticationType.AWS_V4, "key", "secret")
                 .build();
@@ -156,6 +166,9 @@ public final class LoopbackBucket implements AutoCloseable {
 
     private Object serve(Method method, Object[] arguments) throws Throwable {
         for (Step step : Step.values()) {
+            if (method.getName().startsWith(step.method) && refused.test(step, Arrays.toString(arguments))) {
+                throw slowDown();
+            }
             if (method.getName().startsWith(step.method)
                     && !Arrays.toString(arguments).matches("(?s).*/(in-use|probe|owners/).*")) {
                 beforeStep.accept(step);

@@ -15,11 +15,11 @@ class BatchQueueTest {
     @Test
     void anUnhurriedChangeRidesWithTheNextOne() {
         BatchQueue<String> queue = new BatchQueue<>(Duration.ZERO, NEVER);
-        queue.add("third copy", true);
+        queue.add("third copy", 0);
         CompletableFuture<List<String>> batch = take(queue);
         assertThat(batch).failsWithin(A_WHILE);
 
-        queue.add("vote", false);
+        queue.add("vote", 1);
 
         assertThat(batch).succeedsWithin(PATIENCE).isEqualTo(List.of("third copy", "vote"));
     }
@@ -30,7 +30,7 @@ class BatchQueueTest {
         CompletableFuture<List<String>> batch = take(queue);
         assertThat(batch).failsWithin(A_WHILE);
 
-        queue.add("third copy", true);
+        queue.add("third copy", 0);
 
         assertThat(batch).succeedsWithin(PATIENCE).isEqualTo(List.of("third copy"));
     }
@@ -39,13 +39,19 @@ class BatchQueueTest {
     void onlyASharedBatchDelaysTheNext() {
         BatchQueue<Integer> queue = new BatchQueue<>(NEVER, NEVER);
         for (List<Integer> batch : List.of(List.of(1), List.of(2), List.of(3, 4))) {
-            batch.forEach(change -> queue.add(change, false));
+            batch.forEach(change -> queue.add(change, 1));
             assertThat(take(queue)).succeedsWithin(PATIENCE).isEqualTo(batch);
         }
 
-        queue.add(5, false);
+        queue.add(5, 1);
 
-        assertThat(take(queue)).failsWithin(A_WHILE);
+        CompletableFuture<List<Integer>> delayed = take(queue);
+        assertThat(delayed).failsWithin(A_WHILE);
+
+        // Until so many wait that they pay for a sync.
+        queue.add(6, 100);
+
+        assertThat(delayed).succeedsWithin(PATIENCE).isEqualTo(List.of(5, 6));
     }
 
     private static <T> CompletableFuture<List<T>> take(BatchQueue<T> queue) {

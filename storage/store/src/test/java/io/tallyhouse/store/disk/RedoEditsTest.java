@@ -35,6 +35,20 @@ class RedoEditsTest {
                 .isEqualTo(model.values().stream().map(RedoEditsTest::text).toList());
     }
 
+    @Test
+    void keysThatBeginAlikeOrEndInZerosComeInOrder() {
+        for (int step = 0; step < 5_000; step++) {
+            StringBuilder key = new StringBuilder("t/".repeat(10 * random.nextInt(3)));
+            random.ints(random.nextInt(30), 0, 9).forEach(pick -> key.append("\0\0\0\0\0\0\0a\u00ff".charAt(pick)));
+            add(new Edit(Section.ROWS.key(key.toString()), anyValue()));
+        }
+
+        List<byte[]> sorted = List.copyOf(model.keySet());
+        assertThat(ImmutableList.copyOf(edits.all())).map(Edit::key).containsExactlyElementsOf(sorted);
+        assertThat(ImmutableList.copyOf(edits.keysPut(Section.ROWS.key(), Section.ROWS.end())))
+                .containsExactlyElementsOf(sorted);
+    }
+
     private void add(Edit edit) {
         edits.add(edit);
         if (isPut(model.put(edit.key(), edit)) && !isPut(edit) && Section.isPutOnce(edit.key())) {

@@ -1,135 +1,101 @@
 package io.tallyhouse.data.columns;
 
-import com.google.common.math.LongMath;
-import com.google.protobuf.ByteString;
-import io.tallyhouse.model.catalog.BoundOrder;
-import io.tallyhouse.model.catalog.Bounds;
+import io.tallyhouse.data.thrift.Elements;
+import io.tallyhouse.data.thrift.ThriftStruct;
 import io.tallyhouse.model.catalog.ColumnMetrics;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.types.Types;
+import java.util.function.IntConsumer;
 import org.apache.parquet.format.ColumnChunk;
-import org.apache.parquet.format.ConvertedType;
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Statistics;
-import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.ColumnMetaData;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values and nulls that a Parquet footer shows each column to have, in the form of a table's statistics. A row group
- * without statistics adds nothing, so the file may have more.
+ * The values and nulls that a Parquet footer shows each column to have. A row group without statistics adds nothing, so the
+ * file may have more.
  */
 public final class FooterMetrics {
-    private final List<SchemaElement> nodes;
-    private final int[] leaves;
-    private final Map<Integer, ColumnMetrics.Builder> byNode = new HashMap<>();
+    /** Iceberg's writers measure this many columns by default. */
+    private static final int USUAL_COLUMNS = 100;
 
-    FooterMetrics(List<SchemaElement> nodes) {
-        this.nodes = nodes;
-        this.leaves = IntStream.range(1, nodes.size())
-                .filter(node -> nodes.get(node).isSetType() && nodes.get(node).num_children == 0)
-                .toArray();
+    private static final Comparator<Identified> BY_ID = Comparator.comparingInt(Identified::id);
+
+    private record Identified(int id, @Nullable ShownColumn shown) {}
+
+    private final Elements nodes;
+    private final int[] leaves;
+    private final @Nullable ShownColumn[] byNode;
+
+    FooterMetrics(FooterSchema schema) {
+        nodes = schema.nodes();
+        byNode = new ShownColumn[nodes.size()];
+        int[] found = new int[nodes.size()];
+        int count = 0;
+        for (int node = 1; node < nodes.size(); node++) {
+            if (FooterSchema.isLeaf(nodes.struct(node))) {
+                found[count++] = node;
+            }
+        }
+        leaves = Arrays.copyOf(found, count);
     }
 
-    void add(int leaf, ColumnChunk chunk) {
-        if (chunk.meta_data != null && chunk.meta_data.statistics != null) {
-            add(leaves[leaf], chunk.meta_data.statistics);
+    void add(int leaf, ThriftStruct chunk) {
+        ThriftStruct details = chunk.struct(ColumnChunk._Fields.META_DATA);
+        ThriftStruct statistics = details == null ? null : details.struct(ColumnMetaData._Fields.STATISTICS);
+        if (statistics != null) {
+            int node = leaves[leaf];
+            ShownColumn known = byNode[node];
+            ShownColumn column = known == null ? new ShownColumn(nodes.struct(node)) : known;
+            byNode[node] = column;
+            column.add(statistics);
         }
     }
 
-    /** By the field ids in this tree of the footer's columns. No filter looks inside a list or a map. */
+    /** In the form of a table's statistics, by the field ids in this tree of the footer's columns. */
     Map<Integer, ColumnMetrics> byId(StoredColumn root) {
         Map<Integer, ColumnMetrics> byId = new HashMap<>();
-        collect(root, false, byId);
+        for (Identified column : inOrderOfIds(root)) {
+            ShownColumn shown = column.shown();
+            byId.put(column.id(), shown == null ? ColumnMetrics.getDefaultInstance() : shown.toMetrics(column.id()));
+        }
         return byId;
     }
 
-    private void collect(StoredColumn group, boolean isRepeated, Map<Integer, ColumnMetrics> byId) {
+    /** For each of the first columns, the digest of what a usual writer states, or of its bare id if nothing is shown. */
+    void digest(StoredColumn root, IntConsumer digested) {
+        ColumnDigests digests = new ColumnDigests();
+        List<Identified> columns = inOrderOfIds(root);
+        for (int position = 0, left = USUAL_COLUMNS; position < columns.size() && left > 0; position++) {
+            int id = columns.get(position).id();
+            ShownColumn shown = columns.get(position).shown();
+            // Of columns that share an id, the last counts.
+            if (position + 1 == columns.size() || columns.get(position + 1).id() != id) {
+                digested.accept(shown == null ? digests.ofBare(id) : shown.digest(id, digests));
+                left--;
+            }
+        }
+    }
+
+    /** Most files list them so, and the sort then only passes over them. */
+    private List<Identified> inOrderOfIds(StoredColumn root) {
+        List<Identified> columns = new ArrayList<>(leaves.length);
+        collect(root, false, columns);
+        columns.sort(BY_ID);
+        return columns;
+    }
+
+    /** No filter looks inside a list or a map. */
+    private void collect(StoredColumn group, boolean isRepeated, List<Identified> columns) {
         for (StoredColumn column : group.children()) {
-            if (column.children().isEmpty() && column.id() != null) {
-                ColumnMetrics.Builder shown = isRepeated ? null : byNode.get(column.node());
-                byId.put(
-                        column.id(),
-                        (shown == null ? ColumnMetrics.newBuilder() : shown)
-                                .setFieldId(column.id())
-                                .build());
-            }
-            collect(column, isRepeated || !column.type().equals(StoredColumn.STRUCT), byId);
-        }
-    }
-
-    private void add(int node, Statistics stored) {
-        SchemaElement leaf = nodes.get(node);
-        BoundOrder order = order(leaf);
-        ColumnMetrics.Builder sum =
-                byNode.computeIfAbsent(node, _ -> ColumnMetrics.newBuilder().setOrder(order));
-        if (stored.isSetNull_count()) {
-            sum.setNullCount(sum.getNullCount() + stored.null_count);
-        }
-        // The older pair was chosen in another order, but its values are the column's too.
-        for (byte[] value : new byte[][] {
-            stored.isSetMin_value() ? stored.getMin_value() : stored.getMin(),
-            stored.isSetMax_value() ? stored.getMax_value() : stored.getMax()
-        }) {
-            ByteString bound = value == null ? null : bound(leaf, value);
-            if (bound != null && (!sum.hasLower() || Bounds.compare(order, bound, sum.getLower()) < 0)) {
-                sum.setLower(bound);
-            }
-            if (bound != null && (!sum.hasUpper() || Bounds.compare(order, bound, sum.getUpper()) > 0)) {
-                sum.setUpper(bound);
+            if (!column.children().isEmpty()) {
+                collect(column, isRepeated || !column.type().equals(StoredColumn.STRUCT), columns);
+            } else if (column.id() != null) {
+                columns.add(new Identified(column.id(), isRepeated ? null : byNode[column.node()]));
             }
         }
-    }
-
-    private static BoundOrder order(SchemaElement leaf) {
-        if (leaf.converted_type == ConvertedType.DECIMAL
-                || (leaf.isSetLogicalType() && leaf.logicalType.isSetDECIMAL())) {
-            return BoundOrder.BIG_ENDIAN_INTEGER;
-        }
-        return switch (leaf.type) {
-            case INT32, INT64 -> BoundOrder.LITTLE_ENDIAN_INTEGER;
-            case FLOAT, DOUBLE -> BoundOrder.FLOATING_POINT;
-            default -> BoundOrder.UNSIGNED_BYTES;
-        };
-    }
-
-    private static @Nullable ByteString bound(SchemaElement leaf, byte[] value) {
-        ByteString plain = ByteString.copyFrom(value);
-        boolean isNumber = value.length == Integer.BYTES || value.length == Long.BYTES;
-        return switch (leaf.type) {
-            case INT96 -> null;
-            case INT32, INT64 ->
-                isNumber
-                        ? whole(leaf, Conversions.<Long>fromByteBuffer(Types.LongType.get(), ByteBuffer.wrap(value)))
-                        : null;
-            case FLOAT, DOUBLE -> isNumber && !Bounds.isNan(BoundOrder.FLOATING_POINT, plain) ? plain : null;
-            default -> value.length > 0 || order(leaf) == BoundOrder.UNSIGNED_BYTES ? plain : null;
-        };
-    }
-
-    private static ByteString whole(SchemaElement leaf, long value) {
-        return order(leaf) == BoundOrder.BIG_ENDIAN_INTEGER
-                ? ByteString.copyFrom(BigInteger.valueOf(value).toByteArray())
-                : ByteString.copyFrom(Conversions.toByteBuffer(Types.LongType.get(), inTablesUnit(leaf, value)));
-    }
-
-    private static long inTablesUnit(SchemaElement leaf, long value) {
-        TimeUnit unit = new TimeUnit();
-        if (leaf.isSetLogicalType() && leaf.logicalType.isSetTIMESTAMP()) {
-            unit = leaf.logicalType.getTIMESTAMP().unit;
-        } else if (leaf.isSetLogicalType() && leaf.logicalType.isSetTIME()) {
-            unit = leaf.logicalType.getTIME().unit;
-        }
-        if (unit.isSetMILLIS()
-                || leaf.converted_type == ConvertedType.TIMESTAMP_MILLIS
-                || leaf.converted_type == ConvertedType.TIME_MILLIS) {
-            return LongMath.saturatedMultiply(value, 1_000);
-        }
-        return unit.isSetNANOS() ? Math.floorDiv(value, 1_000) : value;
     }
 }

@@ -1,7 +1,10 @@
 package io.tallyhouse.data.columns;
 
 import com.google.common.hash.Hashing;
-import io.tallyhouse.data.maps.MapWriters;
+import io.tallyhouse.data.thrift.Shape;
+import io.tallyhouse.data.thrift.Tape;
+import io.tallyhouse.data.thrift.ThriftStruct;
+import io.tallyhouse.data.thrift.Wire;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
@@ -12,22 +15,15 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.apache.parquet.format.ColumnChunk;
-import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.hadoop.ParquetFileWriter;
-import shaded.parquet.org.apache.thrift.TException;
-import shaded.parquet.org.apache.thrift.protocol.TField;
-import shaded.parquet.org.apache.thrift.protocol.TProtocol;
-import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
 
 /**
  * Reads the columns of a tenant's file inside a node. Parquet's own reader allocates whatever a length in the file says,
@@ -47,7 +43,10 @@ public final class Footers {
     private static final int MAX_SCHEMA_BYTES = 4 << 20;
 
     private static final int MAX_SKIPPED_DEPTH = 16;
-    private static final byte END_OF_STRUCT = 0;
+
+    private static final Shape NODE = Shape.of(SchemaElement.class);
+    private static final Shape CHUNK = Shape.of(ColumnChunk.class);
+    private static final Shape NOTE = Shape.of(KeyValue.class);
 
     /**
      * A file's schema as a tree, and as its footer lists it.
@@ -56,11 +55,11 @@ public final class Footers {
      * @param digest of the footer's bytes up to the end of the schema
      */
     public record Stored(
-            StoredColumn root,
-            List<SchemaElement> elements,
-            FooterMetrics metrics,
-            boolean mayRepeatKeys,
-            long digest) {}
+            StoredColumn root, FooterSchema listed, FooterMetrics metrics, boolean mayRepeatKeys, long digest) {
+        public List<SchemaElement> elements() {
+            return listed.elements();
+        }
+    }
 
     /** @param footerBytes zero if the object does not end as a Parquet file does */
     private record Glance(Optional<Stored> schema, int footerBytes) {}
@@ -104,8 +103,11 @@ public final class Footers {
         if (length > USUAL_FOOTER_BYTES) {
             return new Glance(Optional.empty(), length);
         }
-        byte[] footer = footerIn(tail).orElseGet(() -> footerStart(store, object, length, length));
-        return new Glance(decode(footer, USUAL_COLUMNS), length);
+        return new Glance(
+                length <= tail.length - TRAILER_BYTES
+                        ? decodeEnd(tail, length, USUAL_COLUMNS)
+                        : decode(footerStart(store, object, length, length), USUAL_COLUMNS),
+                length);
     }
 
     private static byte[] footerStart(ObjectStore store, StoredObject object, int footerBytes, int maxBytes) {
@@ -114,15 +116,10 @@ public final class Footers {
 
     /** Empty unless these last bytes of a file hold its whole footer. */
     static Optional<Stored> schemaIn(byte[] tail) {
-        return footerIn(tail).flatMap(footer -> decode(footer, Integer.MAX_VALUE));
-    }
-
-    private static Optional<byte[]> footerIn(byte[] tail) {
-        int end = tail.length - TRAILER_BYTES;
         int length = footerLength(tail);
-        return length <= 0 || length > end
+        return length <= 0 || length > tail.length - TRAILER_BYTES
                 ? Optional.empty()
-                : Optional.of(Arrays.copyOfRange(tail, end - length, end));
+                : decodeEnd(tail, length, Integer.MAX_VALUE);
     }
 
     /** Not positive if the bytes do not end as a Parquet file does. */
@@ -130,120 +127,100 @@ public final class Footers {
         int end = tail.length - TRAILER_BYTES;
         return end >= 0
                         && Arrays.equals(
-                                Arrays.copyOfRange(tail, end + Integer.BYTES, tail.length), ParquetFileWriter.MAGIC)
+                                tail, end + Integer.BYTES, tail.length, ParquetFileWriter.MAGIC, 0, Integer.BYTES)
                 ? ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(end)
                 : 0;
     }
 
+    private static Optional<Stored> decodeEnd(byte[] tail, int footerBytes, int maxColumns) {
+        int end = tail.length - TRAILER_BYTES;
+        return decode(tail, end - footerBytes, end, maxColumns);
+    }
+
     private static Optional<Stored> decode(byte[] footer, int maxColumns) {
+        return decode(footer, 0, footer.length, maxColumns);
+    }
+
+    private static Optional<Stored> decode(byte[] bytes, int start, int end, int maxColumns) {
         try {
-            ByteBuffer bytes = ByteBuffer.wrap(footer);
-            TProtocol thrift = BoundedThrift.of(bytes);
-            List<SchemaElement> elements = elements(thrift, maxColumns);
+            Tape tape = new Tape(bytes, start, end);
+            skipToSchema(tape.wire());
+            FooterSchema schema = new FooterSchema(tape.nextList(NODE, maxColumns));
             long digest = Hashing.farmHashFingerprint64()
-                    .hashBytes(footer, 0, bytes.position())
+                    .hashBytes(bytes, start, tape.wire().position() - start)
                     .asLong();
-            FooterMetrics metrics = new FooterMetrics(elements);
-            Optional<FileMetaData> rest = rest(elements, thrift, metrics);
-            return Optional.of(new Stored(
-                    StoredColumn.of(elements.stream().map(Footers::node).toList()),
-                    elements,
-                    metrics,
-                    MapWriters.hasMap(elements)
-                            && rest.map(MapWriters::mayRepeatKeys).orElse(true),
-                    digest));
-        } catch (TException | RuntimeException | StackOverflowError damaged) {
-            // Generated code skips unknown fields to any depth.
+            FooterMetrics metrics = new FooterMetrics(schema);
+            boolean mayRepeatKeys = readRest(tape, schema, metrics);
+            return Optional.of(new Stored(schema.tree(), schema, metrics, mayRepeatKeys, digest));
+        } catch (RuntimeException | StackOverflowError damaged) {
+            // Unknown fields are skipped to any depth, as Parquet's own reader does.
             return Optional.empty();
         }
+    }
+
+    private static void skipToSchema(Wire wire) {
+        int type = wire.nextField(0);
+        while (wire.fieldId() != FileMetaData._Fields.SCHEMA.getThriftFieldId()) {
+            int id = wire.fieldId();
+            // At the footer's end this throws.
+            wire.skip(type, MAX_SKIPPED_DEPTH);
+            type = wire.nextField(id);
+        }
+    }
+
+    /** Gives the row groups to {@code metrics}, as far as they can be read, and tells whether a map may repeat a key. */
+    private static boolean readRest(Tape tape, FooterSchema schema, FooterMetrics metrics) {
+        Wire wire = tape.wire();
+        String writer = "";
+        boolean hasIcebergsNote = false;
+        try {
+            int id = FileMetaData._Fields.SCHEMA.getThriftFieldId();
+            for (int type = wire.nextField(id); type != Wire.STOP; type = wire.nextField(id)) {
+                id = wire.fieldId();
+                if (id == FileMetaData._Fields.CREATED_BY.getThriftFieldId()) {
+                    writer = wire.nextText();
+                } else if (id == FileMetaData._Fields.KEY_VALUE_METADATA.getThriftFieldId()) {
+                    hasIcebergsNote |= findIcebergsNote(tape);
+                } else if (id == FileMetaData._Fields.ROW_GROUPS.getThriftFieldId()) {
+                    for (int left = wire.nextList(); left > 0; left--) {
+                        readRowGroup(tape, metrics);
+                    }
+                } else {
+                    wire.skip(type, MAX_SKIPPED_DEPTH);
+                }
+            }
+        } catch (RuntimeException | StackOverflowError cutShort) {
+            writer = "";
+        }
+        return MapWriters.mayRepeatKeys(schema, writer, hasIcebergsNote);
     }
 
     /** A chunk at a time, since a wide table's row group takes megabytes once it is decoded. */
-    private static void readRowGroup(TProtocol thrift, FooterMetrics metrics) throws TException {
-        thrift.readStructBegin();
-        for (TField field = thrift.readFieldBegin(); field.type != END_OF_STRUCT; field = thrift.readFieldBegin()) {
-            if (field.id == RowGroup._Fields.COLUMNS.getThriftFieldId()) {
-                int leaves = thrift.readListBegin().size;
+    private static void readRowGroup(Tape tape, FooterMetrics metrics) {
+        Wire wire = tape.wire();
+        for (int id = 0, type = wire.nextField(id); type != Wire.STOP; type = wire.nextField(id)) {
+            id = wire.fieldId();
+            if (id == RowGroup._Fields.COLUMNS.getThriftFieldId()) {
+                int leaves = wire.nextList();
                 for (int leaf = 0; leaf < leaves; leaf++) {
-                    ColumnChunk chunk = new ColumnChunk();
-                    chunk.read(thrift);
+                    ThriftStruct chunk = tape.nextStruct(CHUNK);
                     metrics.add(leaf, chunk);
+                    tape.release(chunk);
                 }
             } else {
-                TProtocolUtil.skip(thrift, field.type, MAX_SKIPPED_DEPTH);
+                wire.skip(type, MAX_SKIPPED_DEPTH);
             }
         }
-        thrift.readStructEnd();
     }
 
-    /** What follows the schema, or empty if that is cut short. The row groups go to {@code metrics}, and are not kept. */
-    private static Optional<FileMetaData> rest(List<SchemaElement> elements, TProtocol rest, FooterMetrics metrics) {
-        FileMetaData footer = new FileMetaData().setSchema(elements);
-        try {
-            for (TField field = rest.readFieldBegin(); field.type != END_OF_STRUCT; field = rest.readFieldBegin()) {
-                if (field.id == FileMetaData._Fields.CREATED_BY.getThriftFieldId()) {
-                    footer.setCreated_by(rest.readString());
-                } else if (field.id == FileMetaData._Fields.KEY_VALUE_METADATA.getThriftFieldId()) {
-                    readNotes(rest, footer);
-                } else if (field.id == FileMetaData._Fields.ROW_GROUPS.getThriftFieldId()) {
-                    for (int left = rest.readListBegin().size; left > 0; left--) {
-                        readRowGroup(rest, metrics);
-                    }
-                } else {
-                    TProtocolUtil.skip(rest, field.type, MAX_SKIPPED_DEPTH);
-                }
-            }
-            return Optional.of(footer);
-        } catch (TException | RuntimeException | StackOverflowError cutShort) {
-            return Optional.empty();
+    private static boolean findIcebergsNote(Tape tape) {
+        boolean found = false;
+        for (int left = tape.wire().nextList(); left > 0; left--) {
+            ThriftStruct note = tape.nextStruct(NOTE);
+            found |= note.text(KeyValue._Fields.KEY).equals(MapWriters.ICEBERG_NOTE);
+            tape.release(note);
         }
-    }
-
-    private static void readNotes(TProtocol thrift, FileMetaData footer) throws TException {
-        for (int left = thrift.readListBegin().size; left > 0; left--) {
-            KeyValue note = new KeyValue();
-            note.read(thrift);
-            footer.addToKey_value_metadata(note);
-        }
-    }
-
-    private static List<SchemaElement> elements(TProtocol thrift, int maxColumns) throws TException {
-        thrift.readStructBegin();
-        TField field = thrift.readFieldBegin();
-        while (field.id != FileMetaData._Fields.SCHEMA.getThriftFieldId()) {
-            if (field.type == END_OF_STRUCT) {
-                throw new TException("the footer has no schema");
-            }
-            TProtocolUtil.skip(thrift, field.type, MAX_SKIPPED_DEPTH);
-            field = thrift.readFieldBegin();
-        }
-        int columns = thrift.readListBegin().size;
-        if (columns > maxColumns) {
-            throw new TException("the schema has too many columns");
-        }
-        List<SchemaElement> elements = new ArrayList<>();
-        for (int left = columns; left > 0; left--) {
-            SchemaElement element = new SchemaElement();
-            element.read(thrift);
-            elements.add(element);
-        }
-        return elements;
-    }
-
-    private static StoredColumn.Node node(SchemaElement element) {
-        return new StoredColumn.Node(
-                element.name,
-                element.isSetField_id() ? element.field_id : null,
-                "",
-                kind(element),
-                element.repetition_type == FieldRepetitionType.REPEATED,
-                element.num_children);
-    }
-
-    private static String kind(SchemaElement element) {
-        return element.isSetLogicalType()
-                ? String.valueOf(element.logicalType.getSetField())
-                : Objects.toString(element.converted_type, "");
+        return found;
     }
 
     public static byte[] read(ObjectStore store, StoredObject object, long offset, int length) {

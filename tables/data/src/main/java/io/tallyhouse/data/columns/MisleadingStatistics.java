@@ -1,6 +1,7 @@
 package io.tallyhouse.data.columns;
 
 import com.google.common.collect.Streams;
+import io.tallyhouse.data.thrift.BoundedThrift;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

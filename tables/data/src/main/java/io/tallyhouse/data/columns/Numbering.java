@@ -2,8 +2,10 @@ package io.tallyhouse.data.columns;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hashing;
 import io.tallyhouse.model.store.Receipt;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.apache.commons.codec.digest.MurmurHash3;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
@@ -23,11 +25,11 @@ public final class Numbering {
         if (tail.length >= Long.BYTES && Footers.footerLength(tail) <= 0) {
             receipt.setNumbering(NONE);
         }
-        Footers.schemaIn(tail)
-                .filter(stored -> !stored.mayRepeatKeys())
-                .ifPresent(stored -> receipt.setNumbering(ofChildren(stored.root(), NameIndex.ROOT))
-                        .setSchemaDigest(stored.digest())
-                        .addAllColumnDigests(StatedMetrics.digests(stored)));
+        Footers.Stored stored = Footers.schemaIn(tail).orElse(null);
+        if (stored != null && !stored.mayRepeatKeys()) {
+            receipt.setNumbering(ofChildren(stored.root(), NameIndex.ROOT)).setSchemaDigest(stored.digest());
+            stored.metrics().digest(stored.root(), receipt::addColumnDigests);
+        }
     }
 
     public static long of(Schema schema) {
@@ -57,12 +59,8 @@ public final class Numbering {
     }
 
     private static long ofColumn(int parent, String name, int id) {
-        return Hashing.murmur3_128()
-                .newHasher()
-                .putInt(parent)
-                .putInt(id)
-                .putString(name, UTF_8)
-                .hash()
-                .asLong();
+        byte[] text = name.getBytes(UTF_8);
+        ByteBuffer column = ByteBuffer.allocate(2 * Integer.BYTES + text.length).order(ByteOrder.LITTLE_ENDIAN);
+        return MurmurHash3.hash128x64(column.putInt(parent).putInt(id).put(text).array())[0];
     }
 }

@@ -1,7 +1,5 @@
 package io.tallyhouse.data.columns;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.catalog.BoundOrder;
 import io.tallyhouse.model.catalog.Bounds;
@@ -9,20 +7,13 @@ import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.store.Receipt;
 import java.math.BigInteger;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.apache.iceberg.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the statistics that a commit states for a file with its footer's, since wrong ones would hide its rows from filters. */
 public final class StatedMetrics {
-    /** Iceberg's writers measure this many columns by default, and cut text to this length. */
-    private static final int USUAL_COLUMNS = 100;
-
-    private static final int USUAL_CHARACTERS = 16;
-
     private StatedMetrics() {}
 
     /**
@@ -40,21 +31,17 @@ public final class StatedMetrics {
 
     /** Whether the receipt shows that all are {@link #credible}. If not, only the footer can tell. */
     public static boolean areConfirmed(FileEntry file, Receipt receipt) {
-        List<Integer> digests = receipt.getColumnDigestsList();
-        return file.getColumnsList().stream()
-                .allMatch(stated -> digests.contains(digest(stated))
-                        || digests.contains(digest(ColumnMetrics.newBuilder()
-                                .setFieldId(stated.getFieldId())
-                                .build())));
-    }
-
-    /** For each column, the digest of what a usual writer states for it, or of its bare id if the footer shows nothing. */
-    static List<Integer> digests(Footers.Stored footer) {
-        return footer.metrics().byId(footer.root()).values().stream()
-                .sorted(Comparator.comparingInt(ColumnMetrics::getFieldId))
-                .limit(USUAL_COLUMNS)
-                .map(shown -> digest(cutShort(shown)))
-                .toList();
+        int[] shown = new int[receipt.getColumnDigestsCount()];
+        Arrays.setAll(shown, receipt::getColumnDigests);
+        Arrays.sort(shown);
+        ColumnDigests digests = new ColumnDigests();
+        for (ColumnMetrics stated : file.getColumnsList()) {
+            if (Arrays.binarySearch(shown, digest(stated, digests)) < 0
+                    && Arrays.binarySearch(shown, digests.ofBare(stated.getFieldId())) < 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static boolean hidesRows(ColumnMetrics stated, @Nullable ColumnMetrics shown, long rows) {
@@ -90,40 +77,22 @@ public final class StatedMetrics {
                 : Bounds.compare(order, left, right) < 0;
     }
 
-    private static ColumnMetrics cutShort(ColumnMetrics shown) {
-        if (Math.max(shown.getLower().size(), shown.getUpper().size()) <= USUAL_CHARACTERS
-                || shown.getOrder() != BoundOrder.UNSIGNED_BYTES
-                || !shown.getLower().isValidUtf8()
-                || !shown.getUpper().isValidUtf8()) {
-            return shown;
+    private static int digest(ColumnMetrics column, ColumnDigests digests) {
+        digests.begin(column.getFieldId(), column.hasNullCount(), column.getNullCount());
+        if (column.hasLower() && column.hasUpper()) {
+            digests.beginBounds(hasOnlyNullsAndNans(column));
+            addBound(column.getOrder(), column.getLower(), digests);
+            addBound(column.getOrder(), column.getUpper(), digests);
         }
-        String lower = UnicodeUtil.truncateStringMin(shown.getLower().toStringUtf8(), USUAL_CHARACTERS);
-        String upper = shown.getUpper().toStringUtf8();
-        return shown.toBuilder()
-                .setLower(ByteString.copyFromUtf8(lower))
-                .setUpper(ByteString.copyFromUtf8(
-                        Objects.requireNonNullElse(UnicodeUtil.truncateStringMax(upper, USUAL_CHARACTERS), upper)))
-                .build();
+        return digests.end();
     }
 
-    private static int digest(ColumnMetrics column) {
-        Hasher digest = Hashing.murmur3_32_fixed()
-                .newHasher()
-                .putInt(column.getFieldId())
-                .putBoolean(column.hasNullCount())
-                .putBoolean(hasNoNulls(column));
-        if (column.hasLower() && column.hasUpper()) {
-            digest.putBoolean(hasOnlyNullsAndNans(column));
-            for (ByteString bound : List.of(column.getLower(), column.getUpper())) {
-                switch (column.getOrder()) {
-                    case LITTLE_ENDIAN_INTEGER -> digest.putLong(Bounds.integer(bound));
-                    // Adding zero takes the sign off a zero.
-                    case FLOATING_POINT -> digest.putDouble(Bounds.floating(bound) + 0.0);
-                    case BIG_ENDIAN_INTEGER -> digest.putBytes(new BigInteger(bound.toByteArray()).toByteArray());
-                    default -> digest.putInt(bound.size()).putBytes(bound.asReadOnlyByteBuffer());
-                }
-            }
+    private static void addBound(BoundOrder order, ByteString bound, ColumnDigests digests) {
+        switch (order) {
+            case LITTLE_ENDIAN_INTEGER -> digests.addInteger(Bounds.integer(bound));
+            case FLOATING_POINT -> digests.addFloating(Bounds.floating(bound));
+            case BIG_ENDIAN_INTEGER -> digests.addDecimal(new BigInteger(bound.toByteArray()));
+            default -> digests.addBytes(bound.toByteArray(), 0, bound.size());
         }
-        return digest.hash().asInt();
     }
 }

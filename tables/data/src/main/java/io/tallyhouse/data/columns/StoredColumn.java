@@ -45,6 +45,9 @@ public record StoredColumn(String name, @Nullable Integer id, String type, List<
         if (depth > MAX_DEPTH) {
             throw Failure.UNSUPPORTED.because("a file's columns are nested over %d deep".formatted(MAX_DEPTH));
         }
+        if (group.children() <= 0) {
+            return List.of();
+        }
         boolean holdsEntries = group.kind().equals(LIST) || group.kind().startsWith(MAP);
         List<StoredColumn> fields = new ArrayList<>();
         for (int left = group.children(); left > 0; left--) {

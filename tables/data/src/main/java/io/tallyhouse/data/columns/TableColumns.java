@@ -7,6 +7,7 @@ import io.tallyhouse.data.columns.NameIndex.Place;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.NameHistory;
+import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.model.catalog.TableLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -180,7 +181,7 @@ public final class TableColumns {
         }
 
         private void requireOwnId(Place place, int id) {
-            if (names.contains(new Name(place, id))) {
+            if (id == RowNumbers.FIELD_ID || names.contains(new Name(place, id))) {
                 return;
             }
             List<Name> own = names.of(id);

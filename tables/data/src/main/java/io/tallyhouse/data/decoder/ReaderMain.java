@@ -6,13 +6,15 @@ import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.data.columns.HeapBytes;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.decoder.proto.Cue;
 import io.tallyhouse.data.decoder.proto.ReadRequest;
 import io.tallyhouse.data.decoder.proto.ReadRequest.Reading;
 import io.tallyhouse.data.deletes.RowSource;
 import io.tallyhouse.data.formats.AvroOrOrcFile;
-import io.tallyhouse.data.parquet.HeapBytes;
+import io.tallyhouse.data.merge.ColumnMerge;
+import io.tallyhouse.data.merge.MergedFile;
 import io.tallyhouse.data.parquet.ParquetFile;
 import io.tallyhouse.data.parquet.RowReader;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -26,6 +28,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StructLike;
@@ -63,13 +66,33 @@ public final class ReaderMain {
                     next.getLayout().getDefinition(), next.getLayout().getPartsList());
             try (RowReader reader = new RowReader(layout.schema(), TableColumns.of(layout))) {
                 do {
-                    for (ReadRequest.File file : next.getFilesList()) {
-                        send(answer(next, file, layout, reader));
+                    if (next.getReading() == Reading.MERGE) {
+                        send(merge(next.getFilesList(), layout, reader));
+                    } else {
+                        for (ReadRequest.File file : next.getFilesList()) {
+                            send(answer(next, file, layout, reader));
+                        }
                     }
                     out.flush();
                     next = ReadRequest.parseDelimitedFrom(in);
                 } while (next != null && !next.hasLayout());
             }
+        }
+    }
+
+    private static Cue.Builder merge(List<ReadRequest.File> files, TableLayout layout, RowReader reader) {
+        try {
+            long rows = files.stream()
+                    .mapToLong(file -> file.getEntry().getRecordCount())
+                    .sum();
+            ColumnMerge merge = new ColumnMerge(layout, reader, Math.toIntExact(rows));
+            for (ReadRequest.File file : files) {
+                merge.add(file.getEntry(), file.getHead().toByteArray());
+            }
+            MergedFile merged = merge.finish();
+            return Cue.newBuilder().setProblem("").setRows(merged.content()).setMerged(merged.entry());
+        } catch (IOException | RuntimeException | LinkageError | StackOverflowError unusual) {
+            return Cue.newBuilder().setProblem("they must be merged by rows");
         }
     }
 

@@ -10,7 +10,9 @@ import io.tallyhouse.runtime.scheduler.Scheduler;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +41,14 @@ final class ReaderProcess {
     }
 
     static ReaderProcess start(long heapBytes) {
-        List<String> options = List.of("-Xms48m", "-Xmn24m", "-Xmx" + heapBytes, "-XX:ActiveProcessorCount=2");
+        List<String> options =
+                new ArrayList<>(List.of("-Xms48m", "-Xmn24m", "-Xmx" + heapBytes, "-XX:ActiveProcessorCount=2"));
+        // The test runner names an archive of classes here, since its nodes start thousands of these.
+        Optional.ofNullable(System.getProperty("tallyhouse.reader-option")).ifPresent(options::add);
         ProcessBuilder builder = ChildJvm.builder(ChildJvm.command(options, ReaderMain.class))
                 .redirectError(ProcessBuilder.Redirect.DISCARD);
         try {
-            ReaderProcess reader = new ReaderProcess(builder.start());
+            ReaderProcess reader = new ReaderProcess(ChildJvm.start(builder));
             reader.nextCue();
             return reader;
         } catch (IOException problem) {
@@ -96,12 +101,13 @@ final class ReaderProcess {
         OutputStream out = process.getOutputStream();
         request.writeDelimitedTo(out);
         out.flush();
-        for (int filesLeft = request.getFilesCount(); filesLeft > 0; ) {
+        int answersLeft = request.getReading() == ReadRequest.Reading.MERGE ? 1 : request.getFilesCount();
+        while (answersLeft > 0) {
             Cue cue = nextCue();
             caller.accept(cue);
             Scheduler.giveWay();
             if (cue.hasProblem()) {
-                filesLeft--;
+                answersLeft--;
             } else if (cue.hasWanted()) {
                 out.write(caller.range(
                         cue.getWanted().getOffset(), cue.getWanted().getLength()));

@@ -89,6 +89,7 @@ public final class Rehearsal {
                         entry,
                         bytes.length,
                         (offset, length) -> new ByteArrayInputStream(bytes, (int) offset, length)));
+        var _ = MergeRequest.send(context, files);
         ReadAhead.decode(context, files);
         for (RowFile file : files) {
             file.forEachRow(layout.schema(), (copied, _) -> output.add(copied));

@@ -99,6 +99,13 @@ public final class RowFile implements RowSource {
         return ReadRequest.File.newBuilder().setEntry(entry).setHead(head);
     }
 
+    ReadRequest.File.Builder toReadWhole() {
+        int restBytes = Math.toIntExact(entry.getSizeBytes()) - head.size();
+        return restBytes <= 0
+                ? toRead()
+                : toRead().setHead(head.concat(UnsafeByteOperations.unsafeWrap(fetch(head.size(), restBytes))));
+    }
+
     /** @param rows all of them, in the table's schema */
     void setRowsReadAhead(ByteString rows) {
         rowsReadAhead = rows;

@@ -2,7 +2,10 @@ package io.tallyhouse.data.decoder;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.data.merge.ColumnMerge;
+import io.tallyhouse.data.merge.MergedFile;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
@@ -11,8 +14,10 @@ import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.SizedVersion;
 import io.tallyhouse.model.store.StoredObject;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -25,6 +30,9 @@ public final class RowFiles {
     private final ObjectStore store;
     private final TableId table;
     private final RowFile.Context context;
+
+    /** Those that could not be merged by columns are read next. */
+    private Map<FileEntry, RowFile> unmerged = Map.of();
 
     /** @param keepAlive is called every few milliseconds of reading */
     public RowFiles(ObjectStore store, TableId table, TableLayout layout, ReaderProcesses readers, Runnable keepAlive) {
@@ -47,7 +55,28 @@ public final class RowFiles {
         }));
     }
 
+    /** All their rows in order, as one file. Empty if they must be copied by rows, which takes any kind of file. */
+    public Optional<MergedFile> mergeByColumns(List<FileEntry> files) {
+        unmerged = Map.of();
+        if (!ColumnMerge.mayTake(context.layout(), files)) {
+            return Optional.empty();
+        }
+        List<RowFile> fetched = new ArrayList<>();
+        for (RowFile file : open(files)) {
+            fetched.add(file);
+            context.keepAlive().run();
+        }
+        Optional<MergedFile> merged = MergeRequest.send(context, fetched);
+        if (merged.isEmpty()) {
+            unmerged = Maps.uniqueIndex(fetched, RowFile::entry);
+        }
+        return merged;
+    }
+
     private List<RowFile> fetch(List<FileEntry> files) {
+        if (!unmerged.isEmpty() && unmerged.keySet().containsAll(files)) {
+            return files.stream().map(unmerged::get).toList();
+        }
         Iterator<ByteString> small =
                 readWhole(files.stream().filter(RowFiles::isSmall).toList()).iterator();
         Iterator<RowFile> large = readHeads(

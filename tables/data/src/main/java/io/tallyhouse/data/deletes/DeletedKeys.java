@@ -3,7 +3,7 @@ package io.tallyhouse.data.deletes;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
-import io.tallyhouse.data.parquet.HeapBytes;
+import io.tallyhouse.data.columns.HeapBytes;
 import io.tallyhouse.model.catalog.FileEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -95,20 +95,6 @@ public final class DeletedKeys {
         }
     }
 
-    /** Moves to the other set each key that one of these rows has. */
-    public void handOver(RowSource data, IntPredicate positions, DeletedKeys other) {
-        byColumns.forEach((columns, keys) -> {
-            Keys taken = other.byColumns.computeIfAbsent(columns, _ -> new Keys(keys));
-            data.forEachRow(keys.columns, (row, position) -> {
-                Object key = keys.of(row);
-                Long deletedAt = positions.test(position) ? keys.deletedAt.remove(key) : null;
-                if (deletedAt != null) {
-                    taken.deletedAt.put(key, deletedAt);
-                }
-            });
-        });
-    }
-
     private static final class Keys {
         final Schema columns;
         final List<int[]> leaves;
@@ -121,13 +107,6 @@ public final class DeletedKeys {
         Keys(Schema columns, List<Integer> ids) {
             this.columns = columns;
             this.leaves = ids.stream().map(id -> path(columns, id)).toList();
-        }
-
-        /** An empty set of the same kind. */
-        Keys(Keys model) {
-            this.columns = model.columns;
-            this.leaves = model.leaves;
-            this.newest = model.newest;
         }
 
         @Nullable

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -160,8 +162,11 @@ final class OrcRows implements AvroOrOrcFile.Format {
             case BytesColumnVector bytes ->
                 ByteBuffer.wrap(
                         Arrays.copyOfRange(bytes.vector[row], bytes.start[row], bytes.start[row] + bytes.length[row]));
+            // As Iceberg's readers do, since a delete hides what they see. pyarrow's nanoseconds can be negative.
             case TimestampColumnVector times ->
-                DateTimeUtil.microsFromInstant(times.asScratchTimestamp(row).toInstant());
+                DateTimeUtil.microsFromInstant(Instant.ofEpochMilli(times.time[row])
+                        .truncatedTo(ChronoUnit.SECONDS)
+                        .plusNanos(times.nanos[row]));
             case StructColumnVector struct -> values(type, struct.fields, row);
             default -> throw new IllegalArgumentException("a key cannot be of " + type);
         };

@@ -2,11 +2,11 @@ package io.tallyhouse.data.maps;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tallyhouse.data.columns.HeapBytes;
 import io.tallyhouse.data.decoder.ReaderProcesses;
 import io.tallyhouse.data.decoder.RowFile;
 import io.tallyhouse.data.decoder.RowFiles;
 import io.tallyhouse.data.decoder.UnreadableFileException;
-import io.tallyhouse.data.parquet.HeapBytes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;

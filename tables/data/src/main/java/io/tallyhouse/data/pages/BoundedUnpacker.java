@@ -41,8 +41,7 @@ public final class BoundedUnpacker implements Unpacker {
 
     @Override
     public BytesInput unpack(ColumnDescriptor column, CompressionCodec codec, PageHeader header, ByteBuffer body) {
-        checkArgument(knows(codec), "its codec is %s", codec);
-        ByteBuffer plain = codec == CompressionCodec.SNAPPY ? fromSnappy(body, header.uncompressed_page_size) : body;
+        ByteBuffer plain = plain(codec, body, header.uncompressed_page_size);
         ByteBuffer unread = plain.slice().order(ByteOrder.LITTLE_ENDIAN);
         if (header.type == PageType.DICTIONARY_PAGE) {
             spend((long) header.dictionary_page_header.num_values * DICTIONARY_ENTRY_BYTES);
@@ -56,6 +55,12 @@ public final class BoundedUnpacker implements Unpacker {
     @Override
     public BytesInput unpackValues(CompressionCodec codec, ByteBuffer values, int size) {
         throw new IllegalArgumentException("it has a page of the second version");
+    }
+
+    /** For a caller that reads the page itself. */
+    public ByteBuffer plain(CompressionCodec codec, ByteBuffer body, int size) {
+        checkArgument(knows(codec), "its codec is %s", codec);
+        return codec == CompressionCodec.SNAPPY ? fromSnappy(body, size) : body;
     }
 
     private ByteBuffer fromSnappy(ByteBuffer body, int size) {
@@ -125,7 +130,7 @@ public final class BoundedUnpacker implements Unpacker {
         return length;
     }
 
-    private void spend(long bytes) {
+    public void spend(long bytes) {
         checkArgument(bytes >= 0 && bytes <= bytesLeft, "it takes too much memory");
         bytesLeft -= bytes;
     }

@@ -33,7 +33,7 @@ public final class PackedRuns {
     }
 
     /** How many values the runs in the rest of the buffer say that they hold. Negative if one is malformed. */
-    static long claimedValues(ByteBuffer runs, int width) {
+    public static long claimedValues(ByteBuffer runs, int width) {
         long values = 0;
         while (runs.hasRemaining()) {
             long header = varint(runs);

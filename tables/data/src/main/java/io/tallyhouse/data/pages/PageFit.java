@@ -92,9 +92,12 @@ public record PageFit(ColumnDescriptor column, int count, Encoding encoding) {
         }
         int width = BytesUtils.getWidthFromMaxInt(maxLevel);
         int[] counts = new int[1 << width];
-        boolean fit = PackedRuns.read(levels, width, count, (level, times) -> counts[level] += times)
-                && Arrays.stream(counts, 0, maxLevel + 1).sum() == count;
-        return fit ? counts[wanted] : -1;
+        boolean isWhole = PackedRuns.read(levels, width, count, (level, times) -> counts[level] += times);
+        int allowed = 0;
+        for (int level = 0; level <= maxLevel; level++) {
+            allowed += counts[level];
+        }
+        return isWhole && allowed == count ? counts[wanted] : -1;
     }
 
     private boolean skipValues(ByteBuffer bytes, int values) {

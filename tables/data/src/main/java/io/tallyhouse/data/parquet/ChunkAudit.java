@@ -1,47 +1,35 @@
 package io.tallyhouse.data.parquet;
 
+import io.tallyhouse.data.thrift.Tape;
+import io.tallyhouse.data.thrift.ThriftStruct;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.apache.iceberg.util.NaNUtil;
-import org.apache.parquet.column.values.bloomfilter.BloomFilter;
 import org.apache.parquet.format.ColumnChunk;
-import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.PageType;
-import org.apache.parquet.io.api.Binary;
 import org.jspecify.annotations.Nullable;
-import shaded.parquet.org.apache.thrift.TException;
 
-/** Holds one column's values in one row group against everything by which a reader may skip them. */
+/** Follows one column's decoded values through the pages of a row group, for its {@link ChunkClaims}. */
 final class ChunkAudit {
-    private final ColumnMetaData chunk;
+    private final ChunkClaims claims;
     private final PlainValues plain;
-    private final @Nullable BloomFilter filter;
-    private final @Nullable ColumnIndex bounds;
-    private final @Nullable OffsetIndex places;
-    private final ByteBuffer unread;
-    private final ObservedStatistics whole;
+    private final Tape tape;
+    private final int end;
     private ObservedStatistics page;
-    private PageHeader header = new PageHeader();
-    private int pages;
-    private int lastBoundedPage = -1;
+    private int headerStart;
+    private int nextHeader;
     private int leftInPage;
     private long lastRow = -1;
-    private boolean holds = true;
 
-    /** @throws TException if one of its indexes is damaged */
-    ChunkAudit(PostedFooter footer, ColumnChunk stored, PlainValues plain, ChunkIndexes indexes) throws TException {
-        this.chunk = stored.meta_data;
+    /** @throws ChunkIndexes.DamagedException if one of its indexes is damaged */
+    ChunkAudit(ThriftStruct stored, PlainValues plain, ChunkIndexes indexes) throws ChunkIndexes.DamagedException {
+        ThriftStruct chunk = stored.required(ColumnChunk._Fields.META_DATA);
         this.plain = plain;
-        this.filter = indexes.filter(chunk);
-        this.bounds = indexes.bounds(stored);
-        this.places = indexes.places(stored);
-        this.unread = footer.bytes(StoredFile.start(chunk), chunk.total_compressed_size);
-        this.whole = new ObservedStatistics(plain);
+        this.claims = new ChunkClaims(stored, plain, indexes);
+        this.tape = indexes.tape();
+        this.nextHeader = (int) PostedFooter.start(chunk);
+        this.end = nextHeader + (int) chunk.number(ColumnMetaData._Fields.TOTAL_COMPRESSED_SIZE);
         this.page = new ObservedStatistics(plain);
     }
 
@@ -50,14 +38,14 @@ final class ChunkAudit {
      * @param lacksList a list or map around the column is null or empty
      */
     void add(long row, @Nullable Object value, boolean lacksList) {
-        while (leftInPage == 0 && unread.hasRemaining()) {
+        while (leftInPage == 0 && nextHeader < end) {
             nextPage(row);
         }
         lastRow = row;
         if (lacksList) {
             page.addMissingList();
         } else if (value == null) {
-            page.addNull();
+            page.addNulls(1);
         } else {
             add(value);
         }
@@ -68,12 +56,7 @@ final class ChunkAudit {
 
     /** Once it has had every value. */
     boolean holds() {
-        return holds
-                && leftInPage == 0
-                && !unread.hasRemaining()
-                && whole.bearsOut(chunk.statistics)
-                && (bounds == null || bounds.null_pages.size() == pages)
-                && (places == null || places.page_locations.size() == pages);
+        return leftInPage == 0 && nextHeader == end && claims.holds();
     }
 
     private void add(Object value) {
@@ -83,78 +66,37 @@ final class ChunkAudit {
         } else {
             page.add(bytes);
         }
-        // Parquet defines no hash of a boolean.
-        if (filter != null && !(value instanceof Boolean)) {
-            holds &= filter.findHash(filter.hash(Binary.fromConstantByteBuffer(bytes)));
+        if (!(value instanceof Boolean)) {
+            claims.addValue(bytes);
         }
     }
 
     private void nextPage(long row) {
-        int start = unread.position();
-        header = StoredFile.decode(unread, new PageHeader());
-        unread.position(unread.position() + header.compressed_page_size);
-        if (header.type != PageType.DATA_PAGE && header.type != PageType.DATA_PAGE_V2) {
+        headerStart = nextHeader;
+        ThriftStruct header = readHeader();
+        nextHeader = tape.wire().position() + (int) header.number(PageHeader._Fields.COMPRESSED_PAGE_SIZE);
+        PageType type = PageKinds.type(header);
+        leftInPage = (int) PageKinds.values(header);
+        tape.release(header);
+        if (type != PageType.DATA_PAGE && type != PageType.DATA_PAGE_V2) {
             return;
         }
-        if (places != null) {
-            PageLocation place = at(places.page_locations, pages);
-            holds &= row != lastRow && new PageLocation(start, unread.position() - start, row).equals(place);
-        }
-        leftInPage = PostedFooter.values(header);
+        claims.beginPage(headerStart, nextHeader, row, row != lastRow);
         if (leftInPage == 0) {
             endPage();
         }
     }
 
+    /** A row group's chunks share the tape, so none keeps its header there. */
+    private ThriftStruct readHeader() {
+        tape.moveTo(headerStart, end);
+        return tape.nextStruct(PageHeaders.SHAPE);
+    }
+
     private void endPage() {
-        holds &= header.type == PageType.DATA_PAGE
-                ? page.bearsOut(header.data_page_header.statistics) && isListed(header.data_page_header.encoding)
-                : page.bearsOut(header.data_page_header_v2.statistics)
-                        && page.hasNulls(header.data_page_header_v2.num_nulls)
-                        && isListed(header.data_page_header_v2.encoding);
-        holds &= bounds == null || isIndexedTruly(bounds);
-        whole.add(page);
+        ThriftStruct header = readHeader();
+        claims.endPage(header, page);
+        tape.release(header);
         page = new ObservedStatistics(plain);
-        pages++;
-    }
-
-    /** A reader that is told of no other encoding looks for a value only in the dictionary. */
-    private boolean isListed(Encoding encoding) {
-        return encoding == Encoding.PLAIN_DICTIONARY
-                || encoding == Encoding.RLE_DICTIONARY
-                || (chunk.encodings.contains(encoding)
-                        && (!chunk.isSetEncoding_stats()
-                                || chunk.encoding_stats.stream()
-                                        .anyMatch(some -> some.page_type != PageType.DICTIONARY_PAGE
-                                                && some.page_type != PageType.INDEX_PAGE
-                                                && some.encoding == encoding
-                                                && some.count > 0)));
-    }
-
-    private boolean isIndexedTruly(ColumnIndex index) {
-        Boolean isOfNulls = at(index.null_pages, pages);
-        ByteBuffer lower = at(index.min_values, pages);
-        ByteBuffer upper = at(index.max_values, pages);
-        Long nulls = index.isSetNull_counts() ? at(index.null_counts, pages) : Long.valueOf(-1);
-        if (isOfNulls == null || lower == null || upper == null || nulls == null || !page.hasNulls(nulls)) {
-            return false;
-        }
-        if (isOfNulls) {
-            return !page.hasValue();
-        }
-        ByteBuffer lowerBefore = at(index.min_values, lastBoundedPage);
-        ByteBuffer upperBefore = at(index.max_values, lastBoundedPage);
-        lastBoundedPage = pages;
-        // Readers search ordered pages by halves.
-        return page.isWithin(lower, upper)
-                && switch (index.boundary_order) {
-                    case UNORDERED -> true;
-                    case ASCENDING -> page.isAtMost(lowerBefore, lower) && page.isAtMost(upperBefore, upper);
-                    case DESCENDING -> page.isAtMost(lower, lowerBefore) && page.isAtMost(upper, upperBefore);
-                };
-    }
-
-    private static <T> @Nullable T at(List<T> list, int index) {
-        return index >= 0 && index < list.size() ? list.get(index) : null;
     }
 }

@@ -1,77 +1,110 @@
 package io.tallyhouse.data.parquet;
 
-import io.tallyhouse.data.columns.BoundedThrift;
+import static org.apache.parquet.format.ColumnChunk._Fields.COLUMN_INDEX_LENGTH;
+import static org.apache.parquet.format.ColumnChunk._Fields.COLUMN_INDEX_OFFSET;
+import static org.apache.parquet.format.ColumnChunk._Fields.OFFSET_INDEX_LENGTH;
+import static org.apache.parquet.format.ColumnChunk._Fields.OFFSET_INDEX_OFFSET;
+import static org.apache.parquet.format.ColumnMetaData._Fields.BLOOM_FILTER_LENGTH;
+import static org.apache.parquet.format.ColumnMetaData._Fields.BLOOM_FILTER_OFFSET;
+
+import io.tallyhouse.data.thrift.Shape;
+import io.tallyhouse.data.thrift.Tape;
+import io.tallyhouse.data.thrift.ThriftStruct;
 import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 import org.apache.parquet.column.values.bloomfilter.BlockSplitBloomFilter;
 import org.apache.parquet.column.values.bloomfilter.BloomFilter;
+import org.apache.parquet.format.BloomFilterAlgorithm;
+import org.apache.parquet.format.BloomFilterCompression;
+import org.apache.parquet.format.BloomFilterHash;
 import org.apache.parquet.format.BloomFilterHeader;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
-import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.OffsetIndex;
 import org.jspecify.annotations.Nullable;
-import shaded.parquet.org.apache.thrift.TBase;
-import shaded.parquet.org.apache.thrift.TException;
 
 /** Decodes the bloom filters and page indexes of a posted file. Each is null if the chunk has none, and throws if it is damaged. */
 final class ChunkIndexes {
     private static final int FILTER_BLOCK_BYTES = 32;
     private static final int MAX_FILTER_HEADER_BYTES = 256;
 
+    private static final Shape FILTER = Shape.of(BloomFilterHeader.class);
+    private static final Shape BOUNDS = Shape.of(ColumnIndex.class);
+    private static final Shape PLACES = Shape.of(OffsetIndex.class);
+
+    static final class DamagedException extends Exception {
+        private static final long serialVersionUID = 1;
+    }
+
     private final PostedFooter footer;
     private final LongConsumer memory;
+    private Tape tape;
     private long readBytes;
     private long heldBytes;
 
     ChunkIndexes(PostedFooter footer, LongConsumer memory) {
         this.footer = footer;
         this.memory = memory;
+        this.tape = footer.newTape();
     }
 
     @Nullable
-    BloomFilter filter(ColumnMetaData chunk) throws TException {
-        if (!chunk.isSetBloom_filter_offset()) {
+    BloomFilter filter(ThriftStruct chunk) throws DamagedException {
+        if (!chunk.has(BLOOM_FILTER_OFFSET)) {
             return null;
         }
-        long start = chunk.bloom_filter_offset;
-        ByteBuffer unread = bytes(start, Math.min(MAX_FILTER_HEADER_BYTES, footer.fileBytes() - start));
-        BloomFilterHeader header = decode(unread, new BloomFilterHeader());
-        int length = header.numBytes;
-        require(header.algorithm.isSetBLOCK() && header.hash.isSetXXHASH() && header.compression.isSetUNCOMPRESSED());
+        long start = chunk.number(BLOOM_FILTER_OFFSET);
+        ThriftStruct header =
+                decode(bytes(start, Math.min(MAX_FILTER_HEADER_BYTES, footer.fileBytes() - start)), FILTER);
+        int end = tape.wire().position();
+        int length = (int) header.number(BloomFilterHeader._Fields.NUM_BYTES);
+        require(header.required(BloomFilterHeader._Fields.ALGORITHM).has(BloomFilterAlgorithm._Fields.BLOCK)
+                && header.required(BloomFilterHeader._Fields.HASH).has(BloomFilterHash._Fields.XXHASH)
+                && header.required(BloomFilterHeader._Fields.COMPRESSION)
+                        .has(BloomFilterCompression._Fields.UNCOMPRESSED));
+        tape.release(header);
         require(length > 0 && length % FILTER_BLOCK_BYTES == 0);
-        require(!chunk.isSetBloom_filter_length() || chunk.bloom_filter_length == unread.position() - start + length);
-        ByteBuffer stored = take(unread.position(), length, 1);
+        require(!chunk.has(BLOOM_FILTER_LENGTH) || chunk.number(BLOOM_FILTER_LENGTH) == end - start + length);
+        ByteBuffer stored = take(end, length, 1);
         byte[] bits = new byte[length];
         stored.get(bits);
         return new BlockSplitBloomFilter(bits);
     }
 
+    /** The chunk's {@code ColumnIndex}. */
     @Nullable
-    ColumnIndex bounds(ColumnChunk chunk) throws TException {
-        return chunk.isSetColumn_index_offset()
-                ? index(chunk.column_index_offset, chunk.column_index_length, new ColumnIndex())
-                : null;
+    ThriftStruct bounds(ThriftStruct place) throws DamagedException {
+        return index(place, COLUMN_INDEX_OFFSET, COLUMN_INDEX_LENGTH, BOUNDS);
     }
 
+    /** The chunk's {@code OffsetIndex}. */
     @Nullable
-    OffsetIndex places(ColumnChunk chunk) throws TException {
-        return chunk.isSetOffset_index_offset()
-                ? index(chunk.offset_index_offset, chunk.offset_index_length, new OffsetIndex())
-                : null;
+    ThriftStruct places(ThriftStruct place) throws DamagedException {
+        return index(place, OFFSET_INDEX_OFFSET, OFFSET_INDEX_LENGTH, PLACES);
+    }
+
+    /** For a caller that releases what it reads at once. */
+    Tape tape() {
+        return tape;
     }
 
     /** Those that were handed out are no longer held. */
     void release() {
         memory.accept(-heldBytes);
         heldBytes = 0;
+        tape = footer.newTape();
     }
 
-    private <T extends TBase<?, ?>> T index(long offset, int length, T empty) throws TException {
-        return decode(take(offset, length, PostedFooter.HEAP_BYTES_PER_BYTE), empty);
+    private @Nullable ThriftStruct index(
+            ThriftStruct place, ColumnChunk._Fields offset, ColumnChunk._Fields length, Shape shape)
+            throws DamagedException {
+        return place.has(offset)
+                ? decode(
+                        take(place.number(offset), (int) place.number(length), PostedFooter.HEAP_BYTES_PER_BYTE), shape)
+                : null;
     }
 
-    private ByteBuffer take(long offset, int length, int heapBytesPerByte) throws TException {
+    private ByteBuffer take(long offset, int length, int heapBytesPerByte) throws DamagedException {
         ByteBuffer bytes = bytes(offset, length);
         // Otherwise a small file could have one index decoded any number of times.
         readBytes += length;
@@ -81,24 +114,24 @@ final class ChunkIndexes {
         return bytes;
     }
 
-    private ByteBuffer bytes(long offset, long length) throws TException {
+    private ByteBuffer bytes(long offset, long length) throws DamagedException {
         require(offset >= 0 && length > 0 && length <= footer.fileBytes() - offset);
         return footer.bytes(offset, length);
     }
 
-    private static <T extends TBase<?, ?>> T decode(ByteBuffer unread, T empty) throws TException {
+    private ThriftStruct decode(ByteBuffer unread, Shape shape) throws DamagedException {
         try {
-            empty.read(BoundedThrift.of(unread));
-            return empty;
-        } catch (RuntimeException | StackOverflowError damaged) {
-            // Generated code skips unknown fields to any depth.
-            throw new TException(damaged);
+            tape.moveTo(unread.position(), unread.limit());
+            return tape.nextStruct(shape);
+        } catch (IllegalArgumentException | StackOverflowError damaged) {
+            // Unknown fields are skipped to any depth.
+            throw new DamagedException();
         }
     }
 
-    private static void require(boolean condition) throws TException {
+    private static void require(boolean condition) throws DamagedException {
         if (!condition) {
-            throw new TException("an index is damaged");
+            throw new DamagedException();
         }
     }
 }

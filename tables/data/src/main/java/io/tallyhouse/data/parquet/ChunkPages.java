@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tallyhouse.data.pages.PageFit;
 import io.tallyhouse.data.pages.Unpacker;
+import io.tallyhouse.data.thrift.Tape;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -19,7 +20,6 @@ import org.apache.parquet.column.page.DataPageV1;
 import org.apache.parquet.column.page.DataPageV2;
 import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.page.PageReader;
-import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class ChunkPages implements PageReader {
     private record Page(PageHeader header, ByteBuffer body) {}
 
-    private final ColumnMetaData chunk;
+    private final CompressionCodec codec;
+    private final long valueCount;
     private final ColumnDescriptor column;
     private final boolean mayBePadded;
     private final Unpacker unpacker;
@@ -40,21 +41,25 @@ final class ChunkPages implements PageReader {
     private @Nullable Page dictionary;
     private long rowsLeft;
 
+    /** @param tape over the array of {@code bytes} */
     ChunkPages(
-            ColumnMetaData chunk,
+            CompressionCodec codec,
+            long valueCount,
             ColumnDescriptor column,
             long rows,
             boolean mayBePadded,
             ByteBuffer bytes,
+            Tape tape,
             Unpacker unpacker) {
         this.rowsLeft = rows;
         this.column = column;
         this.mayBePadded = mayBePadded;
-        this.chunk = chunk;
+        this.codec = codec;
+        this.valueCount = valueCount;
         this.unpacker = unpacker;
         long values = 0;
-        while (values < chunk.num_values) {
-            Page page = next(bytes);
+        while (values < valueCount) {
+            Page page = next(tape, bytes);
             PageHeader header = page.header();
             if (header.type == PageType.DICTIONARY_PAGE) {
                 checkArgument(dictionary == null, "a column has two dictionaries");
@@ -68,12 +73,12 @@ final class ChunkPages implements PageReader {
                 pages.add(page);
             }
         }
-        checkArgument(values == chunk.num_values, "a column's pages do not add up to its count of values");
+        checkArgument(values == valueCount, "a column's pages do not add up to its count of values");
     }
 
     @Override
     public long getTotalValueCount() {
-        return chunk.num_values;
+        return valueCount;
     }
 
     @Override
@@ -122,10 +127,8 @@ final class ChunkPages implements PageReader {
         ByteBuffer body = page.body();
         int levelBytes = header.repetition_levels_byte_length + header.definition_levels_byte_length;
         ByteBuffer values = body.slice(levelBytes, body.remaining() - levelBytes);
-        CompressionCodec codec =
-                header.is_compressed && values.hasRemaining() ? chunk.codec : CompressionCodec.UNCOMPRESSED;
-        ByteBuffer plain =
-                held(unpacker.unpackValues(codec, values, page.header().uncompressed_page_size - levelBytes));
+        CompressionCodec used = header.is_compressed && values.hasRemaining() ? codec : CompressionCodec.UNCOMPRESSED;
+        ByteBuffer plain = held(unpacker.unpackValues(used, values, page.header().uncompressed_page_size - levelBytes));
         ByteBuffer levels = body.slice(header.repetition_levels_byte_length, header.definition_levels_byte_length);
         ByteBuffer repetitions = body.slice(0, header.repetition_levels_byte_length);
         countRows(new PageFit(column, header.num_values, header.encoding).require(repetitions, levels, plain));
@@ -163,11 +166,11 @@ final class ChunkPages implements PageReader {
     }
 
     private BytesInput whole(Page page) {
-        return unpacker.unpack(column, chunk.codec, page.header(), page.body());
+        return unpacker.unpack(column, codec, page.header(), page.body());
     }
 
-    private static Page next(ByteBuffer bytes) {
-        PageHeader header = StoredFile.decode(bytes, new PageHeader());
+    private static Page next(Tape tape, ByteBuffer bytes) {
+        PageHeader header = PageHeaders.next(tape, bytes);
         int length = header.compressed_page_size;
         checkArgument(length >= 0 && length <= bytes.remaining(), "a page lies outside its column");
         ByteBuffer body = bytes.slice(bytes.position(), length);

@@ -8,6 +8,7 @@ import io.tallyhouse.data.columns.NewFileIds;
 import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.NameHistory;
+import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.model.catalog.TableLayout;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -174,6 +175,11 @@ final class ColumnFit {
     /** A writer that knows the ids may not know of a drop yet, which it could as well have preceded. */
     private void dropped(Type column, Types.StructType struct) {
         int id = column.getId() == null ? -1 : column.getId().intValue();
+        if (id == RowNumbers.FIELD_ID) {
+            // A compacted file is posted again. Nothing will read its rows' former numbers.
+            position += countLeaves(column);
+            return;
+        }
         if (id < 0
                 || id > layout.definition().getLastColumnId()
                 || layout.schema().findField(id) != null

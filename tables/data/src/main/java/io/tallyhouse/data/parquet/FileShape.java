@@ -3,6 +3,7 @@ package io.tallyhouse.data.parquet;
 import io.tallyhouse.data.parquet.ColumnFit.Leaf;
 import io.tallyhouse.data.partition.Partition;
 import io.tallyhouse.data.partition.Partitioner;
+import io.tallyhouse.data.thrift.ThriftStruct;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.Bounds;
 import io.tallyhouse.model.catalog.TableLayout;
@@ -22,10 +23,10 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
-import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ public final class FileShape {
     private static final Set<CompressionCodec> CODECS = Set.of(
             CompressionCodec.UNCOMPRESSED, CompressionCodec.SNAPPY, CompressionCodec.GZIP, CompressionCodec.ZSTD);
 
-    private static final Set<Encoding> ENCODINGS = Set.of(
+    private static final long ENCODINGS = PageKinds.ofData(
             Encoding.PLAIN, Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY, Encoding.RLE, Encoding.BIT_PACKED);
 
     private static final int TINY_VALUES = 1_024;
@@ -45,21 +46,29 @@ public final class FileShape {
 
     private final boolean isStandard;
     private final boolean hasNarrowColumn;
+    private final List<SchemaElement> stored;
     private final List<Leaf> leaves;
     private final Schema schema;
     private final int specId;
     private final List<PartitionField> partitionFields;
     private final Partitioner partitioner;
     private final SmallFileReader smallFiles;
+    private final Optional<FlatAudit> flatFiles;
 
     /** Refuses columns that do not fit the table. */
     public FileShape(PostedFooter footer, TableLayout layout) {
-        ColumnFit fit = ColumnFit.of(footer.schema(), layout);
+        List<SchemaElement> nodes = footer.schema();
+        ColumnFit fit = ColumnFit.of(nodes, layout);
+        this.stored = nodes.stream()
+                .filter(SchemaElement::isSetType)
+                .filter(node -> node.num_children == 0)
+                .toList();
         this.isStandard = fit.isStandard();
         this.hasNarrowColumn = fit.hasNarrowColumn();
         this.leaves = List.copyOf(fit.leaves());
         this.schema = layout.schema();
-        this.smallFiles = new SmallFileReader(fit.withIds(), schema);
+        this.smallFiles = SmallFileReader.of(fit.withIds(), schema);
+        this.flatFiles = isStandard && !hasNarrowColumn ? FlatAudit.of(nodes, leaves, schema) : Optional.empty();
         this.specId = layout.defaultSpec().specId();
         this.partitionFields = layout.defaultSpec().fields();
         this.partitioner = new Partitioner(layout.defaultSpec());
@@ -93,7 +102,7 @@ public final class FileShape {
      * @param memory is told how many bytes the file's indexes take, as they are decoded and let go
      */
     public FooterAudit audit(PostedFooter footer, LongConsumer memory) {
-        return new FooterAudit(footer, leaves, schema, memory);
+        return new FooterAudit(footer, stored, leaves, schema, memory);
     }
 
     /** The file's rows, if it is safe and quick to decode them here. Otherwise only a reader process may, and can say what is wrong. */
@@ -105,9 +114,10 @@ public final class FileShape {
     public boolean isTiny(PostedFooter footer) {
         long unpackedBytes = 0;
         long mostValues = 0;
-        for (ColumnChunk chunk : footer.groups().getFirst().columns) {
-            unpackedBytes += chunk.meta_data.total_uncompressed_size;
-            mostValues = Math.max(mostValues, chunk.meta_data.num_values);
+        for (int leaf = 0; leaf < footer.leafCount(); leaf++) {
+            ThriftStruct chunk = PostedFooter.chunk(footer.groups().getFirst(), leaf);
+            unpackedBytes += chunk.number(ColumnMetaData._Fields.TOTAL_UNCOMPRESSED_SIZE);
+            mostValues = Math.max(mostValues, chunk.number(ColumnMetaData._Fields.NUM_VALUES));
         }
         return footer.groups().size() == 1
                 && unpackedBytes <= TINY_UNPACKED_BYTES
@@ -124,13 +134,21 @@ public final class FileShape {
         return audit.holds() ? describe(footer, location, audit.floats()) : Optional.empty();
     }
 
+    /**
+     * As {@link #describeIfTrue}, with no decoder, and with each value held against its column's type. Empty also if the file
+     * is nested, large or unusual. It knows nothing of the writer's calendar.
+     */
+    public Optional<DataFile> describeIfFlatAndTrue(PostedFooter footer, String location) {
+        return flatFiles.flatMap(audit -> audit.run(footer)).flatMap(floats -> describe(footer, location, floats));
+    }
+
     /** @param floats by field id, where they have been measured */
     private Optional<DataFile> describe(PostedFooter footer, String location, Map<Integer, FloatColumn> floats) {
         if (!isStandard
                 || !footer.isUnambiguous()
                 || footer.hasEmptyGroups()
                 || !footer.hasPlainValues()
-                || !footer.groups().stream().allMatch(FileShape::isWidelyRead)) {
+                || !isWidelyRead(footer)) {
             return Optional.empty();
         }
         List<FooterColumn> columns = new ArrayList<>(leaves.size());
@@ -149,15 +167,18 @@ public final class FileShape {
                         footer.fileBytes(),
                         metrics(columns, footer.rows(), floats),
                         footer.groups().stream()
-                                .map(group -> StoredFile.start(group.columns.getFirst().meta_data))
+                                .map(group -> PostedFooter.start(PostedFooter.chunk(group, 0)))
                                 .sorted()
                                 .toList()));
     }
 
-    private static boolean isWidelyRead(RowGroup group) {
-        for (ColumnChunk chunk : group.columns) {
-            if (!CODECS.contains(chunk.meta_data.codec) || !ENCODINGS.containsAll(chunk.meta_data.encodings)) {
-                return false;
+    private static boolean isWidelyRead(PostedFooter footer) {
+        for (ThriftStruct group : footer.groups()) {
+            for (int leaf = 0; leaf < footer.leafCount(); leaf++) {
+                ThriftStruct chunk = PostedFooter.chunk(group, leaf);
+                if (!CODECS.contains(PostedFooter.codec(chunk)) || (PageKinds.listedIn(chunk) & ~ENCODINGS) != 0) {
+                    return false;
+                }
             }
         }
         return true;

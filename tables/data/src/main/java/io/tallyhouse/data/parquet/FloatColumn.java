@@ -11,9 +11,9 @@ public final class FloatColumn {
     private double least = Double.POSITIVE_INFINITY;
     private double greatest = Double.NEGATIVE_INFINITY;
 
-    void add(double value) {
+    void add(double value, int times) {
         if (Double.isNaN(value)) {
-            nans++;
+            nans += times;
         } else {
             least = Math.min(least, value);
             greatest = Math.max(greatest, value);

@@ -1,6 +1,7 @@
 package io.tallyhouse.data.parquet;
 
 import io.tallyhouse.data.parquet.ColumnFit.Leaf;
+import io.tallyhouse.data.thrift.ThriftStruct;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -11,28 +12,30 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
-import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
-import shaded.parquet.org.apache.thrift.TException;
 
 /** Holds a file's rows against its statistics, filters and indexes, and measures what a footer leaves out. */
 public final class FooterAudit {
     private final PostedFooter footer;
+    private final List<SchemaElement> stored;
     private final Schema schema;
     private final ChunkIndexes indexes;
-    private final Iterator<RowGroup> groups;
+    private final Iterator<ThriftStruct> groups;
     private final Map<Integer, FloatColumn> floats = new HashMap<>();
     private final Map<Integer, ChunkAudit> chunks = new HashMap<>();
     private long rowsInGroup;
     private long row;
     private boolean holds = true;
 
-    FooterAudit(PostedFooter footer, List<Leaf> leaves, Schema schema, LongConsumer memory) {
+    /** @param stored the leaves of the file's schema */
+    FooterAudit(
+            PostedFooter footer, List<SchemaElement> stored, List<Leaf> leaves, Schema schema, LongConsumer memory) {
         this.footer = footer;
         this.schema = schema;
         this.indexes = new ChunkIndexes(footer, memory);
         this.groups = footer.groups().iterator();
+        this.stored = stored;
         leaves.stream()
                 .filter(leaf -> leaf.type() instanceof Types.FloatType || leaf.type() instanceof Types.DoubleType)
                 .forEach(leaf -> floats.put(leaf.fieldId(), new FloatColumn()));
@@ -64,19 +67,19 @@ public final class FooterAudit {
         return floats;
     }
 
-    private void begin(RowGroup group) {
-        rowsInGroup = group.num_rows;
+    private void begin(ThriftStruct group) {
+        rowsInGroup = PostedFooter.rowsIn(group);
         row = 0;
         try {
-            for (int position = 0; position < group.columns.size(); position++) {
-                SchemaElement stored = footer.leaves().get(position);
-                NestedField field = schema.findField(stored.field_id);
+            for (int position = 0; position < footer.leafCount(); position++) {
+                SchemaElement leaf = stored.get(position);
+                NestedField field = schema.findField(leaf.field_id);
                 if (field != null) {
-                    PlainValues plain = new PlainValues(stored, field.type());
-                    chunks.put(field.fieldId(), new ChunkAudit(footer, group.columns.get(position), plain, indexes));
+                    PlainValues plain = new PlainValues(leaf, field.type());
+                    chunks.put(field.fieldId(), new ChunkAudit(PostedFooter.place(group, position), plain, indexes));
                 }
             }
-        } catch (TException damagedIndex) {
+        } catch (ChunkIndexes.DamagedException damagedIndex) {
             holds = false;
         }
     }
@@ -106,7 +109,7 @@ public final class FooterAudit {
                 }
                 FloatColumn column = floats.get(field.fieldId());
                 if (column != null && value instanceof Number number) {
-                    column.add(number.doubleValue());
+                    column.add(number.doubleValue(), 1);
                 }
             }
         }

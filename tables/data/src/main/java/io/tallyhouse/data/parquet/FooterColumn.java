@@ -2,11 +2,11 @@ package io.tallyhouse.data.parquet;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.data.thrift.ThriftStruct;
 import io.tallyhouse.model.catalog.BoundOrder;
 import io.tallyhouse.model.catalog.Bounds;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.HashMap;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.MetricsModes;
@@ -17,7 +17,6 @@ import org.apache.iceberg.util.BinaryUtil;
 import org.apache.iceberg.util.NaNUtil;
 import org.apache.iceberg.util.UnicodeUtil;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
@@ -52,16 +51,46 @@ public record FooterColumn(
 
         public void add(ColumnMetaData chunk) {
             Statistics statistics = chunk.isSetStatistics() ? chunk.statistics : new Statistics();
-            long nullsHere = mayBeNull ? nulls(statistics, chunk.num_values) : 0;
-            bytes += chunk.total_compressed_size;
+            add(
+                    chunk.type,
+                    chunk.num_values,
+                    chunk.total_compressed_size,
+                    statistics.isSetNull_count() ? statistics.null_count : -1,
+                    wrap(statistics.min_value),
+                    wrap(statistics.max_value));
+        }
+
+        private void add(ThriftStruct chunk) {
+            ThriftStruct statistics = chunk.struct(ColumnMetaData._Fields.STATISTICS);
+            add(
+                    org.apache.parquet.format.Type.findByValue((int) chunk.number(ColumnMetaData._Fields.TYPE)),
+                    chunk.number(ColumnMetaData._Fields.NUM_VALUES),
+                    chunk.number(ColumnMetaData._Fields.TOTAL_COMPRESSED_SIZE),
+                    statistics != null && statistics.has(Statistics._Fields.NULL_COUNT)
+                            ? statistics.number(Statistics._Fields.NULL_COUNT)
+                            : -1,
+                    statistics == null ? null : statistics.binary(Statistics._Fields.MIN_VALUE),
+                    statistics == null ? null : statistics.binary(Statistics._Fields.MAX_VALUE));
+        }
+
+        /** The older fields min and max are in an order that depends on the writer, and so are not given. */
+        private void add(
+                org.apache.parquet.format.Type stored,
+                long values,
+                long chunkBytes,
+                long statedNulls,
+                @Nullable ByteString minValue,
+                @Nullable ByteString maxValue) {
+            long possibleNulls = statedNulls <= values ? statedNulls : -1;
+            long nullsHere = mayBeNull ? possibleNulls : 0;
+            bytes += chunkBytes;
             nulls = nulls < 0 || nullsHere < 0 ? -1 : nulls + nullsHere;
-            if (nullsHere == chunk.num_values) {
+            if (nullsHere == values) {
                 return;
             }
             BoundOrder order = Bounds.orderOf(type);
-            // The older fields min and max are in an order that depends on the writer.
-            ByteString least = bound(statistics.min_value, chunk, type, -0.0);
-            ByteString greatest = bound(statistics.max_value, chunk, type, 0.0);
+            ByteString least = bound(minValue, stored, type, -0.0);
+            ByteString greatest = bound(maxValue, stored, type, 0.0);
             if (least == null || greatest == null || Bounds.compare(order, least, greatest) > 0) {
                 isBounded = false;
             } else {
@@ -80,8 +109,8 @@ public record FooterColumn(
     static FooterColumn of(PostedFooter footer, int leaf, Type type, boolean mayBeNull) {
         Builder column = new Builder(type, mayBeNull);
         column.isBounded = footer.isOrderedByType(leaf);
-        for (RowGroup group : footer.groups()) {
-            column.add(group.columns.get(leaf).meta_data);
+        for (ThriftStruct group : footer.groups()) {
+            column.add(PostedFooter.chunk(group, leaf));
         }
         return column.build();
     }
@@ -143,31 +172,27 @@ public record FooterColumn(
                 : Conversions.fromByteBuffer(type, ByteBuffer.wrap(bound.toByteArray()));
     }
 
-    private static long nulls(Statistics statistics, long values) {
-        return statistics.isSetNull_count() && statistics.null_count <= values ? statistics.null_count : -1;
+    private static @Nullable ByteString wrap(@Nullable ByteBuffer bytes) {
+        return bytes == null ? null : UnsafeByteOperations.unsafeWrap(bytes);
     }
 
     /** @param zero stands for either zero, since writers do not tell them apart and Iceberg does */
     private static @Nullable ByteString bound(
-            @Nullable ByteBuffer stored, ColumnMetaData chunk, Type type, double zero) {
+            @Nullable ByteString stored, org.apache.parquet.format.Type physical, Type type, double zero) {
         if (stored == null) {
             return null;
         }
-        int width = switch (chunk.type) {
+        int width = switch (physical) {
             case INT32, FLOAT -> Integer.BYTES;
             case INT64, DOUBLE -> Long.BYTES;
             default -> -1;
         };
-        if (width > 0 && stored.remaining() != width) {
+        if (width > 0 && stored.size() != width) {
             return null;
         }
-        ByteString bound = UnsafeByteOperations.unsafeWrap(
-                stored.array(), stored.arrayOffset() + stored.position(), stored.remaining());
-        if (type instanceof Types.DecimalType && width > 0) {
-            ByteBuffer number = stored.slice().order(ByteOrder.LITTLE_ENDIAN);
-            bound = ByteString.copyFrom(BigInteger.valueOf(width == Long.BYTES ? number.getLong() : number.getInt())
-                    .toByteArray());
-        }
+        ByteString bound = type instanceof Types.DecimalType && width > 0
+                ? ByteString.copyFrom(BigInteger.valueOf(Bounds.integer(stored)).toByteArray())
+                : stored;
         if (!Bounds.fits(type, bound)) {
             return null;
         }

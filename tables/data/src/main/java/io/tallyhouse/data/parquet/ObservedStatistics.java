@@ -1,7 +1,15 @@
 package io.tallyhouse.data.parquet;
 
+import static org.apache.parquet.format.Statistics._Fields.IS_MAX_VALUE_EXACT;
+import static org.apache.parquet.format.Statistics._Fields.IS_MIN_VALUE_EXACT;
+import static org.apache.parquet.format.Statistics._Fields.MAX;
+import static org.apache.parquet.format.Statistics._Fields.MAX_VALUE;
+import static org.apache.parquet.format.Statistics._Fields.MIN;
+import static org.apache.parquet.format.Statistics._Fields.MIN_VALUE;
+import static org.apache.parquet.format.Statistics._Fields.NULL_COUNT;
+
+import io.tallyhouse.data.thrift.ThriftStruct;
 import java.nio.ByteBuffer;
-import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
 /** The true statistics of a page or a chunk, to hold the stated ones against. */
@@ -17,8 +25,8 @@ final class ObservedStatistics {
         this.order = order;
     }
 
-    void addNull() {
-        nulls++;
+    void addNulls(int count) {
+        nulls += count;
     }
 
     /** A list or map around the column is null or empty. Some writers count that as a null, and some do not. */
@@ -54,14 +62,18 @@ final class ObservedStatistics {
     }
 
     /** Some readers use the older bounds, one bound alone, or bounds whose order the footer does not name. */
-    boolean bearsOut(@Nullable Statistics stated) {
-        return stated == null
-                || ((!stated.isSetNull_count() || hasNulls(stated.null_count))
-                        && isWithin(stated.min, stated.max)
-                        && isWithin(stated.min_value, stated.max_value)
-                        // A reader may answer min() and max() with these.
-                        && (!stated.is_min_value_exact || isAtMost(least, stated.min_value))
-                        && (!stated.is_max_value_exact || isAtMost(stated.max_value, greatest)));
+    boolean bearsOut(@Nullable ThriftStruct stated) {
+        if (stated == null) {
+            return true;
+        }
+        ByteBuffer lower = stated.buffer(MIN_VALUE);
+        ByteBuffer upper = stated.buffer(MAX_VALUE);
+        return (!stated.has(NULL_COUNT) || hasNulls(stated.number(NULL_COUNT)))
+                && isWithin(stated.buffer(MIN), stated.buffer(MAX))
+                && isWithin(lower, upper)
+                // A reader may answer min() and max() with these.
+                && (stated.number(IS_MIN_VALUE_EXACT) == 0 || isAtMost(least, lower))
+                && (stated.number(IS_MAX_VALUE_EXACT) == 0 || isAtMost(upper, greatest));
     }
 
     /** @param count negative if it is not known */

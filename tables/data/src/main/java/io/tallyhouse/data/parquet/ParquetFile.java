@@ -9,6 +9,7 @@ import io.tallyhouse.data.deletes.RowSource;
 import io.tallyhouse.data.pages.OwnSchemaCopy;
 import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.RowNumbers;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -28,6 +29,7 @@ import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.schema.MessageType;
 import org.jspecify.annotations.Nullable;
 
 /** An open Parquet file. A column that does not read as the table's throws {@link IllegalArgumentException}. */
@@ -97,7 +99,8 @@ public final class ParquetFile implements RowSource, Closeable {
             checkArgument(column.getId() != null, "the table has no column %s", column.getName());
             int id = column.getId().intValue();
             checkArgument(
-                    id <= lastColumnId && reader.schema().findField(id) == null,
+                    (id <= lastColumnId || id == RowNumbers.FIELD_ID)
+                            && reader.schema().findField(id) == null,
                     "column %s has the id %s, which the table has not given to a field in that place",
                     column.getName(),
                     id);
@@ -122,6 +125,11 @@ public final class ParquetFile implements RowSource, Closeable {
     @Override
     public void close() throws IOException {
         content.close();
+    }
+
+    /** With the table's field ids. */
+    MessageType columns() {
+        return wholeRows().file();
     }
 
     private PageReadStore pages(RowGroup group, List<ColumnDescriptor> columns) {

@@ -2,6 +2,8 @@ package io.tallyhouse.data.parquet;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -15,6 +17,9 @@ import org.apache.parquet.format.SchemaElement;
 
 /** One column's values in Parquet's plain encoding, which is how its bounds hold them and its bloom filters hash them. */
 record PlainValues(SchemaElement stored, Type type) {
+    private static final VarHandle INTS = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     /** @param value as it is read for the table's type, which may be wider than the stored one */
     ByteBuffer of(Object value) {
         return switch (stored.type) {
@@ -29,6 +34,19 @@ record PlainValues(SchemaElement stored, Type type) {
                     case UUID uuid -> UUIDUtil.convertToByteBuffer(uuid);
                     default -> (ByteBuffer) value;
                 };
+        };
+    }
+
+    boolean isFloating() {
+        return type instanceof Types.FloatType || type instanceof Types.DoubleType;
+    }
+
+    /** As {@link FileShape#isInRange}. A time must be stored in microseconds. */
+    boolean isInRange(ByteBuffer plain) {
+        return switch (type) {
+            case Types.TimeType _ -> FileShape.isInRange(longIn(plain), type);
+            case Types.DecimalType _ -> FileShape.isInRange(new BigDecimal(unscaled(plain)), type);
+            default -> true;
         };
     }
 
@@ -47,27 +65,34 @@ record PlainValues(SchemaElement stored, Type type) {
         return isValue(bound)
                 && Double.isNaN(
                         bound.remaining() == Float.BYTES
-                                ? little(bound).getFloat()
-                                : little(bound).getDouble());
+                                ? Float.intBitsToFloat(intIn(bound))
+                                : Double.longBitsToDouble(longIn(bound)));
     }
 
     /** The two zeros are equal. So is a NaN to anything, since readers take it for no bound. */
     int compare(ByteBuffer left, ByteBuffer right) {
         return switch (stored.type) {
-            case INT32 -> Integer.compare(little(left).getInt(), little(right).getInt());
-            case INT64 -> Long.compare(little(left).getLong(), little(right).getLong());
-            case FLOAT -> compare(little(left).getFloat(), little(right).getFloat());
-            case DOUBLE -> compare(little(left).getDouble(), little(right).getDouble());
+            case INT32 -> Integer.compare(intIn(left), intIn(right));
+            case INT64 -> Long.compare(longIn(left), longIn(right));
+            case FLOAT -> compare(Float.intBitsToFloat(intIn(left)), Float.intBitsToFloat(intIn(right)));
+            case DOUBLE -> compare(Double.longBitsToDouble(longIn(left)), Double.longBitsToDouble(longIn(right)));
             default ->
                 type instanceof Types.DecimalType
-                        ? new BigInteger(bytes(left).toByteArray())
-                                .compareTo(new BigInteger(bytes(right).toByteArray()))
-                        : ByteString.unsignedLexicographicalComparator().compare(bytes(left), bytes(right));
+                        ? unscaled(left).compareTo(unscaled(right))
+                        : compareUnsigned(left, right);
         };
     }
 
     private static int compare(double left, double right) {
         return left < right ? -1 : left > right ? 1 : 0;
+    }
+
+    private BigInteger unscaled(ByteBuffer decimal) {
+        return switch (stored.type) {
+            case INT32 -> BigInteger.valueOf(intIn(decimal));
+            case INT64 -> BigInteger.valueOf(longIn(decimal));
+            default -> new BigInteger(bytes(decimal).toByteArray());
+        };
     }
 
     private ByteBuffer padded(BigInteger unscaled) {
@@ -89,8 +114,19 @@ record PlainValues(SchemaElement stored, Type type) {
         return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    private static ByteBuffer little(ByteBuffer bytes) {
-        return bytes.duplicate().order(ByteOrder.LITTLE_ENDIAN);
+    private static int intIn(ByteBuffer bytes) {
+        return (int) INTS.get(bytes, bytes.position());
+    }
+
+    private static long longIn(ByteBuffer bytes) {
+        return (long) LONGS.get(bytes, bytes.position());
+    }
+
+    private static int compareUnsigned(ByteBuffer left, ByteBuffer right) {
+        int at = left.mismatch(right);
+        return at < 0 || at == Math.min(left.remaining(), right.remaining())
+                ? left.remaining() - right.remaining()
+                : Byte.compareUnsigned(left.get(left.position() + at), right.get(right.position() + at));
     }
 
     private static ByteString bytes(ByteBuffer buffer) {

@@ -1,40 +1,55 @@
 package io.tallyhouse.data.parquet;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static org.apache.parquet.format.ColumnMetaData._Fields.CODEC;
+import static org.apache.parquet.format.ColumnMetaData._Fields.DATA_PAGE_OFFSET;
+import static org.apache.parquet.format.ColumnMetaData._Fields.DICTIONARY_PAGE_OFFSET;
+import static org.apache.parquet.format.ColumnMetaData._Fields.NUM_VALUES;
+import static org.apache.parquet.format.ColumnMetaData._Fields.PATH_IN_SCHEMA;
+import static org.apache.parquet.format.ColumnMetaData._Fields.SIZE_STATISTICS;
+import static org.apache.parquet.format.ColumnMetaData._Fields.STATISTICS;
+import static org.apache.parquet.format.ColumnMetaData._Fields.TOTAL_COMPRESSED_SIZE;
+import static org.apache.parquet.format.ColumnMetaData._Fields.TOTAL_UNCOMPRESSED_SIZE;
+import static org.apache.parquet.format.ColumnMetaData._Fields.TYPE;
+
 import com.google.common.base.Ascii;
-import io.tallyhouse.data.columns.BoundedThrift;
-import io.tallyhouse.data.maps.MapWriters;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tallyhouse.data.columns.FooterSchema;
+import io.tallyhouse.data.columns.MapWriters;
+import io.tallyhouse.data.pages.Unpacker;
 import io.tallyhouse.data.parquet.FooterHints.Levels;
-import io.tallyhouse.data.parquet.FooterHints.PageKind;
+import io.tallyhouse.data.thrift.Elements;
+import io.tallyhouse.data.thrift.Shape;
+import io.tallyhouse.data.thrift.Tape;
+import io.tallyhouse.data.thrift.ThriftStruct;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.ColumnChunk;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.hadoop.ParquetFileWriter;
-import shaded.parquet.org.apache.thrift.TBase;
-import shaded.parquet.org.apache.thrift.TException;
-import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
-import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The footer of a file that a node holds in memory, checked against the file's page headers and checksums. It is safe on
- * any bytes: every length is bounded and no page is decoded. It stops at Thrift's structures, since Parquet's own reader
+ * any bytes: every length is bounded and no page is decoded. It stops at a {@link Tape}, since Parquet's own reader
  * allocates whatever a length says, and keeps every column name that it has seen for the life of the process.
  */
 public final class PostedFooter {
@@ -53,15 +68,17 @@ public final class PostedFooter {
     /** The footer's length and the magic number. */
     private static final int TRAILER_BYTES = 8;
 
-    private static final Set<Encoding> PLAIN_VALUES =
-            Set.of(Encoding.PLAIN, Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY);
+    private static final Shape FOOTER = Shape.of(FileMetaData.class);
 
     private final byte[] file;
     private final int pagesEnd;
-    private final FileMetaData metadata = new FileMetaData();
-    private final List<RowGroup> groups = new ArrayList<>();
-    private final List<SchemaElement> leaves = new ArrayList<>();
+    private final Tape tape;
+    private final ThriftStruct metadata;
+    private final boolean mayBePadded;
+    private final List<ThriftStruct> groups = new ArrayList<>();
     private Set<String> columnNames = Set.of();
+    private int nodesSeen;
+    private int leafCount;
     private long values;
     private int pageCount;
     private long pageBytes;
@@ -73,20 +90,23 @@ public final class PostedFooter {
     private PostedFooter(byte[] file) {
         this.file = file;
         this.pagesEnd = file.length - TRAILER_BYTES - length(file);
+        this.tape = new Tape(file, pagesEnd, file.length - TRAILER_BYTES);
+        this.metadata = tape.nextStruct(FOOTER);
+        this.mayBePadded = StoredFile.padsPages(writer());
     }
 
     /** Refuses anything but a whole, plain Parquet file with at least one row. */
     public static PostedFooter of(byte[] file) {
-        PostedFooter footer = new PostedFooter(file);
         try {
-            footer.read();
+            PostedFooter footer = new PostedFooter(file);
+            footer.check();
+            return footer;
         } catch (RequestException refusal) {
             throw refusal;
-        } catch (TException | RuntimeException | StackOverflowError problem) {
-            // Generated code skips unknown fields to any depth.
+        } catch (RuntimeException | StackOverflowError problem) {
+            // Unknown fields are skipped to any depth, as Parquet's own reader does.
             throw damaged("its footer or a page's header cannot be decoded");
         }
-        return footer;
     }
 
     /** The most memory that {@link #of} may take. */
@@ -95,7 +115,7 @@ public final class PostedFooter {
     }
 
     public long rows() {
-        return metadata.num_rows;
+        return metadata.number(FileMetaData._Fields.NUM_ROWS);
     }
 
     /** In all columns, nulls included. */
@@ -103,9 +123,19 @@ public final class PostedFooter {
         return values;
     }
 
-    /** Each group comes before its children. Files whose lists are equal have the same columns. */
+    /** Each group comes before its children. It is decoded at each call. */
     public List<SchemaElement> schema() {
-        return metadata.schema;
+        return nodes().decode(SchemaElement::new);
+    }
+
+    /** Files in which these are equal have the same columns. They are part of the file, so copy them to keep them. */
+    public ByteString schemaBytes() {
+        return UnsafeByteOperations.unsafeWrap(nodes().encoded());
+    }
+
+    /** The size of {@link #schema}. */
+    public int nodeCount() {
+        return nodes().size();
     }
 
     /** Of the top level. */
@@ -124,21 +154,28 @@ public final class PostedFooter {
     }
 
     public boolean mayRepeatKeys() {
-        return MapWriters.mayRepeatKeys(metadata);
+        return MapWriters.mayRepeatKeys(
+                new FooterSchema(nodes()),
+                writer(),
+                !notesUnder(MapWriters.ICEBERG_NOTE).isEmpty());
     }
 
     public boolean isByJava() {
-        return metadata.isSetCreated_by() && metadata.created_by.startsWith("parquet-mr ");
+        return writer().startsWith("parquet-mr ");
+    }
+
+    /** Files in which these are equal have the same notes. */
+    public ByteBuffer notesBytes() {
+        return metadata.has(FileMetaData._Fields.KEY_VALUE_METADATA)
+                ? metadata.list(FileMetaData._Fields.KEY_VALUE_METADATA).encoded()
+                : ByteBuffer.allocate(0);
     }
 
     /** What the writer has noted in the footer under a key. */
     public List<String> notes(String key) {
-        return metadata.isSetKey_value_metadata()
-                ? metadata.key_value_metadata.stream()
-                        .filter(note -> note.key.equals(key))
-                        .map(note -> note.value)
-                        .toList()
-                : List.of();
+        return notesUnder(key).stream()
+                .map(note -> note.has(KeyValue._Fields.VALUE) ? note.text(KeyValue._Fields.VALUE) : null)
+                .toList();
     }
 
     /** Or a dictionary's. Only the pages tell, since the footer lists the encodings of values and levels as one. */
@@ -155,8 +192,19 @@ public final class PostedFooter {
         return pageCount;
     }
 
-    StoredFile stored() {
-        return new StoredFile(file, metadata);
+    /** A new one over the file, for its pages' headers and its indexes. */
+    Tape newTape() {
+        return new Tape(file, 0, 0);
+    }
+
+    /** One leaf's pages in a row group. */
+    ChunkPages pages(ThriftStruct group, int leaf, ColumnDescriptor column, Unpacker unpacker) {
+        ThriftStruct chunk = chunk(group, leaf);
+        checkArgument(hasPath(chunk, Arrays.asList(column.getPath())), "a row group lacks %s", column);
+        checkArgument(!place(group, leaf).has(ColumnChunk._Fields.CRYPTO_METADATA), "%s is encrypted", column);
+        ByteBuffer pages = bytes(start(chunk), chunk.number(TOTAL_COMPRESSED_SIZE));
+        return new ChunkPages(
+                codec(chunk), chunk.number(NUM_VALUES), column, rowsIn(group), mayBePadded, pages, tape, unpacker);
     }
 
     int fileBytes() {
@@ -168,24 +216,41 @@ public final class PostedFooter {
         return ByteBuffer.wrap(file, (int) offset, (int) length);
     }
 
-    List<SchemaElement> leaves() {
-        return leaves;
+    int leafCount() {
+        return leafCount;
     }
 
     /** Those that have rows. Each has a chunk for each leaf of the schema, in order. */
-    List<RowGroup> groups() {
+    List<ThriftStruct> groups() {
         return groups;
     }
 
+    /** The {@code ColumnChunk} of a leaf in a row group. */
+    static ThriftStruct place(ThriftStruct group, int leaf) {
+        return group.list(RowGroup._Fields.COLUMNS).struct(leaf);
+    }
+
+    /** The {@code ColumnMetaData} of a leaf in a row group. */
+    static ThriftStruct chunk(ThriftStruct group, int leaf) {
+        return place(group, leaf).required(ColumnChunk._Fields.META_DATA);
+    }
+
+    static CompressionCodec codec(ThriftStruct chunk) {
+        return CompressionCodec.findByValue((int) chunk.number(CODEC));
+    }
+
+    static long start(ThriftStruct chunk) {
+        return StoredFile.start(chunk.number(DICTIONARY_PAGE_OFFSET), chunk.number(DATA_PAGE_OFFSET));
+    }
+
     boolean hasEmptyGroups() {
-        return groups.size() < metadata.row_groups.size();
+        return groups.size() < metadata.list(FileMetaData._Fields.ROW_GROUPS).size();
     }
 
     /** Without this, Parquet gives a column's bounds no meaning. */
     boolean isOrderedByType(int leaf) {
-        return metadata.isSetColumn_orders()
-                && metadata.column_orders.size() == leaves.size()
-                && metadata.column_orders.get(leaf).isSetTYPE_ORDER();
+        Elements orders = metadata.list(FileMetaData._Fields.COLUMN_ORDERS);
+        return orders.size() == leafCount && orders.struct(leaf).has(ColumnOrder._Fields.TYPE__ORDER);
     }
 
     /** Names come from the file, and may be of any length. */
@@ -213,144 +278,168 @@ public final class PostedFooter {
         return Arrays.equals(file, offset, offset + MAGIC_BYTES, ParquetFileWriter.MAGIC, 0, MAGIC_BYTES);
     }
 
-    private void read() throws TException {
-        decode(bytes(pagesEnd, file.length - TRAILER_BYTES - pagesEnd), metadata);
-        if (metadata.isSetEncryption_algorithm()) {
+    private Elements nodes() {
+        return metadata.list(FileMetaData._Fields.SCHEMA);
+    }
+
+    private String writer() {
+        return metadata.text(FileMetaData._Fields.CREATED_BY);
+    }
+
+    private List<ThriftStruct> notesUnder(String key) {
+        Elements notes = metadata.list(FileMetaData._Fields.KEY_VALUE_METADATA);
+        List<ThriftStruct> found = new ArrayList<>();
+        for (int position = 0; position < notes.size(); position++) {
+            if (notes.struct(position).text(KeyValue._Fields.KEY).equals(key)) {
+                found.add(notes.struct(position));
+            }
+        }
+        return found;
+    }
+
+    static long rowsIn(ThriftStruct group) {
+        return group.number(RowGroup._Fields.NUM_ROWS);
+    }
+
+    private void check() {
+        if (metadata.has(FileMetaData._Fields.ENCRYPTION_ALGORITHM)) {
             throw refusal("the Parquet file is encrypted");
         }
         long rows = 0;
-        for (RowGroup group : metadata.row_groups) {
-            require(group.num_rows >= 0, "a row group's count of rows is negative");
-            rows = Math.addExact(rows, group.num_rows);
-            if (group.num_rows > 0) {
+        Elements listed = metadata.list(FileMetaData._Fields.ROW_GROUPS);
+        for (int position = 0; position < listed.size(); position++) {
+            ThriftStruct group = listed.struct(position);
+            require(rowsIn(group) >= 0, "a row group's count of rows is negative");
+            rows = Math.addExact(rows, rowsIn(group));
+            if (rowsIn(group) > 0) {
                 groups.add(group);
             }
         }
-        require(rows == metadata.num_rows, "its row groups do not add up to its count of rows");
+        require(rows == rows(), "its row groups do not add up to its count of rows");
         if (rows == 0) {
             throw refusal("the Parquet file has no rows");
         }
         if (rows > Integer.MAX_VALUE) {
             throw Failure.TOO_LARGE.because("a file has at most %d rows".formatted(Integer.MAX_VALUE));
         }
-        Iterator<SchemaElement> nodes = metadata.schema.iterator();
-        columnNames = checkChildren(nodes.next(), nodes, new ArrayList<>(), Levels.ROOT);
-        require(!nodes.hasNext(), "its schema has columns outside the root");
-        for (RowGroup group : groups) {
-            require(group.columns.size() == leaves.size(), "a row group has other columns than the schema");
+        columnNames = checkChildren(nextNode(), new ArrayList<>(), Levels.ROOT);
+        require(nodesSeen == nodeCount(), "its schema has columns outside the root");
+        for (ThriftStruct group : groups) {
+            require(
+                    group.list(RowGroup._Fields.COLUMNS).size() == leafCount,
+                    "a row group has other columns than the schema");
             isUnambiguous &= FooterHints.placeInFile(group, pagesEnd);
         }
+        isUnambiguous &= tape.wire().isCanonical();
+    }
+
+    private ThriftStruct nextNode() {
+        return nodes().struct(nodesSeen++);
     }
 
     /** Returns their names. */
-    private Set<String> checkChildren(
-            SchemaElement parent, Iterator<SchemaElement> nodes, List<String> path, Levels outer) throws TException {
-        require(parent.num_children > 0 && !parent.isSetType(), "its schema has a group with no columns");
+    private Set<String> checkChildren(ThriftStruct parent, List<String> path, Levels outer) {
+        long children = parent.number(SchemaElement._Fields.NUM_CHILDREN);
+        require(children > 0 && !parent.has(SchemaElement._Fields.TYPE), "its schema has a group with no columns");
         require(path.size() < MAX_DEPTH, "its columns are nested too deep");
         Set<String> names = new HashSet<>();
-        for (int left = parent.num_children; left > 0; left--) {
-            SchemaElement node = nodes.next();
-            if (!names.add(node.name)) {
-                throw refusal("the file has two columns named '%s'".formatted(node.name));
+        for (long left = children; left > 0; left--) {
+            ThriftStruct node = nextNode();
+            String name = node.text(SchemaElement._Fields.NAME);
+            if (!names.add(name)) {
+                throw refusal("the file has two columns named '%s'".formatted(name));
             }
-            path.add(node.name);
+            path.add(name);
             Levels levels = outer.below(node);
-            if (node.isSetType() && node.num_children == 0) {
-                for (RowGroup group : groups) {
+            if (FooterSchema.isLeaf(node)) {
+                for (ThriftStruct group : groups) {
                     checkChunk(group, node, path, levels);
                 }
-                leaves.add(node);
+                leafCount++;
             } else {
-                checkChildren(node, nodes, path, levels);
+                checkChildren(node, path, levels);
             }
             path.removeLast();
         }
         return names;
     }
 
-    private void checkChunk(RowGroup group, SchemaElement leaf, List<String> path, Levels levels) throws TException {
-        ColumnChunk place = group.columns.get(leaves.size());
-        ColumnMetaData chunk = place.meta_data;
-        require(!place.isSetFile_path() || place.file_path.isEmpty(), "its pages are in another file");
+    private void checkChunk(ThriftStruct group, ThriftStruct leaf, List<String> path, Levels levels) {
+        ThriftStruct place = place(group, leafCount);
+        require(place.length(ColumnChunk._Fields.FILE_PATH) == 0, "its pages are in another file");
+        ThriftStruct chunk = place.required(ColumnChunk._Fields.META_DATA);
         require(
-                chunk.type == leaf.type && chunk.path_in_schema.equals(path),
+                chunk.number(TYPE) == leaf.number(SchemaElement._Fields.TYPE) && hasPath(chunk, path),
                 "a row group has other columns than the schema");
+        long count = chunk.number(NUM_VALUES);
         require(
-                levels.repetition() > 0 ? chunk.num_values >= group.num_rows : chunk.num_values == group.num_rows,
+                levels.repetition() > 0 ? count >= rowsIn(group) : count == rowsIn(group),
                 "a column's count of values does not fit the count of rows");
         // Pages that are decoded by the wrong levels can give other values, so a rewrite would not mend this.
-        require(
-                !chunk.isSetSize_statistics() || levels.fit(chunk.size_statistics),
-                "a column counts other levels than its schema has");
-        long start = StoredFile.start(chunk);
-        long bytes = chunk.total_compressed_size;
+        require(levels.fit(chunk.struct(SIZE_STATISTICS)), "a column counts other levels than its schema has");
+        long start = start(chunk);
+        long bytes = chunk.number(TOTAL_COMPRESSED_SIZE);
         require(start >= MAGIC_BYTES && bytes > 0 && bytes <= pagesEnd - start, "a column lies outside the file");
         // Otherwise a small file could have its pages walked any number of times.
         pageBytes += bytes;
         require(pageBytes <= pagesEnd, "its columns overlap");
         require(
-                countValues(bytes(start, bytes), chunk) == chunk.num_values,
+                countValues((int) start, (int) (start + bytes), chunk) == count,
                 "a column's pages do not add up to its count of values");
-        values += chunk.num_values;
-        hasBoundedFloats |= (leaf.type == Type.FLOAT || leaf.type == Type.DOUBLE)
-                && (place.isSetColumn_index_offset()
-                        || (chunk.isSetStatistics()
-                                && (chunk.statistics.isSetMax_value() || chunk.statistics.isSetMax())));
+        values += count;
+        hasBoundedFloats |= (chunk.is(TYPE, Type.FLOAT) || chunk.is(TYPE, Type.DOUBLE))
+                && (place.has(ColumnChunk._Fields.COLUMN_INDEX_OFFSET) || hasUpperBound(chunk.struct(STATISTICS)));
     }
 
-    private long countValues(ByteBuffer pages, ColumnMetaData chunk) throws TException {
-        long unpackedBytes = pages.remaining();
+    private static boolean hasPath(ThriftStruct chunk, List<String> path) {
+        Elements names = chunk.list(PATH_IN_SCHEMA);
+        boolean isSame = names.size() == path.size();
+        for (int position = 0; isSame && position < path.size(); position++) {
+            isSame = names.text(position).equals(path.get(position));
+        }
+        return isSame;
+    }
+
+    private static boolean hasUpperBound(@Nullable ThriftStruct statistics) {
+        return statistics != null
+                && (statistics.has(Statistics._Fields.MAX_VALUE) || statistics.has(Statistics._Fields.MAX));
+    }
+
+    private long countValues(int start, int end, ThriftStruct chunk) {
+        long unpackedBytes = (long) end - start;
         long count = 0;
-        Set<PageKind> kinds = new HashSet<>();
-        while (pages.hasRemaining()) {
-            PageHeader page = new PageHeader();
-            decode(pages, page);
-            unpackedBytes += page.uncompressed_page_size - (long) page.compressed_page_size;
-            int bytes = page.compressed_page_size;
-            require(
-                    bytes >= 0 && bytes <= pages.remaining() && page.uncompressed_page_size >= 0,
-                    "a page lies outside its column");
-            if (page.isSetCrc()) {
-                CRC32 checksum = new CRC32();
-                checksum.update(file, pages.position(), bytes);
-                require((int) checksum.getValue() == page.crc, "a page does not match its checksum");
-            }
-            hasChecksums &= page.isSetCrc();
-            pages.position(pages.position() + bytes);
-            int inPage = values(page);
+        long kinds = 0;
+        for (int position = start; position < end; pageCount++) {
+            tape.moveTo(position, end);
+            ThriftStruct page = tape.nextStruct(PageHeaders.SHAPE);
+            position = tape.wire().position();
+            long bytes = page.number(PageHeader._Fields.COMPRESSED_PAGE_SIZE);
+            long unpacked = page.number(PageHeader._Fields.UNCOMPRESSED_PAGE_SIZE);
+            unpackedBytes += unpacked - bytes;
+            require(bytes >= 0 && bytes <= end - position && unpacked >= 0, "a page lies outside its column");
+            checkSum(page, position, (int) bytes);
+            position += (int) bytes;
+            long inPage = PageKinds.values(page);
             require(inPage >= 0, "a page's count of values is negative");
             count += inPage;
-            pageCount++;
-            kinds.add(PageKind.of(page));
+            kinds |= PageKinds.of(page);
+            tape.release(page);
         }
-        hasPlainValues &= kinds.stream()
-                .allMatch(kind -> kind.type() == PageType.DICTIONARY_PAGE
-                        || (kind.type() == PageType.DATA_PAGE && PLAIN_VALUES.contains(kind.encoding())));
-        isUnambiguous &= FooterHints.listEncodingsOf(kinds, chunk);
+        hasPlainValues &= PageKinds.arePlain(kinds);
+        isUnambiguous &= PageKinds.areListed(kinds, chunk);
         // Parquet's Java library forgives a page that unpacks to less than it says.
-        isUnambiguous &= unpackedBytes == chunk.total_uncompressed_size;
+        isUnambiguous &= unpackedBytes == chunk.number(TOTAL_UNCOMPRESSED_SIZE);
         return count;
     }
 
-    /** Java passes over unknown fields and enums, and mends bad UTF-8. What it has understood encodes to the same bytes. */
-    private void decode(ByteBuffer unread, TBase<?, ?> structure) throws TException {
-        int start = unread.position();
-        structure.read(BoundedThrift.of(unread));
-        ByteArrayOutputStream again = new ByteArrayOutputStream(unread.position() - start);
-        try {
-            structure.write(new TCompactProtocol(new TIOStreamTransport(again)));
-            isUnambiguous &= Arrays.equals(again.toByteArray(), 0, again.size(), file, start, unread.position());
-        } catch (TException | RuntimeException unknownPart) {
-            isUnambiguous = false;
+    private void checkSum(ThriftStruct page, int start, int bytes) {
+        if (!page.has(PageHeader._Fields.CRC)) {
+            hasChecksums = false;
+            return;
         }
-    }
-
-    static int values(PageHeader page) {
-        return switch (page.type) {
-            case DATA_PAGE -> page.data_page_header.num_values;
-            case DATA_PAGE_V2 -> page.data_page_header_v2.num_values;
-            case DICTIONARY_PAGE, INDEX_PAGE -> 0;
-        };
+        CRC32 checksum = new CRC32();
+        checksum.update(file, start, bytes);
+        require((int) checksum.getValue() == page.number(PageHeader._Fields.CRC), "a page does not match its checksum");
     }
 
     private static void require(boolean condition, String problem) {

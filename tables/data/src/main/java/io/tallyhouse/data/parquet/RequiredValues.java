@@ -141,7 +141,7 @@ final class RequiredValues {
             ByteBuffer ahead = pages.upTo(offset, MAX_HEADER_BYTES);
             PageHeader header = StoredFile.decode(ahead, new PageHeader());
             offset += ahead.position();
-            int values = PostedFooter.values(header);
+            int values = StoredFile.values(header);
             checkArgument(values >= 0 && header.compressed_page_size >= 0, "a page's size is negative");
             if (values > 0) {
                 ByteBuffer levels = levels(header, pages, offset, chunk.codec, witness.column(), codecs);

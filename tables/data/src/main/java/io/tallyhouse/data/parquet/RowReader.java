@@ -7,6 +7,7 @@ import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.deletes.DeletedPositions;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.TableLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.SeekableInputStream;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
@@ -63,6 +65,15 @@ public final class RowReader implements AutoCloseable {
         return new ParquetFile(this, entry, spec, content);
     }
 
+    /** The file's columns with the table's field ids. Throws unless a copy in the table's schema would be exact. */
+    public MessageType columnsToCopy(TableLayout layout, FileEntry entry, byte[] content) throws IOException {
+        try (ParquetFile file =
+                open(entry, layout.spec(entry.getSpecId()), new InMemoryInputFile(content).newStream())) {
+            file.requireExactCopy(layout.definition().getLastColumnId());
+            return file.columns();
+        }
+    }
+
     @Override
     public void close() {
         codecs.close();
@@ -72,7 +83,7 @@ public final class RowReader implements AutoCloseable {
         return schema;
     }
 
-    PageCodecs codecs() {
+    public PageCodecs codecs() {
         return codecs;
     }
 

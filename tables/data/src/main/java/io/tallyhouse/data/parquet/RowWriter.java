@@ -43,7 +43,7 @@ public final class RowWriter {
             .build();
 
     /** Below this, a dictionary, Zstandard's usual tables and a page buffer of 1 MiB cost much to set up, and save little. */
-    private static final long FEW_ROWS = 2048;
+    public static final long FEW_ROWS = 2048;
 
     private static final Map<String, String> FOR_FEW_ROWS = Map.of(
             ParquetOutputFormat.ENABLE_DICTIONARY,

@@ -1,19 +1,28 @@
 package io.tallyhouse.data.parquet;
 
+import static java.util.Objects.requireNonNull;
+import static org.apache.parquet.format.ColumnMetaData._Fields.ENCODINGS;
+import static org.apache.parquet.format.ColumnMetaData._Fields.ENCODING_STATS;
+import static org.apache.parquet.format.ColumnMetaData._Fields.NUM_VALUES;
+
+import io.tallyhouse.data.columns.HeapBytes;
 import io.tallyhouse.data.pages.BoundedUnpacker;
 import io.tallyhouse.data.pages.Unpacker;
+import io.tallyhouse.data.thrift.ThriftStruct;
 import io.tallyhouse.model.catalog.FileEntry;
-import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.parquet.ParquetValueReader;
-import org.apache.parquet.format.ColumnChunk;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.schema.MessageType;
 
 /**
@@ -22,8 +31,9 @@ import org.apache.parquet.schema.MessageType;
  * {@link PostedFooter} has bounded the depth. See journal/design/small-file-check.md.
  *
  * @param columns the files', with the table's field ids
+ * @param leaves their positions, by their paths
  */
-record SmallFileReader(MessageType columns, Schema schema) {
+record SmallFileReader(MessageType columns, Map<List<String>, Integer> leaves, Schema schema) {
     private static final int MAX_VALUES = 32_768;
     private static final int MAX_PAGES = 1024;
 
@@ -35,24 +45,32 @@ record SmallFileReader(MessageType columns, Schema schema) {
 
     private static final long MAX_PAGE_HEAP_BYTES = 4 << 20;
 
+    static SmallFileReader of(MessageType columns, Schema schema) {
+        Map<List<String>, Integer> leaves = new HashMap<>();
+        columns.getPaths().forEach(path -> leaves.put(Arrays.asList(path), leaves.size()));
+        return new SmallFileReader(columns, leaves, schema);
+    }
+
     /** All of the rows, in the table's schema. */
     Optional<List<StructLike>> read(PostedFooter footer) {
         try {
             return isSmall(footer) ? decode(footer) : Optional.empty();
-        } catch (IOException | RuntimeException leftToAProcess) {
+        } catch (RuntimeException leftToAProcess) {
             return Optional.empty();
         }
     }
 
     private boolean isSmall(PostedFooter footer) {
         int fields = schema.idToName().size();
-        for (RowGroup group : footer.groups()) {
-            for (ColumnChunk column : group.columns) {
-                ColumnMetaData chunk = column.meta_data;
-                if (!BoundedUnpacker.knows(chunk.codec)
-                        || chunk.num_values
+        for (ThriftStruct group : footer.groups()) {
+            for (int leaf = 0; leaf < footer.leafCount(); leaf++) {
+                ThriftStruct chunk = PostedFooter.chunk(group, leaf);
+                if (!BoundedUnpacker.knows(PostedFooter.codec(chunk))
+                        || chunk.number(NUM_VALUES)
                                 > MAX_FIELD_SLOTS / fields / footer.groups().size()
-                        || chunk.getEncodingsSize() + chunk.getEncoding_statsSize() > MAX_LISTED_ENCODINGS) {
+                        || chunk.list(ENCODINGS).size()
+                                        + chunk.list(ENCODING_STATS).size()
+                                > MAX_LISTED_ENCODINGS) {
                     return false;
                 }
             }
@@ -62,7 +80,7 @@ record SmallFileReader(MessageType columns, Schema schema) {
                 && footer.pages() <= MAX_PAGES;
     }
 
-    private Optional<List<StructLike>> decode(PostedFooter footer) throws IOException {
+    private Optional<List<StructLike>> decode(PostedFooter footer) {
         // A posted file is in no partition yet, so a column that it lacks is null.
         Decoder decoder = new Decoder(columns, schema, PartitionSpec.unpartitioned());
         if (!decoder.skipped().isEmpty()) {
@@ -71,9 +89,20 @@ record SmallFileReader(MessageType columns, Schema schema) {
         ParquetValueReader<StructLike> values = decoder.begin(FileEntry.getDefaultInstance());
         Unpacker unpacker = new BoundedUnpacker(MAX_PAGE_HEAP_BYTES);
         List<StructLike> rows = new ArrayList<>();
-        for (RowGroup group : footer.groups()) {
-            values.setPageSource(footer.stored().pages(group, decoder.columns(), unpacker));
-            for (long left = group.num_rows; left > 0; left--) {
+        for (ThriftStruct group : footer.groups()) {
+            values.setPageSource(new PageReadStore() {
+                @Override
+                public PageReader getPageReader(ColumnDescriptor column) {
+                    int leaf = requireNonNull(leaves.get(Arrays.asList(column.getPath())));
+                    return footer.pages(group, leaf, column, unpacker);
+                }
+
+                @Override
+                public long getRowCount() {
+                    return PostedFooter.rowsIn(group);
+                }
+            });
+            for (long left = PostedFooter.rowsIn(group); left > 0; left--) {
                 StructLike row = values.read(null);
                 HeapBytes.requireSmallRow(row, rows.size());
                 rows.add(row);

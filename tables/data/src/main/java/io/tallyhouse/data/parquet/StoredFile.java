@@ -4,8 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
-import io.tallyhouse.data.columns.BoundedThrift;
 import io.tallyhouse.data.pages.Unpacker;
+import io.tallyhouse.data.thrift.BoundedThrift;
+import io.tallyhouse.data.thrift.Tape;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -23,9 +24,9 @@ import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.hadoop.ParquetFileWriter;
-import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TBase;
 import shaded.parquet.org.apache.thrift.TException;
 
@@ -42,8 +43,7 @@ final class StoredFile {
     /** The footer's length and the magic number. */
     private static final int TRAILER_BYTES = 8;
 
-    /** Null if the tail is the whole file. */
-    private final @Nullable SeekableInputStream content;
+    private final SeekableInputStream content;
 
     private final long sizeBytes;
     private final byte[] tail;
@@ -59,14 +59,6 @@ final class StoredFile {
         int footerBytes = trailer.getInt();
         checkArgument(trailer.getInt() == MAGIC, "it does not end as plain Parquet does");
         this.footer = decode(bytes(sizeBytes - TRAILER_BYTES - footerBytes, footerBytes), new FileMetaData());
-    }
-
-    /** For a file in memory, whose footer has been decoded. */
-    StoredFile(byte[] whole, FileMetaData footer) {
-        this.content = null;
-        this.sizeBytes = whole.length;
-        this.tail = whole;
-        this.footer = footer;
     }
 
     FileMetaData footer() {
@@ -89,7 +81,7 @@ final class StoredFile {
             wanted.add(chunk.meta_data);
             described.put(chunk.meta_data.path_in_schema, column);
         }
-        boolean mayBePadded = footer.isSetCreated_by() && footer.created_by.startsWith("fastparquet");
+        boolean mayBePadded = footer.isSetCreated_by() && padsPages(footer.created_by);
         wanted.sort(Comparator.comparingLong(StoredFile::start));
 
         Map<List<String>, PageReader> pages = HashMap.newHashMap(wanted.size());
@@ -100,15 +92,28 @@ final class StoredFile {
                 end += wanted.get(next++).total_compressed_size;
             }
             ByteBuffer run = bytes(start, end - start);
+            Tape tape = PageHeaders.tapeOver(run);
             for (ColumnMetaData chunk : wanted.subList(first, next)) {
                 ByteBuffer own = run.slice((int) (start(chunk) - start), Math.toIntExact(chunk.total_compressed_size));
                 ColumnDescriptor column = requireNonNull(described.get(chunk.path_in_schema));
                 pages.put(
                         chunk.path_in_schema,
-                        new ChunkPages(chunk, column, group.num_rows, mayBePadded, own, unpacker));
+                        new ChunkPages(
+                                chunk.codec,
+                                chunk.num_values,
+                                column,
+                                group.num_rows,
+                                mayBePadded,
+                                own,
+                                tape,
+                                unpacker));
             }
         }
         return new Group(group.num_rows, pages);
+    }
+
+    static boolean padsPages(String writer) {
+        return writer.startsWith("fastparquet");
     }
 
     /** Fills in the structure, and moves the buffer past it. */
@@ -121,11 +126,21 @@ final class StoredFile {
         }
     }
 
-    /** A writer that has no dictionary may give its place as 0. */
+    static int values(PageHeader page) {
+        return switch (page.type) {
+            case DATA_PAGE -> page.data_page_header.num_values;
+            case DATA_PAGE_V2 -> page.data_page_header_v2.num_values;
+            case DICTIONARY_PAGE, INDEX_PAGE -> 0;
+        };
+    }
+
     static long start(ColumnMetaData chunk) {
-        return chunk.dictionary_page_offset > 0
-                ? Math.min(chunk.dictionary_page_offset, chunk.data_page_offset)
-                : chunk.data_page_offset;
+        return start(chunk.dictionary_page_offset, chunk.data_page_offset);
+    }
+
+    /** A writer that has no dictionary may give its place as 0. */
+    static long start(long dictionaryOffset, long dataOffset) {
+        return dictionaryOffset > 0 ? Math.min(dictionaryOffset, dataOffset) : dataOffset;
     }
 
     private ByteBuffer bytes(long offset, long length) throws IOException {
@@ -138,7 +153,7 @@ final class StoredFile {
 
     private byte[] fetch(long offset, int length) throws IOException {
         byte[] range = new byte[length];
-        requireNonNull(content).seek(offset);
+        content.seek(offset);
         ByteStreams.readFully(content, range);
         return range;
     }

@@ -3,10 +3,14 @@ package io.tallyhouse.data.columns;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.tallyhouse.data.thrift.RandomFooters;
 import io.tallyhouse.model.store.Receipt;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.Random;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.Record;
@@ -22,6 +26,20 @@ import org.apache.iceberg.types.Types.StructType;
 import org.junit.jupiter.api.Test;
 
 class NumberingTest {
+    /** Nodes of two releases check each other's receipts. The hash was taken from the code of 0.5.0. */
+    @Test
+    void receiptsOfAllKindsOfFootersAreThoseThatEarlierReleasesGave() throws IOException {
+        RandomFooters footers = new RandomFooters(new Random(1));
+        Hasher all = Hashing.farmHashFingerprint64().newHasher();
+        for (int footer = 0; footer < 2_000; footer++) {
+            byte[] sound = footers.next();
+            Receipt.Builder receipt = Receipt.newBuilder();
+            Numbering.describe(RandomFooters.withTrailer(footer % 2 == 0 ? sound : footers.damage(sound)), receipt);
+            all.putBytes(receipt.build().toByteArray());
+        }
+        assertThat(all.hash()).hasToString("6ec9485a1fdbe0c2");
+    }
+
     @Test
     void aFileHasItsTablesNumberingOnlyIfEveryIdIsInItsPlace() throws IOException {
         long ofTable = Numbering.of(schema(1, 2, 5, 6));

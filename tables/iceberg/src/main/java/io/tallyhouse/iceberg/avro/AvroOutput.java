@@ -1,28 +1,33 @@
 package io.tallyhouse.iceberg.avro;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.tallyhouse.model.catalog.FileEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.zip.Deflater;
-import org.apache.avro.file.CodecFactory;
-import org.apache.avro.file.DataFileWriter;
+import java.util.function.Supplier;
+import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.io.DatumWriter;
-import org.apache.avro.io.Encoder;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.iceberg.CoreInternals;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestBuilder;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestRows;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.avro.InternalWriter;
 import org.apache.iceberg.io.OutputFile;
@@ -38,10 +43,6 @@ public final class AvroOutput {
         REPEATABLE
     }
 
-    /** Any will do, since readers look for it only to split a large file. */
-    private static final byte[] MARK =
-            Hashing.murmur3_128().hashUnencodedChars("tallyhouse").asBytes();
-
     private static final int CACHED_SCHEMA_CHARS = 1 << 20;
     private static final Encoding LISTS = new Encoding(ManifestRows.listSchema(), "manifest_file");
     private static final LoadingCache<StructType, Encoding> ENTRIES = Caffeine.newBuilder()
@@ -50,18 +51,23 @@ public final class AvroOutput {
             .build(partition -> new Encoding(ManifestRows.entrySchema(partition), "manifest_entry"));
 
     private final PositionOutputStream out;
-    private final DataFileWriter<Object> writer;
+    private final Encoding encoding;
+    private final AvroContainer container;
 
-    private AvroOutput(OutputFile file, Packing packing, Encoding encoding, Map<String, String> header) {
+    private AvroOutput(OutputFile file, Packing packing, Encoding encoding, Map<String, String> properties) {
+        this.encoding = encoding;
         out = file.createOrOverwrite();
-        writer = new DataFileWriter<>(encoding)
-                .setCodec(
-                        packing == Packing.DEFLATED
-                                ? CodecFactory.deflateCodec(Deflater.BEST_COMPRESSION)
-                                : CodecFactory.nullCodec());
-        header.forEach(writer::setMeta);
+        boolean deflates = packing == Packing.DEFLATED;
+        // Its order is that of Avro's own writer, on which the hashes in released names depend.
+        Map<String, byte[]> header = new HashMap<>();
+        header.put(
+                DataFileConstants.CODEC,
+                (deflates ? DataFileConstants.DEFLATE_CODEC : DataFileConstants.NULL_CODEC).getBytes(UTF_8));
+        properties.forEach((key, value) -> header.put(key, value.getBytes(UTF_8)));
+        header.put("iceberg.schema", encoding.icebergSchema.getBytes(UTF_8));
+        header.put(DataFileConstants.SCHEMA, encoding.avroSchema.getBytes(UTF_8));
         try {
-            writer.setMeta("iceberg.schema", encoding.icebergSchema).create(encoding.schema, out, MARK);
+            container = new AvroContainer(out, header, deflates);
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
@@ -106,7 +112,7 @@ public final class AvroOutput {
     public static ByteString listRecord(ManifestFile manifest) {
         ByteString.Output bytes = ByteString.newOutput();
         try {
-            LISTS.write(
+            LISTS.records.write(
                     ManifestRows.listRows(manifest.snapshotId(), manifest.sequenceNumber())
                             .apply(manifest),
                     EncoderFactory.get().directBinaryEncoder(bytes, null));
@@ -117,12 +123,28 @@ public final class AvroOutput {
     }
 
     static String listSchema() {
-        return LISTS.schema.toString();
+        return LISTS.avroSchema;
     }
 
     public void add(Object record) {
         try {
-            writer.append(record);
+            encoding.records.write(record, container.records());
+            container.endRecord();
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
+    }
+
+    /**
+     * The same for a manifest's record of a data file, which it makes far more cheaply than Iceberg's classes do.
+     *
+     * @param location the table's, with its final slash
+     */
+    public void add(ManifestBuilder.Listing listing, String location, FileEntry file, StructLike partition) {
+        try {
+            new DataEntryEncoder(container.records(), location, encoding.partitions.get())
+                    .write(listing, file, partition);
+            container.endRecord();
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
@@ -139,30 +161,30 @@ public final class AvroOutput {
 
     public void close() {
         try {
-            writer.close();
+            container.close();
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
     }
 
     /** Iceberg's writers of values keep no state, so threads can share them. */
-    private static final class Encoding implements DatumWriter<Object> {
+    private static final class Encoding {
         private final String icebergSchema;
-        private final org.apache.avro.Schema schema;
+        private final String avroSchema;
         private final DatumWriter<Object> records;
 
+        /** Only for a manifest. */
+        private final Supplier<DatumWriter<Object>> partitions;
+
         Encoding(Schema columns, String name) {
+            org.apache.avro.Schema schema = AvroSchemaUtil.convert(columns, name);
             icebergSchema = SchemaParser.toJson(columns);
-            schema = AvroSchemaUtil.convert(columns, name);
+            avroSchema = schema.toString();
             records = InternalWriter.create(schema);
-        }
-
-        @Override
-        public void setSchema(org.apache.avro.Schema same) {}
-
-        @Override
-        public void write(Object record, Encoder encoder) throws IOException {
-            records.write(record, encoder);
+            partitions = Suppliers.memoize(() -> InternalWriter.create(schema.getField("data_file")
+                    .schema()
+                    .getField(DataFile.PARTITION_NAME)
+                    .schema()));
         }
     }
 }

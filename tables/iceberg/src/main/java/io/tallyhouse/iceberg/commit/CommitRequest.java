@@ -3,7 +3,7 @@ package io.tallyhouse.iceberg.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import io.tallyhouse.iceberg.compat.PyIceberg;
+import io.tallyhouse.iceberg.compat.EngineProfile;
 import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.RequestKey;
@@ -39,13 +39,12 @@ public record CommitRequest(
         List<MetadataUpdate> updates,
         List<RequestKey> keys,
         Optional<Long> loadedId,
-        SparkGuards guards,
-        Optional<PyIceberg> pyIceberg) {
+        EngineProfile sender) {
     private static final int MAX_UPDATES = 100_000;
     private static final int MAX_SNAPSHOTS = 100;
 
     public CommitRequest(List<UpdateRequirement> requirements, List<MetadataUpdate> updates, List<RequestKey> keys) {
-        this(requirements, updates, keys, Optional.empty(), SparkGuards.NONE, Optional.empty());
+        this(requirements, updates, keys, Optional.empty(), EngineProfile.PLAIN);
     }
 
     /**
@@ -70,15 +69,19 @@ public record CommitRequest(
     }
 
     public CommitRequest afterLoading(Optional<Long> snapshotId) {
-        return new CommitRequest(requirements, updates, keys, snapshotId, guards, pyIceberg);
+        return new CommitRequest(requirements, updates, keys, snapshotId, sender);
     }
 
-    public CommitRequest byPyIceberg(Optional<PyIceberg> release) {
-        return new CommitRequest(requirements, updates, keys, loadedId, guards, release);
+    public CommitRequest from(EngineProfile engine) {
+        return new CommitRequest(requirements, updates, keys, loadedId, engine);
     }
 
     public CommitRequest with(SparkGuards sendersGuards) {
-        return new CommitRequest(requirements, updates, keys, loadedId, sendersGuards, pyIceberg);
+        return from(sender.with(sendersGuards));
+    }
+
+    public SparkGuards guards() {
+        return sender.guards();
     }
 
     /** Whether it has a dynamic overwrite. */
@@ -95,7 +98,7 @@ public record CommitRequest(
                                 DataOperations.DELETE.equals(operation) || DataOperations.OVERWRITE.equals(operation));
     }
 
-    List<org.apache.iceberg.Snapshot> snapshotsBySpark() {
+    public List<org.apache.iceberg.Snapshot> snapshotsBySpark() {
         return snapshotsWith("spark.app.id");
     }
 

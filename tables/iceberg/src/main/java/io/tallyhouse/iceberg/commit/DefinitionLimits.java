@@ -4,6 +4,8 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Deduplication;
+import io.tallyhouse.model.catalog.RowExpiry;
 import io.tallyhouse.model.catalog.SchemaLimits;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,6 +45,8 @@ final class DefinitionLimits {
     }
 
     static void check(TableMetadata metadata) {
+        var _ = Deduplication.of(metadata.properties(), metadata.schema());
+        var _ = RowExpiry.of(metadata.properties(), metadata.schema());
         for (PartitionSpec spec : metadata.specs()) {
             require(
                     spec.specId() < MAX_SPECS_OR_ORDERS,

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
@@ -15,38 +14,26 @@ import io.tallyhouse.data.decoder.UnreadableFileException;
 import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.data.deletes.DeletedKeys;
 import io.tallyhouse.data.deletes.DeletedPositions;
-import io.tallyhouse.data.partition.Partitioner;
-import io.tallyhouse.iceberg.DeleteTargets;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
-import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.runtime.LargeWork;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.apache.iceberg.PartitionField;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.TypeUtil;
-import org.apache.iceberg.util.StructLikeSet;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads which rows a commit's deletes concern, where their entries cannot tell. A child process decodes the files, and starts with the first search. */
@@ -54,7 +41,7 @@ final class KeySearch {
     /** @param deletesOn the delete files that will apply to a data file once the commit has landed */
     record Scope(TableId table, TableLayout layout, Function<FileEntry, List<FileEntry>> deletesOn) {}
 
-    static final long MAX_ROWS = 50_000_000;
+    private static final long MAX_ROWS = 50_000_000;
     private static final long MAX_KEY_BYTES = 64 << 20;
     private static final long BYTES_PER_CONTAINER = 64;
     private static final int SEARCHES_ON_NODE = 2;
@@ -71,61 +58,25 @@ final class KeySearch {
 
     /** Whether a row with one of the keys would stay. Empty if the files are unreadable, or too large to search. */
     Optional<Boolean> finds(Scope scope, List<FileEntry> deletes, List<FileEntry> data) {
-        return rows(data.stream()) > MAX_ROWS
-                ? Optional.empty()
-                : search(scope, deletes, (files, keys) -> anyStays(scope, files, keys, data, (_, _) -> {}));
-    }
-
-    /** Only a row counts that would belong to one of the deletes' partitions. False if the files are unreadable. */
-    boolean findsOfTheirPartitions(Scope scope, List<FileEntry> deletes, List<FileEntry> data) {
-        return search(scope, deletes, (files, keys) -> anyStays(scope, files, keys, data, toPartitions(scope, deletes)))
-                .orElse(false);
-    }
-
-    /**
-     * Whether such a row came from the deletes' one partition, which its key shows by having left one of the sources.
-     * True if that cannot be read.
-     */
-    boolean findsMoved(Scope scope, List<FileEntry> deletes, List<FileEntry> data, List<Moves.Source> sources) {
-        return rows(sources.stream().map(Moves.Source::data)) > MAX_ROWS
-                || search(scope, deletes, (files, keys) -> {
-                            DeletedKeys moved = new DeletedKeys(MAX_KEY_BYTES);
-                            for (Moves.Source source : sources) {
-                                RowFile file = files.open(List.of(source.data()))
-                                        .iterator()
-                                        .next();
-                                RoaringBitmap rows =
-                                        live(scope, files, file, matches(keys, file), source.before()::deletesOn);
-                                if (!source.isRemoved()) {
-                                    rows.andNot(live(scope, files, file, rows.clone(), source.after()::deletesOn));
-                                }
-                                handOver(keys, file, rows, moved);
-                            }
-                            return anyStays(scope, files, moved, data, toPartitions(scope, deletes));
-                        })
-                        .orElse(true);
-    }
-
-    /** Whether such a row has a key that the deletes' one partition lacks in the head. True if that cannot be read. */
-    boolean findsOnlyElsewhere(Scope scope, List<FileEntry> deletes, List<FileEntry> data, DeleteTargets head) {
-        List<FileEntry> own = new ArrayList<>();
-        head.forEach(deletes, (file, _) -> own.add(file));
-        return rows(own.stream()) > MAX_ROWS
-                || search(scope, deletes, (files, keys) -> {
-                            for (RowFile file : files.open(own)) {
-                                RoaringBitmap rows = live(scope, files, file, matches(keys, file), head::deletesOn);
-                                handOver(keys, file, rows, new DeletedKeys(MAX_KEY_BYTES));
-                            }
-                            return anyStays(scope, files, keys, data, toPartitions(scope, deletes));
-                        })
-                        .orElse(true);
+        if (rows(data) > MAX_ROWS) {
+            return Optional.empty();
+        }
+        try (LargeWork.Place place = searches.placeFor(scope.table().tenant())) {
+            place.take();
+            RowFiles files = new RowFiles(store, scope.table(), scope.layout(), readers, () -> {});
+            return Optional.of(anyLot(
+                    files.open(stored(scope.table(), deletes)),
+                    keys -> Iterables.any(files.open(data), file -> anyStays(scope, files, keys, file))));
+        } catch (UnreadableFileException _) {
+            return Optional.empty();
+        }
     }
 
     /** Whether the new position deletes have all that the old ones have for these data files. False if that cannot be read. */
     boolean keepsPositions(
             TableId table, TableLayout layout, List<FileEntry> data, List<FileEntry> old, List<FileEntry> added) {
         List<FileEntry> deletes = Stream.concat(old.stream(), added.stream()).toList();
-        if (rows(deletes.stream()) > MAX_ROWS
+        if (rows(deletes) > MAX_ROWS
                 || deletes.stream().anyMatch(file -> file.getKind() != FileKind.POSITION_DELETES)) {
             return false;
         }
@@ -163,46 +114,8 @@ final class KeySearch {
         });
     }
 
-    static long rows(Stream<FileEntry> files) {
-        return files.mapToLong(FileEntry::getRecordCount).sum();
-    }
-
-    /** The deletes need not be committed. */
-    private Optional<Boolean> search(Scope scope, List<FileEntry> deletes, BiPredicate<RowFiles, DeletedKeys> test) {
-        try (LargeWork.Place place = searches.placeFor(scope.table().tenant())) {
-            place.take();
-            RowFiles files = new RowFiles(store, scope.table(), scope.layout(), readers, () -> {});
-            return Optional.of(anyLot(files.open(stored(scope.table(), deletes)), keys -> test.test(files, keys)));
-        } catch (UnreadableFileException _) {
-            return Optional.empty();
-        }
-    }
-
-    private boolean anyStays(
-            Scope scope,
-            RowFiles files,
-            DeletedKeys keys,
-            List<FileEntry> data,
-            BiConsumer<RowFile, RoaringBitmap> narrow) {
-        return Iterables.any(files.open(data), file -> {
-            RoaringBitmap rows = matches(keys, file);
-            if (!rows.isEmpty()) {
-                narrow.accept(file, rows);
-            }
-            return !live(scope, files, file, rows, scope.deletesOn()).isEmpty();
-        });
-    }
-
-    private static RoaringBitmap matches(DeletedKeys keys, RowFile file) {
-        RoaringBitmap rows = new RoaringBitmap();
-        keys.match(file, rows::add);
-        return rows;
-    }
-
-    private static void handOver(DeletedKeys keys, RowFile file, RoaringBitmap rows, DeletedKeys other) {
-        if (!rows.isEmpty()) {
-            keys.handOver(file, rows::contains, other);
-        }
+    private static long rows(List<FileEntry> files) {
+        return files.stream().mapToLong(FileEntry::getRecordCount).sum();
     }
 
     /** A lot is as many of the keys as fit in memory. */
@@ -221,18 +134,14 @@ final class KeySearch {
         return test.test(lot);
     }
 
-    /** Takes the deleted ones out of the rows, and returns those. */
-    private RoaringBitmap live(
-            Scope scope,
-            RowFiles files,
-            RowFile file,
-            RoaringBitmap rows,
-            Function<FileEntry, List<FileEntry>> deletesOn) {
+    private boolean anyStays(Scope scope, RowFiles files, DeletedKeys sought, RowFile file) {
+        RoaringBitmap rows = new RoaringBitmap();
+        sought.match(file, rows::add);
         if (rows.isEmpty()) {
-            return rows;
+            return false;
         }
         ListMultimap<FileKind, FileEntry> deletes =
-                Multimaps.index(stored(scope.table(), deletesOn.apply(file.entry())), FileEntry::getKind);
+                Multimaps.index(stored(scope.table(), scope.deletesOn().apply(file.entry())), FileEntry::getKind);
         ByteBuffer own =
                 DeletedPositions.name(TablePaths.uri(scope.table(), file.entry().getPath()));
         for (RowFile delete : files.open(deletes.get(FileKind.POSITION_DELETES))) {
@@ -242,34 +151,11 @@ final class KeySearch {
                 }
             });
         }
-        boolean _ = anyLot(files.open(deletes.get(FileKind.EQUALITY_DELETES)), keys -> {
-            keys.match(file, rows::remove);
-            return rows.isEmpty();
-        });
-        return rows;
-    }
-
-    private static BiConsumer<RowFile, RoaringBitmap> toPartitions(Scope scope, List<FileEntry> deletes) {
-        return (file, rows) -> rows.and(ofPartitions(scope.layout(), deletes, file));
-    }
-
-    private static RoaringBitmap ofPartitions(TableLayout layout, List<FileEntry> deletes, RowFile file) {
-        RoaringBitmap rows = new RoaringBitmap();
-        Multimaps.index(deletes, FileEntry::getSpecId).asMap().forEach((specId, ofSpec) -> {
-            PartitionSpec spec = layout.spec(specId);
-            StructLikeSet partitions = StructLikeSet.create(spec.partitionType());
-            ofSpec.forEach(delete -> partitions.add(Partitions.decode(spec, delete.getPartition())));
-            Schema sources = TypeUtil.select(
-                    layout.schema(), Set.copyOf(Lists.transform(spec.fields(), PartitionField::sourceId)));
-            Partitioner partitioner =
-                    Partitioner.byRemainingColumns(spec.toUnbound().bind(sources, true));
-            file.forEachRow(sources, (row, position) -> {
-                if (partitions.contains(partitioner.of(row))) {
-                    rows.add(position);
-                }
-            });
-        });
-        return rows;
+        return !rows.isEmpty()
+                && !anyLot(files.open(deletes.get(FileKind.EQUALITY_DELETES)), keys -> {
+                    keys.match(file, rows::remove);
+                    return rows.isEmpty();
+                });
     }
 
     private List<FileEntry> stored(TableId table, List<FileEntry> files) {

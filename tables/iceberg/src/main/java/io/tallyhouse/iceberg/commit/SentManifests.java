@@ -2,6 +2,7 @@ package io.tallyhouse.iceberg.commit;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.iceberg.avro.ManifestInput;
+import io.tallyhouse.iceberg.compat.CommitChecks;
 import io.tallyhouse.iceberg.compat.NullPartitionLists;
 import io.tallyhouse.iceberg.metadata.PromisedNames;
 import io.tallyhouse.iceberg.metadata.TableListing;
@@ -31,7 +32,7 @@ import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.InputFile;
 
 /** Reads the manifest lists and manifests that one commit names, within its share of memory. */
-final class SentManifests {
+final class SentManifests implements CommitChecks.Sent {
     /** Estimates of the heap that parsed things take, beside their own bytes. */
     static final int OBJECT_BYTES = 200;
 
@@ -40,7 +41,7 @@ final class SentManifests {
     private final TableListing head;
     private final ManifestLists rendered;
     private final TableFileIO io;
-    private final RecentManifests uploads;
+    private final RecentUploads uploads;
     private final ImportMemory.Share memory;
     private final ManifestInput input;
     private final Map<String, List<ManifestFile>> lists = new HashMap<>();
@@ -49,7 +50,7 @@ final class SentManifests {
             TableListing head,
             ManifestLists rendered,
             ObjectStore store,
-            RecentManifests uploads,
+            RecentUploads uploads,
             ImportMemory.Share memory) {
         this.head = head;
         this.rendered = rendered;
@@ -75,12 +76,13 @@ final class SentManifests {
                 .findFirst();
     }
 
-    boolean keepsRelisted(Snapshot snapshot) {
+    @Override
+    public boolean keepsRelisted(Snapshot snapshot) {
         return asSent(snapshot).stream().anyMatch(manifest -> manifest.partitionSpecId() < 0);
     }
 
-    /** Passes each data file that the snapshot lists as deleted, and the spec under which it does. */
-    void forEachDropped(Snapshot snapshot, TableLayout layout, ObjIntConsumer<ContentFile<?>> action) {
+    @Override
+    public void forEachDropped(Snapshot snapshot, TableLayout layout, ObjIntConsumer<ContentFile<?>> action) {
         for (ManifestFile sent : asSent(snapshot)) {
             if (sent.content() == ManifestContent.DATA && Objects.equals(sent.snapshotId(), snapshot.snapshotId())) {
                 ManifestFile manifest = NullPartitionLists.original(sent);
@@ -118,12 +120,11 @@ final class SentManifests {
     private InputFile open(String location) {
         StoreInputFile file = io.newInputFile(location);
         String path = location.substring(TablePaths.uri(head.table(), "").length());
-        Optional<byte[]> atHand = uploads.take(TablePaths.key(head.table(), path))
+        Optional<ByteString> atHand = uploads.takeContent(TablePaths.key(head.table(), path))
                 .or(() -> rendered.derivedManifest(head.table(), head.definition(), path)
-                        .map(FoundObject::bytes)
-                        .map(ByteString::toByteArray));
+                        .map(FoundObject::bytes));
         if (atHand.isPresent()) {
-            return new InMemoryInputFile(location, atHand.get());
+            return new InMemoryInputFile(location, atHand.get().toByteArray());
         }
         if (!file.exists()) {
             throw Failure.INVALID.because("manifest file '%s' does not exist".formatted(location));

@@ -43,8 +43,9 @@ public final class TableCommitter {
     private final Layouts layouts;
     private final ManifestLists lists;
     private final RecentHolds holds;
-    private final RecentManifests uploads;
+    private final RecentUploads uploads;
     private final ImportMemory memory;
+    private final RetryTurns turns;
     private final KeySearch keys;
 
     public TableCommitter(
@@ -54,8 +55,10 @@ public final class TableCommitter {
             Layouts layouts,
             ManifestLists lists,
             RecentHolds holds,
-            RecentManifests uploads,
-            ImportMemory memory) {
+            RecentUploads uploads,
+            ImportMemory memory,
+            RetryTurns turns) {
+        this.turns = turns;
         this.catalog = catalog;
         this.store = store;
         this.listings = listings;
@@ -68,6 +71,21 @@ public final class TableCommitter {
     }
 
     public Applied commit(TableRef table, CommitRequest request) {
+        try {
+            Applied applied = landOrRefuse(table, request);
+            turns.noteEnd(table.id(), request);
+            return applied;
+        } catch (RequestException refusal) {
+            if (refusal.failure() == Failure.CONFLICT) {
+                turns.noteConflict(table.id(), request);
+            } else if (IcebergRefusals.isFinal(refusal)) {
+                turns.noteEnd(table.id(), request);
+            }
+            throw refusal;
+        }
+    }
+
+    private Applied landOrRefuse(TableRef table, CommitRequest request) {
         try (WriterPause pause = new WriterPause(duration -> catalog.commits().pauseWriters(table.id(), duration))) {
             return land(table, request, pause);
         } catch (RequestException refusal) {
@@ -97,7 +115,7 @@ public final class TableCommitter {
                 TableListing head = listings.of(table.id(), now).with(request.guards());
                 Translation.Result result = translate(head, now, request, share);
                 isProposed = true;
-                return new Applied(table.id(), propose(table, result));
+                return new Applied(table.id(), propose(table, result, turns.hasTurn(table.id(), request)));
             } catch (RequestException refusal) {
                 if (!IcebergRefusals.isFinal(refusal)) {
                     throw refusal;
@@ -128,8 +146,8 @@ public final class TableCommitter {
         return new Translation(head, request, store, layouts, lists).run(catalog.tables(), keys, uploads, share);
     }
 
-    private Optional<TableDescription> propose(TableRef table, Translation.Result result) {
-        Commit commit = result.commit();
+    private Optional<TableDescription> propose(TableRef table, Translation.Result result, boolean hasTurn) {
+        Commit commit = result.commit().toBuilder().setPassesPause(hasTurn).build();
         // A key is kept even if nothing changes, or its resend could undo a later change.
         if (commit.getSnapshotsCount() > 0
                 || commit.hasDefinitionChange()

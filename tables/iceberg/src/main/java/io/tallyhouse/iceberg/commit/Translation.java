@@ -3,12 +3,8 @@ package io.tallyhouse.iceberg.commit;
 import com.google.common.base.Suppliers;
 import io.tallyhouse.data.columns.TypeChanges;
 import io.tallyhouse.iceberg.IcebergRefusals;
-import io.tallyhouse.iceberg.compat.DoubledZeros;
-import io.tallyhouse.iceberg.compat.GuardedCommits;
-import io.tallyhouse.iceberg.compat.MisjudgedDeletes;
+import io.tallyhouse.iceberg.compat.CommitChecks;
 import io.tallyhouse.iceberg.compat.SparkGuards;
-import io.tallyhouse.iceberg.compat.UnappliedDeletes;
-import io.tallyhouse.iceberg.compat.UnreadDrops;
 import io.tallyhouse.iceberg.metadata.Layouts;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot;
 import io.tallyhouse.iceberg.metadata.TableListing;
@@ -29,7 +25,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataUpdate.AddSnapshot;
 import org.apache.iceberg.MetadataUpdate.RemovePartitionSpecs;
@@ -66,7 +61,7 @@ final class Translation {
         this.base = Suppliers.memoize(listing::parseDefinition);
     }
 
-    Result run(Tables tables, KeySearch keys, RecentManifests uploads, ImportMemory.Share memory) {
+    Result run(Tables tables, KeySearch keys, RecentUploads uploads, ImportMemory.Share memory) {
         SentManifests sent = new SentManifests(listing, lists, store, uploads, memory);
         Supplier<TableListing> seen = Suppliers.memoize(() -> seenBySender(sent));
         Optional<RebasedAppend> rebased = RebasedAppend.of(listing, request, tables, id -> manifests(seen.get(), id));
@@ -100,8 +95,8 @@ final class Translation {
             edit.ifPresent(DefinitionEdit::requireClientsSpecIds);
             TableLayout layout = edit.isPresent() ? layouts.after(table, change.build()) : layouts.of(table, present);
             commit.setHoldsHead(true);
-            UnreadDrops drops = new UnreadDrops(request.pyIceberg(), layout.schema());
-            ManifestDiff diff = new ManifestDiff(table, layout, sent, memory, drops::note);
+            CommitChecks checks = new CommitChecks(request, tables, listing, layout);
+            ManifestDiff diff = new ManifestDiff(table, layout, sent, memory, checks::noteFormerFile);
             commit.addAllSnapshots(snapshots.read(
                     sent,
                     diff,
@@ -111,17 +106,16 @@ final class Translation {
                     () -> TypeChanges.keepsMeaning(
                             base.get().schema(), layout.schema(), layout.specs().values())));
             if (!snapshots.replacesTable()) {
-                checkGuards(new GuardedCommits(seen.get(), layout), sent, commit.getSnapshotsList());
-                correctForWhatItMissed(commit, tables, keys, layout, diff);
+                checks.correctForJava(commit, seen.get(), sent, diff.formerDeletes());
+                commit.getSnapshotsBuilderList().forEach(new RepeatedBatches(tables, table)::emptyIfRepeated);
+                new OvertakenDeletes(tables, keys, listing, layout).refuse(commit.getSnapshotsList());
             }
             new DroppedDeletes(tables, keys, listing, layout)
                     .requireNoneApplies(commit.getSnapshotsList(), diff.formerDeletes());
-            if (request.pyIceberg().isPresent()) {
-                drops.refuse(commit.getSnapshotsList(), tables, table);
-                DoubledZeros.refuse(commit.getSnapshotsList(), layout);
-                new UnappliedDeletes(tables, listing, layout.schema())
-                        .requireNoneIsCopiedOver(commit.getSnapshotsList());
+            if (!commit.hasDefinitionChange()) {
+                commit.addAllKnownUploads(uploads.knownAmong(table, commit.getSnapshotsList(), layout.schema()));
             }
+            checks.checkForPyIceberg(commit.getSnapshotsList());
         }
         if (rebased.filter(RebasedAppend::isBlind).isEmpty() && (!snapshots.isEmpty() || dependsOnHead())) {
             commit.setBaseSnapshotId(listing.snapshotId());
@@ -146,26 +140,6 @@ final class Translation {
                 .flatMap(first -> sent.isBuiltOnGuarded(first.snapshot()))
                 .orElse(isLikely);
         return listing.with(isGuarded ? SparkGuards.ALL : SparkGuards.NONE);
-    }
-
-    private void correctForWhatItMissed(
-            Commit.Builder commit, Tables tables, KeySearch keys, TableLayout layout, ManifestDiff diff) {
-        MisjudgedDeletes misjudged = new MisjudgedDeletes(tables, listing);
-        commit.getSnapshotsBuilderList().forEach(draft -> misjudged.keepThoseThatApply(draft, diff.formerDeletes()));
-        commit.getSnapshotsBuilderList().forEach(new RepeatedBatches(tables, listing.table())::emptyIfRepeated);
-        new OvertakenDeletes(tables, store, keys, listing, layout).refuse(commit.getSnapshotsList());
-    }
-
-    private void checkGuards(GuardedCommits guarded, SentManifests sent, List<SnapshotDraft> drafts) {
-        guarded.refuseIfBlind(
-                request,
-                drafts,
-                request.updates(AddSnapshot.class).stream().anyMatch(added -> sent.keepsRelisted(added.snapshot())));
-        if (request.guards().coverManifests()) {
-            request.snapshotsBySpark().stream()
-                    .filter(snapshot -> DataOperations.DELETE.equals(snapshot.operation()))
-                    .forEach(delete -> sent.forEachDropped(delete, guarded.layout(), guarded::refuseIfUnguarded));
-        }
     }
 
     /** An engine sends a merge or an upsert that matched no row as an append. A stream's rows do not depend on the table. */

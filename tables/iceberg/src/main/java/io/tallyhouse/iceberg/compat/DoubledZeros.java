@@ -15,11 +15,11 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type.TypeID;
 
 /** PyIceberg makes a partition of each zero, and then fills both with all the rows that equal zero. */
-public final class DoubledZeros {
+final class DoubledZeros {
     private DoubledZeros() {}
 
     /** A delete's rewrite is no append. It takes one file at a time, so it may rightly write to both partitions. */
-    public static void refuse(List<SnapshotDraft> drafts, TableLayout layout) {
+    static void refuse(List<SnapshotDraft> drafts, TableLayout layout) {
         drafts.stream()
                 .filter(draft -> draft.getOperation() == Operation.APPEND)
                 .forEach(append -> refuseTwins(append.getAddList(), layout));

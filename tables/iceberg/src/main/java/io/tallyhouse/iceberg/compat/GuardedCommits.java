@@ -18,13 +18,13 @@ import org.apache.iceberg.StructLike;
  *
  * @param seen the head, with the guards of the lists that the sender built on
  */
-public record GuardedCommits(TableListing seen, TableLayout layout) {
+record GuardedCommits(TableListing seen, TableLayout layout) {
     /**
      * See {@link PlainRetry}.
      *
      * @param keepsRelisted the sender's list has manifests under void specs
      */
-    public void refuseIfBlind(CommitRequest request, List<SnapshotDraft> drafts, boolean keepsRelisted) {
+    void refuseIfBlind(CommitRequest request, List<SnapshotDraft> drafts, boolean keepsRelisted) {
         boolean replacesNullPartition = seen.guards().coverManifests()
                 && seen.snapshotId() > 0
                 && request.replacesPartitions()
@@ -43,7 +43,7 @@ public record GuardedCommits(TableListing seen, TableLayout layout) {
      * Takes a data file that Spark's delete drops, as Spark's own manifest describes it, which is as Spark saw it. The commit
      * does not carry its condition, so a rightful drop of an unguarded file is refused too.
      */
-    public void refuseIfUnguarded(ContentFile<?> dropped, int shownSpecId) {
+    void refuseIfUnguarded(ContentFile<?> dropped, int shownSpecId) {
         PartitionSpec spec = layout.spec(VoidSpecs.originalId(shownSpecId));
         boolean showsNullPartition = shownSpecId == spec.specId()
                 && NullPartitionLists.nullFields(spec, Partitions.encode(spec, dropped.partition())) != 0;

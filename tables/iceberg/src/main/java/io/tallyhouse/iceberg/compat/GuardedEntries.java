@@ -20,14 +20,14 @@ import org.apache.iceberg.types.Types;
  * match of {@code a <> 7}, orders -0.0 below zero, and leaves NaN out of bounds. Spark's SQL does none of that, so a guarded
  * manifest has no bounds for a column with such a value.
  */
-public final class GuardedEntries {
+final class GuardedEntries {
     private static final Set<ByteString> NEGATIVE_ZEROS = Set.of(
             ByteString.copyFrom(Conversions.toByteBuffer(Types.FloatType.get(), -0.0f)),
             ByteString.copyFrom(Conversions.toByteBuffer(Types.DoubleType.get(), -0.0)));
 
     private GuardedEntries() {}
 
-    public static FileEntry of(FileEntry file, int edition, Schema schema) {
+    static FileEntry of(FileEntry file, int edition, Schema schema) {
         if (file.getKind() != FileKind.DATA) {
             return UncachedDeletes.of(file, edition, schema);
         }

@@ -20,9 +20,9 @@ import java.util.Set;
  * it drops the deletes of data files that stay, whose rows would come back. It opens the manifests of a null's deletes only
  * once it has removed a data file.
  */
-public record MisjudgedDeletes(Tables tables, TableListing head) {
+record MisjudgedDeletes(Tables tables, TableListing head) {
     /** @param removedDeletes the delete files among those that the draft removes, by path */
-    public void keepThoseThatApply(SnapshotDraft.Builder draft, Map<String, FileEntry> removedDeletes) {
+    void keepThoseThatApply(SnapshotDraft.Builder draft, Map<String, FileEntry> removedDeletes) {
         List<String> paths = List.copyOf(draft.getRemoveList());
         boolean removesData = !removedDeletes.keySet().containsAll(paths);
         List<FileEntry> dropped = paths.stream()

@@ -9,10 +9,10 @@ import io.tallyhouse.model.catalog.TablePaths;
 import org.apache.iceberg.MetadataColumns;
 
 /** PyIceberg never finds a partition with a NaN again. It finds such a partition's deletes only if their bounds name one file. */
-public final class NanDeletes {
+final class NanDeletes {
     private NanDeletes() {}
 
-    public static FileEntry findable(TableId table, FileEntry entry) {
+    static FileEntry findable(TableId table, FileEntry entry) {
         if (entry.getReferencedPath().isEmpty() || !Partitions.hasNan(entry.getPartition())) {
             return entry;
         }

@@ -1,14 +1,10 @@
 package io.tallyhouse.iceberg.compat;
 
 import com.google.common.base.Enums;
-import io.tallyhouse.iceberg.metadata.ListedSnapshot;
-import io.tallyhouse.iceberg.metadata.TableListing;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.catalog.Definitions;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * How far what a client is shown departs from the plain metadata, so that Spark 4.1 with Iceberg 1.12 gives right
@@ -27,23 +23,13 @@ public enum SparkGuards {
     public static final String HEADER = "Tallyhouse-Spark-Guards";
 
     /** Those that a request asks for, or else those that its sender needs. */
-    public static SparkGuards of(Function<String, Optional<String>> headers, boolean mayWrite) {
+    static SparkGuards of(Function<String, Optional<String>> headers, boolean mayWrite) {
         return headers.apply(HEADER).map(SparkGuards::parse).orElseGet(() -> {
             if (!JavaLibrary.isNamedIn(headers)) {
                 return NONE;
             }
             return mayWrite ? ALL : SELECTS;
         });
-    }
-
-    /** Where a key may have been widened, even a reader needs the {@link UncachedDeletes} of guarded manifests. */
-    public static TableListing raisedIfNeeded(TableListing listing, Function<String, Optional<String>> headers) {
-        boolean isNeeded = listing.guards() == SELECTS
-                && headers.apply(HEADER).isEmpty()
-                && Definitions.edition(listing.definition()) > 0
-                && Stream.concat(listing.line().stream(), listing.tagged().stream())
-                        .anyMatch(ListedSnapshot::hasEqualityDeletes);
-        return isNeeded ? listing.with(ALL) : listing;
     }
 
     public boolean coverManifests() {

@@ -16,8 +16,8 @@ import org.apache.iceberg.Schema;
  * PyIceberg fails on an equality delete that it sees, but does not see one that its filter rules out. To delete by that filter
  * it still copies whole files, so the rows that the equality delete removed would come back.
  */
-public record UnappliedDeletes(Tables tables, TableListing head, Schema schema) {
-    public void requireNoneIsCopiedOver(List<SnapshotDraft> drafts) {
+record UnappliedDeletes(Tables tables, TableListing head, Schema schema) {
+    void requireNoneIsCopiedOver(List<SnapshotDraft> drafts) {
         // It drops whole files and appends in snapshots of their own, so only a copy both removes and adds.
         Set<String> copied = drafts.stream()
                 .filter(draft -> draft.getAddCount() > 0)

@@ -22,7 +22,7 @@ import org.apache.iceberg.Schema;
  * it unread. A commit does not carry its condition, so this refuses each drop that may have come about in that way. See
  * journal/bugs/pyiceberg-delete-drops-a-file-with-a-null.md.
  */
-public final class UnreadDrops {
+final class UnreadDrops {
     /** The snapshot property by which a writer says that its condition has no inequality, or rules nulls out. */
     private static final String VOUCHED = "tallyhouse.null-safe-filter";
 
@@ -30,13 +30,13 @@ public final class UnreadDrops {
     private final boolean isAtRisk;
     private final Map<String, String> doubtfulColumnByLocation = new HashMap<>();
 
-    public UnreadDrops(Optional<PyIceberg> sender, Schema schema) {
+    UnreadDrops(Optional<PyIceberg> sender, Schema schema) {
         this.schema = schema;
         this.isAtRisk = sender.filter(PyIceberg::dropsFilesForOneNull).isPresent();
     }
 
     /** Takes a file that the commit may drop, with the statistics by which the sender judged it. */
-    public void note(ContentFile<?> file) {
+    void note(ContentFile<?> file) {
         if (!isAtRisk) {
             return;
         }
@@ -52,7 +52,7 @@ public final class UnreadDrops {
         }
     }
 
-    public void refuse(List<SnapshotDraft> drafts, Tables tables, TableId table) {
+    void refuse(List<SnapshotDraft> drafts, Tables tables, TableId table) {
         for (int index = 0; isAtRisk && index < drafts.size(); index++) {
             SnapshotDraft draft = drafts.get(index);
             // The files that it has read go in a snapshot of another kind.

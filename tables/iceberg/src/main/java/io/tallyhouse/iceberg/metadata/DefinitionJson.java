@@ -14,6 +14,9 @@ import java.util.TreeMap;
 public final class DefinitionJson {
     private record Key(TableEra era, DefinitionPart.Kind kind, int id) {}
 
+    /** Schemas can be large, and a reply must fit in one message. */
+    static final int SCHEMAS_A_READ = 8;
+
     private static final int ENTRY_BYTES = 200;
 
     private final Tables tables;
@@ -44,8 +47,8 @@ public final class DefinitionJson {
                 found.put(id, json);
             }
         }
-        // Schemas can be large, and a reply must fit in one message.
-        for (List<Integer> batch : Lists.partition(missing, kind == DefinitionPart.Kind.SCHEMA ? 8 : 256)) {
+        for (List<Integer> batch :
+                Lists.partition(missing, kind == DefinitionPart.Kind.SCHEMA ? SCHEMAS_A_READ : 256)) {
             for (DefinitionPart part : tables.parts(era.table(), kind, batch)) {
                 remember(era, part);
                 found.put(part.getId(), part.getJson());

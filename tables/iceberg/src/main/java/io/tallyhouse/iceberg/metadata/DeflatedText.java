@@ -1,8 +1,11 @@
 package io.tallyhouse.iceberg.metadata;
 
+import com.google.common.hash.Hashing;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.zip.Deflater;
 
 /** Deflate blocks that refer to nothing before them and end on a whole byte, so that they fit anywhere in a stream. */
 final class DeflatedText {
@@ -17,6 +20,24 @@ final class DeflatedText {
         this.deflated = deflated;
         this.length = length;
         this.crc = JoinableCrc.of(crc, length);
+    }
+
+    /** For text in which only a search finds the repeats. */
+    static DeflatedText of(byte[] text) {
+        ByteArrayOutputStream deflated = new ByteArrayOutputStream();
+        byte[] step = new byte[8 << 10];
+        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true)) {
+            deflater.setInput(text);
+            int count;
+            do {
+                count = deflater.deflate(step, 0, step.length, Deflater.SYNC_FLUSH);
+                deflated.write(step, 0, count);
+            } while (count == step.length);
+        }
+        return new DeflatedText(
+                deflated.toByteArray(),
+                text.length,
+                Hashing.crc32().hashBytes(text).asInt());
     }
 
     /** One member, since some clients stop after the first. */

@@ -28,14 +28,20 @@ public final class Histories {
      *
      * @param floor the line has all from here on that were retained and fit
      */
-    record History(long floor, List<ListedSnapshot> line, List<ListedSnapshot> tagged, WrittenBlocks written) {}
+    record History(long floor, SnapshotLine line, List<ListedSnapshot> tagged) {
+        /** What one request unpacks must not stay in the cache. */
+        History closed() {
+            return new History(floor, line.closed(), tagged);
+        }
+    }
 
-    private static final History NONE = new History(Long.MAX_VALUE, List.of(), List.of(), new WrittenBlocks());
+    private static final History NONE = new History(Long.MAX_VALUE, SnapshotLine.EMPTY, List.of());
 
     private final Tables tables;
     private final int maxListed;
     private final long maxLineBytes;
     private final Cache<TableEra, History> cache;
+    private final WrittenBlocks written;
 
     /** For each table, the last snapshot that came without its history. */
     private final Cache<TableEra, ListedSnapshot> single;
@@ -47,7 +53,12 @@ public final class Histories {
         this.single =
                 RecentlyUsed.cache(cacheBytes / 100, (TableEra _, ListedSnapshot snapshot) -> snapshot.weightBytes());
         this.cache =
-                RecentlyUsed.cache(cacheBytes - cacheBytes / 100, (TableEra _, History history) -> weight(history));
+                RecentlyUsed.cache(cacheBytes / 2 - cacheBytes / 100, (TableEra _, History history) -> weight(history));
+        this.written = new WrittenBlocks(cacheBytes / 2);
+    }
+
+    WrittenBlocks written() {
+        return written;
     }
 
     /**
@@ -66,9 +77,10 @@ public final class Histories {
         }
         TableEra key = TableEra.of(table, definition);
         IdLine ids = IdLine.of(definition);
-        History known = Objects.requireNonNullElse(cache.getIfPresent(key), NONE);
+        History known = known(key);
         long first = Math.max(version.floor(), ids.firstOfLast(maxListed, version.snapshotId()));
-        List<ListedSnapshot> line = line(key, ids, known, first, version.snapshotId(), atHand);
+        boolean isKnown = known.floor() == first && known.line().getLast().id() == version.snapshotId();
+        SnapshotLine line = isKnown ? known.line() : line(key, ids, known, first, version.snapshotId(), atHand);
         History history = new History(
                 first,
                 line,
@@ -77,11 +89,12 @@ public final class Histories {
                         known.tagged(),
                         Stream.concat(definition.getTagsMap().values().stream(), restorePoints.stream())
                                 .toList(),
-                        line.getFirst().id()),
-                known.line().isEmpty() ? new WrittenBlocks() : known.written());
+                        line.firstId()));
+        if (isKnown && history.tagged().equals(known.tagged())) {
+            return known;
+        }
         if (known.line().isEmpty() || known.line().getLast().id() < version.snapshotId() || first <= known.floor()) {
-            history.written().forgetBelow(line.getFirst().id());
-            cache.put(key, history);
+            cache.put(key, history.closed());
         }
         return history;
     }
@@ -99,30 +112,29 @@ public final class Histories {
     /** Asks the catalog unless a load has lately listed the snapshot. */
     public ListedSnapshot snapshot(TableId table, Definition definition, long snapshotId) {
         TableEra key = TableEra.of(table, definition);
-        return Objects.requireNonNullElse(cache.getIfPresent(key), NONE).line().reversed().stream()
-                .takeWhile(snapshot -> snapshot.id() >= snapshotId)
-                .filter(snapshot -> snapshot.id() == snapshotId)
-                .findFirst()
+        return known(key)
+                .line()
+                .withId(snapshotId)
                 .or(() -> Optional.ofNullable(single.getIfPresent(key)).filter(last -> last.id() == snapshotId))
                 .orElseGet(() -> fetch(key, snapshotId));
     }
 
-    private List<ListedSnapshot> line(
+    private History known(TableEra key) {
+        return Objects.requireNonNullElse(cache.getIfPresent(key), NONE).closed();
+    }
+
+    private SnapshotLine line(
             TableEra key, IdLine ids, History known, long first, long last, List<ListedSnapshot> atHand) {
-        List<ListedSnapshot> line =
-                new ArrayList<>(known.floor() <= first ? within(known.line(), first, last) : List.of());
+        SnapshotLine line = known.floor() <= first ? known.line().within(first, last) : SnapshotLine.EMPTY;
         long next = ids.next(line.isEmpty() ? first - 1 : line.getLast().id());
         while (next <= last) {
             List<ListedSnapshot> page = page(key, next, last, atHand);
             if (page.isEmpty() || page.getFirst().id() > last) {
-                return List.of(fetch(key, last));
+                return SnapshotLine.unpacked(List.of(fetch(key, last)));
             }
-            if (page.getFirst().id() > next) {
-                line.clear();
-            }
-            line.addAll(within(page, next, last));
+            SnapshotLine before = page.getFirst().id() > next ? SnapshotLine.EMPTY : line;
+            line = before.plus(within(page, next, last)).fitting(maxLineBytes);
             next = ids.next(line.getLast().id());
-            dropWhatDoesNotFit(line);
         }
         return line;
     }
@@ -147,15 +159,6 @@ public final class Histories {
         return line.subList(from, to);
     }
 
-    private void dropWhatDoesNotFit(List<ListedSnapshot> line) {
-        int from = line.size() - 1;
-        long bytes = line.getLast().shownBytes();
-        while (from > 0 && bytes + line.get(from - 1).shownBytes() <= maxLineBytes) {
-            bytes += line.get(--from).shownBytes();
-        }
-        line.subList(0, from).clear();
-    }
-
     /** A tag that has been dropped since the definition was read may have lost its snapshot, and is left out. */
     private List<ListedSnapshot> tagged(TableEra key, List<ListedSnapshot> known, Collection<Long> ids, long belowId) {
         Map<Long, ListedSnapshot> knownById = Maps.uniqueIndex(known, ListedSnapshot::id);
@@ -177,12 +180,9 @@ public final class Histories {
     }
 
     private static int weight(History history) {
-        long bytes = 0;
-        for (List<ListedSnapshot> snapshots : List.of(history.line(), history.tagged())) {
-            for (ListedSnapshot snapshot : snapshots) {
-                bytes += snapshot.weightBytes();
-            }
-        }
-        return Ints.saturatedCast(bytes);
+        return Ints.saturatedCast(history.line().weightBytes()
+                + history.tagged().stream()
+                        .mapToLong(ListedSnapshot::weightBytes)
+                        .sum());
     }
 }

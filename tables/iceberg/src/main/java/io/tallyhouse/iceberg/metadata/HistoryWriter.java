@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.tallyhouse.iceberg.metadata.ListedSnapshot.Guise;
 import io.tallyhouse.iceberg.metadata.MetadataText.Place;
+import io.tallyhouse.iceberg.metadata.PackedBlock.Column;
 import io.tallyhouse.iceberg.metadata.WrittenBlocks.Form;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.Operation;
@@ -64,26 +65,41 @@ final class HistoryWriter {
         Arrays.setAll(properties, _ -> new Place(BEFORE_KEY));
     }
 
-    void writeSnapshots(List<ListedSnapshot> snapshots) {
-        written.write(out, form, edition, snapshots, index -> {
-            write(snapshots.get(index));
-            endElement(index + 1 == snapshots.size());
-        });
+    void writeSnapshots(List<Stretch> stretches) {
+        int left = stretches.size();
+        for (Stretch stretch : stretches) {
+            boolean isLast = --left == 0;
+            written.write(out, form, edition, stretch, () -> {
+                List<ListedSnapshot> snapshots = stretch.snapshots();
+                for (int index = 0; index < snapshots.size(); index++) {
+                    write(snapshots.get(index));
+                    endElement(isLast && index + 1 == snapshots.size());
+                }
+            });
+        }
     }
 
     /** A commit's snapshots share a time, and Iceberg's time travel takes the first of equals, so only the last is logged. */
-    void writeSnapshotLog(List<ListedSnapshot> line) {
+    void writeSnapshotLog(SnapshotLine line) {
         Place time = new Place("{\"timestamp-ms\":");
         Place id = new Place(",\"snapshot-id\":");
-        written.write(out, Form.LOG, edition, line, index -> {
-            ListedSnapshot snapshot = line.get(index);
-            boolean isLast = index + 1 == line.size();
-            if (isLast || line.get(index + 1).timestampMs() != snapshot.timestampMs()) {
-                out.write(time, snapshot.timestampMs());
-                out.write(id, snapshot.shownId());
-                endElement(isLast);
-            }
-        });
+        int done = 0;
+        for (Stretch stretch : line.stretches()) {
+            int from = done;
+            int to = from + stretch.snapshots().size();
+            written.write(out, Form.LOG, edition, stretch, () -> {
+                for (int index = from; index < to; index++) {
+                    long timeMs = line.get(Column.TIMESTAMP_MS, index);
+                    boolean isLast = index + 1 == line.size();
+                    if (isLast || line.get(Column.TIMESTAMP_MS, index + 1) != timeMs) {
+                        out.write(time, timeMs);
+                        out.write(id, line.get(Column.SHOWN_ID, index));
+                        endElement(isLast);
+                    }
+                }
+            });
+            done = to;
+        }
     }
 
     void writeMetadataLog(List<MetadataLog.Entry> entries) {

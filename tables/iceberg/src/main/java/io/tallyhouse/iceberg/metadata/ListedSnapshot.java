@@ -76,7 +76,7 @@ public record ListedSnapshot(
     }
 
     int weightBytes() {
-        return OVERHEAD_BYTES + WrittenBlocks.USUAL_BYTES_PER_SNAPSHOT + length;
+        return OVERHEAD_BYTES + length;
     }
 
     ListedSnapshot shownAs(long newId, long newParent, Guise newGuise) {

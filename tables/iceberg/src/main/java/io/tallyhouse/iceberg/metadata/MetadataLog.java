@@ -1,12 +1,12 @@
 package io.tallyhouse.iceberg.metadata;
 
 import com.google.common.primitives.Ints;
+import io.tallyhouse.iceberg.metadata.PackedBlock.Column;
 import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.EarlierDefinition;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.apache.iceberg.TableProperties;
 
 /** A table's earlier versions. No commit records them: they follow from the times of snapshots and definitions. */
@@ -20,37 +20,34 @@ public final class MetadataLog {
     /** Undoes commits one by one. What one commit made shares its time. */
     static List<Entry> of(TableListing listing) {
         List<EarlierDefinition> definitions = Definitions.versionsThrough(listing.definition());
-        List<ListedSnapshot> line = listing.line();
+        SnapshotLine line = listing.line();
+        int snapshots = line.size();
         long floor = listing.version().floor();
         int limit = limit(listing.definition());
         List<Entry> newestFirst = new ArrayList<>();
         while (newestFirst.size() < limit) {
-            long undoneMs = timeMs(definitions, line);
-            definitions = before(undoneMs, definitions, EarlierDefinition::getCreatedAtMs);
-            line = before(undoneMs, line, ListedSnapshot::timestampMs);
-            if (definitions.isEmpty() || (line.isEmpty() && floor > 1)) {
+            long undoneMs = timeMs(definitions, line, snapshots);
+            while (!definitions.isEmpty() && definitions.getLast().getCreatedAtMs() >= undoneMs) {
+                definitions = definitions.subList(0, definitions.size() - 1);
+            }
+            while (snapshots > 0 && line.get(Column.TIMESTAMP_MS, snapshots - 1) >= undoneMs) {
+                snapshots--;
+            }
+            if (definitions.isEmpty() || (snapshots == 0 && floor > 1)) {
                 break;
             }
-            long snapshotId = line.isEmpty() ? 0 : line.getLast().id();
+            long snapshotId = snapshots == 0 ? 0 : line.get(Column.ID, snapshots - 1);
             newestFirst.add(new Entry(
                     new TableVersion(snapshotId, definitions.getLast().getVersion(), floor),
-                    timeMs(definitions, line)));
+                    timeMs(definitions, line, snapshots)));
         }
         return newestFirst.reversed();
     }
 
-    private static long timeMs(List<EarlierDefinition> definitions, List<ListedSnapshot> line) {
+    private static long timeMs(List<EarlierDefinition> definitions, SnapshotLine line, int snapshots) {
         return Math.max(
                 definitions.getLast().getCreatedAtMs(),
-                line.isEmpty() ? 0 : line.getLast().timestampMs());
-    }
-
-    private static <T> List<T> before(long timeMs, List<T> events, ToLongFunction<T> timeOf) {
-        int count = events.size();
-        while (count > 0 && timeOf.applyAsLong(events.get(count - 1)) >= timeMs) {
-            count--;
-        }
-        return events.subList(0, count);
+                snapshots == 0 ? 0 : line.get(Column.TIMESTAMP_MS, snapshots - 1));
     }
 
     private static int limit(Definition definition) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableProperties;
@@ -36,15 +37,16 @@ record MetadataWriter(TableListing listing, JsonGenerator json, MetadataText out
                 .flatMap(name -> listing.ref(name).stream())
                 .map(ListedSnapshot::shownId)
                 .collect(Collectors.toSet());
-        write(
-                listing,
-                Ancestry.of(listing).stream()
-                        .filter(snapshot -> referenced.contains(snapshot.shownId()))
-                        .toList(),
-                out);
+        List<Stretch> shown = Ancestry.of(listing).stream()
+                .flatMap(stretch -> IntStream.range(0, stretch.snapshots().size())
+                        .filter(index -> referenced.contains(stretch.shownId(index)))
+                        .mapToObj(
+                                index -> new Stretch(List.of(stretch.snapshots().get(index)))))
+                .toList();
+        write(listing, shown, out);
     }
 
-    private static void write(TableListing listing, List<ListedSnapshot> snapshots, MetadataText out) {
+    private static void write(TableListing listing, List<Stretch> snapshots, MetadataText out) {
         try (JsonGenerator json = JsonUtil.factory().createGenerator(out)) {
             new MetadataWriter(listing, json, out).write(snapshots);
         } catch (IOException problem) {
@@ -52,7 +54,7 @@ record MetadataWriter(TableListing listing, JsonGenerator json, MetadataText out
         }
     }
 
-    private void write(List<ListedSnapshot> snapshots) throws IOException {
+    private void write(List<Stretch> snapshots) throws IOException {
         Definition definition = listing.definition();
         Optional<ListedSnapshot> current = listing.ref(SnapshotRef.MAIN_BRANCH);
         json.writeStartObject();
@@ -67,7 +69,7 @@ record MetadataWriter(TableListing listing, JsonGenerator json, MetadataText out
                         current.map(ListedSnapshot::timestampMs).orElse(0L)));
         json.writeNumberField("last-column-id", definition.getLastColumnId());
         json.writeNumberField("current-schema-id", definition.getCurrentSchemaId());
-        writeEncoded("schemas", listing.schemas().values());
+        writeArray("schemas", () -> SchemaTexts.write(listing.schemas().values(), out));
         json.writeNumberField("default-spec-id", definition.getDefaultSpecId());
         Collection<String> specs = listing.specs().values();
         writeEncoded("partition-specs", listing.guards() == SparkGuards.NONE ? specs : VoidSpecs.addedTo(specs));

@@ -2,12 +2,9 @@ package io.tallyhouse.iceberg.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.Summaries;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,31 +36,30 @@ final class SnapshotCursor {
 
     private final long[] numbers = new long[FIELDS * NUMBERS_PER_FIELD];
     private final List<Property> properties = new ArrayList<>();
+    private byte[] bytes = {};
+    private int position;
     private int propertyCount;
     private boolean hasOtherFields;
 
-    void moveTo(byte[] bytes, int from, int length) {
+    void moveTo(byte[] encoded, int from, int length) {
         Arrays.fill(numbers, 0);
         propertyCount = 0;
         hasOtherFields = false;
-        CodedInputStream in = CodedInputStream.newInstance(bytes, from, length);
-        try {
-            for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-                int field = WireFormat.getTagFieldNumber(tag);
-                if (field >= FIELDS) {
-                    int start = in.getTotalBytesRead();
-                    in.skipField(tag);
-                    hasOtherFields |= bytes[from + start] != 0;
-                } else if (field == Snapshot.SUMMARY_FIELD_NUMBER) {
-                    readProperty(in, bytes, from);
-                } else if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_VARINT) {
-                    numbers[field * NUMBERS_PER_FIELD] = in.readInt64();
-                } else {
-                    readTotals(in, field);
-                }
+        bytes = encoded;
+        position = from;
+        while (position < from + length) {
+            int tag = (int) varint();
+            int field = WireFormat.getTagFieldNumber(tag);
+            if (field >= FIELDS) {
+                hasOtherFields |= bytes[position] != 0;
+                skip(tag);
+            } else if (field == Snapshot.SUMMARY_FIELD_NUMBER) {
+                readProperty();
+            } else if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_VARINT) {
+                numbers[field * NUMBERS_PER_FIELD] = varint();
+            } else {
+                readTotals(field);
             }
-        } catch (IOException damage) {
-            throw new UncheckedIOException(damage);
         }
     }
 
@@ -88,35 +84,59 @@ final class SnapshotCursor {
         return hasOtherFields;
     }
 
-    private void readTotals(CodedInputStream in, int field) throws IOException {
-        int end = in.readRawVarint32() + in.getTotalBytesRead();
-        while (in.getTotalBytesRead() < end) {
-            int tag = in.readTag();
+    private void readTotals(int field) {
+        int end = (int) varint() + position;
+        while (position < end) {
+            int tag = (int) varint();
             if (WireFormat.getTagFieldNumber(tag) < NUMBERS_PER_FIELD) {
-                numbers[field * NUMBERS_PER_FIELD + WireFormat.getTagFieldNumber(tag)] = in.readInt64();
+                numbers[field * NUMBERS_PER_FIELD + WireFormat.getTagFieldNumber(tag)] = varint();
             } else {
-                in.skipField(tag);
+                skip(tag);
             }
         }
     }
 
     /** An entry of a map always has both its fields, even empty ones. */
-    private void readProperty(CodedInputStream in, byte[] bytes, int from) throws IOException {
+    private void readProperty() {
         if (propertyCount == properties.size()) {
             properties.add(new Property());
         }
         Property property = properties.get(propertyCount++);
-        int end = in.readRawVarint32() + in.getTotalBytesRead();
-        while (in.getTotalBytesRead() < end) {
-            boolean isKey = WireFormat.getTagFieldNumber(in.readTag()) == KEY_FIELD;
-            int length = in.readRawVarint32();
+        int end = (int) varint() + position;
+        while (position < end) {
+            boolean isKey = WireFormat.getTagFieldNumber((int) varint()) == KEY_FIELD;
+            int length = (int) varint();
             if (isKey) {
-                property.setKey(bytes, from + in.getTotalBytesRead(), length);
+                property.setKey(bytes, position, length);
             } else {
-                property.valueFrom = from + in.getTotalBytesRead();
+                property.valueFrom = position;
                 property.valueLength = length;
             }
-            in.skipRawBytes(length);
+            position += length;
+        }
+    }
+
+    private void skip(int tag) {
+        int length = switch (WireFormat.getTagWireType(tag)) {
+            case WireFormat.WIRETYPE_FIXED64 -> Long.BYTES;
+            case WireFormat.WIRETYPE_FIXED32 -> Integer.BYTES;
+            case WireFormat.WIRETYPE_LENGTH_DELIMITED -> (int) varint();
+            default -> {
+                varint();
+                yield 0;
+            }
+        };
+        position += length;
+    }
+
+    private long varint() {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = bytes[position++];
+            value |= (next & 0x7fL) << shift;
+            if (next >= 0) {
+                return value;
+            }
         }
     }
 }

@@ -4,6 +4,9 @@ import com.google.protobuf.ByteString;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.Totals;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +20,9 @@ final class SnapshotPages {
 
     /** The most that escaping adds to each byte. */
     private static final byte[] ESCAPE_BYTES = new byte[256];
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long EACH_BYTE = 0x0101010101010101L;
 
     static {
         Arrays.fill(ESCAPE_BYTES, 0, ' ', (byte) 5);
@@ -45,6 +51,18 @@ final class SnapshotPages {
             listed.add(list(cursor, shared, used, length));
             used += length;
             left -= length;
+        }
+        return listed;
+    }
+
+    /** Those that lie one after another in an array, which they keep. */
+    static List<ListedSnapshot> list(byte[] bytes, int[] lengths) {
+        List<ListedSnapshot> listed = new ArrayList<>(lengths.length);
+        SnapshotCursor cursor = new SnapshotCursor();
+        int from = 0;
+        for (int length : lengths) {
+            listed.add(list(cursor, bytes, from, length));
+            from += length;
         }
         return listed;
     }
@@ -96,10 +114,23 @@ final class SnapshotPages {
     }
 
     private static int escapeBytes(byte[] bytes, int from, int length) {
+        int index = from;
+        while (index + Long.BYTES <= from + length && !hasEscape((long) LONGS.get(bytes, index))) {
+            index += Long.BYTES;
+        }
         int sum = 0;
-        for (int index = from; index < from + length; index++) {
+        for (; index < from + length; index++) {
             sum += ESCAPE_BYTES[bytes[index] & 0xff];
         }
         return sum;
+    }
+
+    /** Whether any of eight bytes is a control character, a quote or a backslash. */
+    private static boolean hasEscape(long word) {
+        return hasBelow(word, ' ') || hasBelow(word ^ (EACH_BYTE * '"'), 1) || hasBelow(word ^ (EACH_BYTE * '\\'), 1);
+    }
+
+    private static boolean hasBelow(long word, int limit) {
+        return ((word - EACH_BYTE * limit) & ~word & (EACH_BYTE << 7)) != 0;
     }
 }

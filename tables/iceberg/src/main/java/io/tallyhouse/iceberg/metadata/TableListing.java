@@ -7,11 +7,11 @@ import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.Totals;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -26,7 +26,7 @@ import org.apache.iceberg.TableMetadataParser;
 public record TableListing(
         TableId table,
         Definition definition,
-        List<ListedSnapshot> line,
+        SnapshotLine line,
         List<ListedSnapshot> tagged,
         WrittenBlocks written,
         List<Snapshot> writerMarkers,
@@ -66,10 +66,7 @@ public record TableListing(
     }
 
     public TableVersion version() {
-        return new TableVersion(
-                snapshotId(),
-                definition.getVersion(),
-                line.isEmpty() ? 0 : line.getFirst().id());
+        return new TableVersion(snapshotId(), definition.getVersion(), line.firstId());
     }
 
     /** A client takes no notice of a load that names the file it has, so a {@link PlainRetry} relies on these two names. */
@@ -86,25 +83,28 @@ public record TableListing(
         return line.isEmpty() ? 0 : line.getLast().id();
     }
 
+    public Totals totals() {
+        return line.isEmpty()
+                ? Totals.getDefaultInstance()
+                : line.getLast().parse().getTotals();
+    }
+
     /** The next snapshot's id is one more. */
     public long lastSequenceNumber() {
         return IdLine.of(definition).next(snapshotId()) - 1;
     }
 
     public Optional<ListedSnapshot> snapshot(long id) {
-        if (!line.isEmpty() && id >= line.getFirst().id() && id <= snapshotId()) {
-            IdLine ids = IdLine.of(definition);
-            return Optional.of(line.get((int)
-                            (ids.position(id) - ids.position(line.getFirst().id()))))
-                    .filter(found -> found.id() == id);
-        }
-        return tagged.stream().filter(snapshot -> snapshot.id() == id).findAny();
+        return line.withId(id)
+                .or(() ->
+                        tagged.stream().filter(snapshot -> snapshot.id() == id).findAny());
     }
 
     public Optional<ListedSnapshot> snapshotShownAs(long shownId) {
-        return Stream.concat(line.reversed().stream(), tagged.stream())
-                .filter(snapshot -> snapshot.shownId() == shownId)
-                .findFirst();
+        return line.shownAs(shownId)
+                .or(() -> tagged.stream()
+                        .filter(snapshot -> snapshot.shownId() == shownId)
+                        .findFirst());
     }
 
     /** What "main" or a tag points at. */
@@ -132,7 +132,7 @@ public record TableListing(
         TableListing bare = new TableListing(
                 table,
                 definition,
-                List.of(),
+                SnapshotLine.EMPTY,
                 List.of(),
                 written,
                 List.of(),

@@ -1,5 +1,6 @@
 package io.tallyhouse.iceberg.metadata;
 
+import com.google.common.collect.Lists;
 import io.tallyhouse.iceberg.compat.SparkGuards;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Definition;
@@ -10,6 +11,7 @@ import io.tallyhouse.model.catalog.Snapshot;
 import io.tallyhouse.model.catalog.TableDescription;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.iceberg.TableProperties;
 
 /** Gathers what a load shows. */
@@ -76,7 +78,7 @@ public final class TableListings {
         TableEra era = TableEra.of(table, definition);
         Histories.History history = histories.of(table, version, definition, restorePoints, atHand);
         Map<Integer, String> schemas = parts.get(era, DefinitionPart.Kind.SCHEMA, definition.getSchemaIdsList());
-        int hidden = addSchemas(era, history.line(), schemas, MAX_OLD_SCHEMA_BYTES);
+        int hidden = addSchemas(era, history.line().schemaIds(), schemas, MAX_OLD_SCHEMA_BYTES);
         if (hidden > 0) {
             TableVersion shorter = new TableVersion(
                     version.snapshotId(),
@@ -84,7 +86,7 @@ public final class TableListings {
                     history.line().get(hidden).id());
             history = histories.of(table, shorter, definition, restorePoints, atHand);
         }
-        addSchemas(era, history.tagged(), schemas, Long.MAX_VALUE);
+        addSchemas(era, Lists.transform(history.tagged(), ListedSnapshot::schemaId), schemas, Long.MAX_VALUE);
         Mappings.Mapping mapping = mappings.of(table, definition, schemas);
         return new TableListing(
                 table,
@@ -94,7 +96,7 @@ public final class TableListings {
                         .build(),
                 history.line(),
                 history.tagged(),
-                history.written(),
+                histories.written(),
                 writerMarkers,
                 schemas,
                 parts.get(era, DefinitionPart.Kind.SPEC, definition.getSpecIdsList()),
@@ -104,20 +106,31 @@ public final class TableListings {
     }
 
     /** Goes from the newest snapshot back, and returns how many are left when the bytes run out. */
-    private int addSchemas(TableEra era, List<ListedSnapshot> snapshots, Map<Integer, String> schemas, long maxBytes) {
+    private int addSchemas(TableEra era, List<Integer> schemaIds, Map<Integer, String> schemas, long maxBytes) {
         long bytes = 0;
         int newerId = -1;
-        for (int left = snapshots.size(); left > 0; left--) {
-            int schemaId = snapshots.get(left - 1).schemaId();
+        Map<Integer, String> ahead = Map.of();
+        for (int left = schemaIds.size(); left > 0; left--) {
+            int schemaId = schemaIds.get(left - 1);
             if (schemaId != newerId && !schemas.containsKey(schemaId)) {
                 if (bytes > maxBytes) {
                     return left;
                 }
-                schemas.putAll(parts.get(era, DefinitionPart.Kind.SCHEMA, List.of(schemaId)));
+                if (!ahead.containsKey(schemaId)) {
+                    ahead = parts.get(era, DefinitionPart.Kind.SCHEMA, nextSchemaIds(schemaIds.subList(0, left)));
+                }
+                Optional.ofNullable(ahead.get(schemaId)).ifPresent(json -> schemas.put(schemaId, json));
                 bytes += schemas.getOrDefault(schemaId, "").length();
             }
             newerId = schemaId;
         }
         return 0;
+    }
+
+    private static List<Integer> nextSchemaIds(List<Integer> schemaIds) {
+        return schemaIds.reversed().stream()
+                .distinct()
+                .limit(DefinitionJson.SCHEMAS_A_READ)
+                .toList();
     }
 }

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -28,7 +29,7 @@ import org.apache.iceberg.inmemory.InMemoryOutputFile;
  * Manifests that are never stored. From the files' rows, every node makes the same bytes for as long as a snapshot that lists
  * them can be read, so nothing that may change goes into them: not even the table's present schema.
  */
-record DerivedManifests(Tables tables, Layouts layouts) {
+record DerivedManifests(Tables tables, Layouts layouts, LoadedFiles loaded) {
     /** A node that is asked for one encodes it within a few milliseconds. */
     static final int MAX_FILES = 256;
 
@@ -38,8 +39,19 @@ record DerivedManifests(Tables tables, Layouts layouts) {
         }
     }
 
-    /** The files that a snapshot has from after an earlier one. It stops once it has more than {@code most}. */
+    /** The files that a snapshot has from after an earlier one. It may stop once it has more than {@code most}. */
     List<FileEntry> files(TableId table, long afterId, long snapshotId, int most) {
+        return loaded.take(table, afterId, snapshotId, OptionalLong.empty())
+                .orElseGet(() -> read(table, afterId, snapshotId, most));
+    }
+
+    /** The same if their number is certain. There are fewer only if the snapshot has expired. */
+    List<FileEntry> countedFiles(TableId table, long afterId, long snapshotId, int count) {
+        return loaded.take(table, afterId, snapshotId, OptionalLong.of(count))
+                .orElseGet(() -> read(table, afterId, snapshotId, count));
+    }
+
+    private List<FileEntry> read(TableId table, long afterId, long snapshotId, int most) {
         ChangeScan.Builder scan = ChangeScan.newBuilder()
                 .setDirection(ChangeScan.Direction.ADDED)
                 .setAfterSnapshot(afterId)

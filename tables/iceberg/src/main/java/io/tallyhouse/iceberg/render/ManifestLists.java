@@ -26,6 +26,7 @@ import io.tallyhouse.model.catalog.Definition;
 import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.IdLine;
 import io.tallyhouse.model.catalog.Operation;
+import io.tallyhouse.model.catalog.Pins;
 import io.tallyhouse.model.catalog.Rendering;
 import io.tallyhouse.model.catalog.RenderingDraft;
 import io.tallyhouse.model.catalog.Snapshot;
@@ -66,6 +67,7 @@ public final class ManifestLists {
     private final Renderings renderings;
     private final Layouts layouts;
     private final Histories histories;
+    private final LoadedFiles loadedFiles;
     private final TailManifests tails;
     private final Cache<Series.Key, ManifestList> cache;
 
@@ -102,7 +104,9 @@ public final class ManifestLists {
         this.renderings = renderings;
         this.layouts = layouts;
         this.histories = histories;
-        this.tails = new TailManifests(new DerivedManifests(catalog.tables(), layouts), nanos, cacheBytes / 4);
+        this.loadedFiles = new LoadedFiles(catalog.pins().holdDuration(), nanos, cacheBytes / 2);
+        this.tails =
+                new TailManifests(new DerivedManifests(catalog.tables(), layouts, loadedFiles), nanos, cacheBytes / 4);
         this.cache = RecentlyUsed.cache(5 * cacheBytes / 8, (Series.Key _, ManifestList list) -> list.weightBytes());
         this.served = RecentlyUsed.cache(
                 cacheBytes / 8,
@@ -138,10 +142,21 @@ public final class ManifestLists {
         expect(new Series(table, definition, name.edition(), name.isGuarded()), name.snapshotId(), note);
     }
 
+    public void expect(TableId table, Pins.NewestFiles files) {
+        loadedFiles.remember(table, files);
+    }
+
     private void expect(Series series, long snapshotId, Rendering note) {
         if (note.getName().equals(series.noteName())) {
             (note.getSnapshotId() == snapshotId ? notes : earlierNotes).put(series.key(snapshotId), note);
         }
+    }
+
+    /** Whether the path is that of a list, or of a manifest that is made from the catalog's rows whenever it is read. */
+    public static boolean mayBeDerived(String path) {
+        return PromisedNames.parseList(path).isPresent()
+                || PromisedNames.parseTail(path).isPresent()
+                || FileRange.ofRun(path).isPresent();
     }
 
     /** Empty unless the path names a manifest of a tail, or a run. */

@@ -18,6 +18,7 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestRows.ListedFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
@@ -53,22 +54,24 @@ final class OpenManifest<F extends ContentFile<F>> {
     }
 
     void live(FileEntry entry, long snapshotId) {
-        F file = counted(rendition.file(entry));
-        if (entry.getAddedSnapshot() == snapshotId) {
-            entries.added(file, entry.getDataSequenceNumber());
-        } else {
-            long addedBy = SnapshotIds.shown(entry.getAddedSnapshot(), entry.getAddedAlias());
-            entries.existing(file, addedBy, entry.getDataSequenceNumber(), entry.getAddedSnapshot());
-        }
+        long addedBy = SnapshotIds.shown(entry.getAddedSnapshot(), entry.getAddedAlias());
+        add(
+                entry.getAddedSnapshot() == snapshotId
+                        ? entries.added(entry.getDataSequenceNumber())
+                        : entries.existing(addedBy, entry.getDataSequenceNumber(), entry.getAddedSnapshot()),
+                entry);
     }
 
     void existing(ListedFile entry) {
         ContentFile<?> file = entry.file();
-        entries.existing(counted(file), entry.snapshotId(), file.dataSequenceNumber(), file.fileSequenceNumber());
+        count();
+        entries.add(
+                entries.existing(entry.snapshotId(), file.dataSequenceNumber(), file.fileSequenceNumber()),
+                fileType.cast(file));
     }
 
     void deleted(FileEntry entry) {
-        entries.deleted(counted(rendition.file(entry)), entry.getDataSequenceNumber(), entry.getAddedSnapshot());
+        add(entries.deleted(entry.getDataSequenceNumber(), entry.getAddedSnapshot()), entry);
     }
 
     boolean isFull() {
@@ -97,9 +100,20 @@ final class OpenManifest<F extends ContentFile<F>> {
                 : CoreInternals.bindUnchecked(spec.toUnbound(), TypeUtil.replaceFieldTypes(spec.schema(), binary));
     }
 
-    private F counted(ContentFile<?> file) {
+    private void add(ManifestBuilder.Listing listing, FileEntry entry) {
+        count();
+        FileEntry shown = rendition.shown(entry);
+        StructLike partition = rendition.partition(entry);
+        if (content == ManifestContent.DATA && !rendition.isFormer()) {
+            entries.count(listing, shown.getRecordCount(), partition);
+            output.add(listing, rendition.location(), shown, partition);
+        } else {
+            entries.add(listing, fileType.cast(rendition.file(shown)));
+        }
+    }
+
+    private void count() {
         Scheduler.giveWay();
         files++;
-        return fileType.cast(file);
     }
 }

@@ -2,10 +2,8 @@ package io.tallyhouse.iceberg.render;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.data.pruning.TrustedMetrics;
-import io.tallyhouse.iceberg.compat.GuardedEntries;
-import io.tallyhouse.iceberg.compat.NanDeletes;
 import io.tallyhouse.iceberg.compat.NanRanges;
-import io.tallyhouse.model.TableId;
+import io.tallyhouse.iceberg.compat.ShownEntries;
 import io.tallyhouse.model.catalog.Bounds;
 import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.ContentFiles;
@@ -13,14 +11,13 @@ import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.Partitions;
 import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.RenderedObjects;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
-import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.ContentFile;
@@ -32,6 +29,7 @@ import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types.LongType;
@@ -53,6 +51,9 @@ final class Rendition {
 
     private final Series series;
     private final boolean isWide;
+    private final boolean isFormer;
+    private final String location;
+    private final ShownEntries shownEntries;
     private final TableLayout layout;
     private final Schema then;
     private final Map<Integer, PartitionSpec> specs = new HashMap<>();
@@ -61,20 +62,20 @@ final class Rendition {
 
     /** @param then the snapshot's schema */
     Rendition(Series series, TableLayout layout, Schema then) {
-        this(series, layout, then, false, ContentFiles::forManifests);
+        this(series, layout, then, false, false);
     }
 
-    private Rendition(
-            Series series,
-            TableLayout layout,
-            Schema then,
-            boolean isWide,
-            BiFunction<TableId, IntFunction<PartitionSpec>, ContentFiles> files) {
+    private Rendition(Series series, TableLayout layout, Schema then, boolean isWide, boolean isFormer) {
+        this.isFormer = isFormer;
+        this.location = TablePaths.uri(series.table(), "");
         this.series = series;
         this.isWide = isWide;
         this.layout = layout;
         this.then = then;
-        this.files = files.apply(series.table(), this::spec);
+        this.shownEntries = new ShownEntries(series.table(), series.isGuarded(), series.edition(), layout.schema());
+        this.files = isFormer
+                ? new ContentFiles(series.table(), this::spec)
+                : ContentFiles.forManifests(series.table(), this::spec);
         boolean differs = layout.specs().values().stream().anyMatch(this::isNarrowerThen)
                 || layout.measuredColumns().keySet().stream().anyMatch(this::wasFloat);
         this.mark = differs ? "-as" + then.schemaId() + (isWide ? "w" : "") : "";
@@ -82,12 +83,21 @@ final class Rendition {
 
     /** With partition values in the present types. Java's time travel fails on them, but no reader misses a row. */
     Rendition wide() {
-        return new Rendition(series, layout, then, true, ContentFiles::forManifests);
+        return new Rendition(series, layout, then, true, false);
     }
 
     /** As release 0.2.0 showed files, if it showed no statistics that mislead. Unknown column sizes were null. */
     Rendition former() {
-        return new Rendition(series, layout, then, isWide, ContentFiles::new);
+        return new Rendition(series, layout, then, isWide, true);
+    }
+
+    boolean isFormer() {
+        return isFormer;
+    }
+
+    /** The table's, with its final slash. */
+    String location() {
+        return location;
     }
 
     boolean isGuarded() {
@@ -116,22 +126,31 @@ final class Rendition {
         return specs.computeIfAbsent(specId, id -> narrowed(layout.spec(id)));
     }
 
-    ContentFile<?> file(FileEntry entry) {
+    FileEntry shown(FileEntry entry) {
         requireExact(entry);
-        List<ColumnMetrics> columns = TrustedMetrics.withoutMisleadingBounds(entry, then).getColumnsList().stream()
-                .filter(column -> describesRows(entry, column))
-                .map(column -> shown(entry, column))
-                .toList();
+        List<ColumnMetrics> columns = new ArrayList<>(entry.getColumnsCount());
+        for (ColumnMetrics column :
+                TrustedMetrics.withoutMisleadingBounds(entry, then).getColumnsList()) {
+            if (describesRows(entry, column)) {
+                columns.add(shown(entry, column));
+            }
+        }
         FileEntry plain = columns.equals(entry.getColumnsList())
                 ? entry
                 : entry.toBuilder().clearColumns().addAllColumns(columns).build();
-        ContentFile<?> file = files.of(
-                series.isGuarded()
-                        ? GuardedEntries.of(plain, series.edition(), layout.schema())
-                        : NanDeletes.findable(series.table(), plain));
+        return shownEntries.of(plain);
+    }
+
+    StructLike partition(FileEntry entry) {
+        PartitionSpec spec = spec(entry.getSpecId());
+        StructLike partition = Partitions.values(spec, entry.getPartition());
         // Release 0.1.0 stored decimals that outgrow their field, and any other value in their place would hide rows.
-        Partitions.requireStorable(spec(entry.getSpecId()), file.partition());
-        return file;
+        Partitions.requireStorable(spec, partition);
+        return partition;
+    }
+
+    ContentFile<?> file(FileEntry shown) {
+        return files.of(shown);
     }
 
     /**

@@ -23,6 +23,7 @@ import io.tallyhouse.model.store.FoundObject;
 import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.model.store.TableFileIO;
+import io.tallyhouse.model.upgrade.Change;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -127,10 +128,26 @@ final class SnapshotRenderer {
         finishOpen();
     }
 
-    /** A changelog whose filter lets one of the snapshot's new files through meets a stand-in for the removals too. */
+    /**
+     * A filter can pass over a data file's stand-in, since nobody knows its partition any more. But Iceberg's changelog refuses
+     * any snapshot that has a manifest of delete files, and no other reader minds one whose only entry is removed.
+     */
     private void writeForgottenRemovals(long records) {
         FileEntry forgotten = rendition.forgottenRemovals(records);
         openFor(forgotten).deleted(forgotten);
+        if (renderings.catalog().has(Change.FORGOTTEN_REMOVALS_STOP_CHANGELOGS)) {
+            FileEntry stop = forgotten.toBuilder()
+                    .setKind(FileKind.POSITION_DELETES)
+                    .setPath(forgotten.getPath() + ".deletes")
+                    .build();
+            openFor(stop).deleted(stop);
+        } else {
+            writeBesideAdditions(forgotten);
+        }
+    }
+
+    /** At level 5, only a changelog whose filter lets one of the snapshot's new files through meets a stand-in. */
+    private void writeBesideAdditions(FileEntry forgotten) {
         Set<PartitionId> covered = new HashSet<>(Set.of(DeleteScope.partitionOf(forgotten)));
         changes.forEach(ChangeScan.Direction.ADDED, snapshot.getId() - 1, snapshot.getId(), added -> {
             if (covered.add(DeleteScope.partitionOf(added))) {

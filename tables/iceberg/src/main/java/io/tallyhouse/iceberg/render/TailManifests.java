@@ -124,7 +124,9 @@ final class TailManifests {
         if (missing < 0 || missing > DerivedManifests.MAX_FILES) {
             return Optional.empty();
         }
-        List<FileEntry> files = derived.files(series.table(), base.snapshotId(), snapshot.getId(), (int) missing);
+        List<FileEntry> files = base.liveFiles() == 0
+                ? derived.countedFiles(series.table(), base.snapshotId(), snapshot.getId(), (int) missing)
+                : derived.files(series.table(), base.snapshotId(), snapshot.getId(), (int) missing);
         // The counts agree only if the snapshot has every file of the base.
         if (files.size() != missing || hasLostSource(series, files)) {
             return Optional.empty();
@@ -155,7 +157,7 @@ final class TailManifests {
     private List<FileEntry> tail(Series series, long afterId, Rendering note) {
         int count = note.getView().getTailFiles();
         List<FileEntry> tail =
-                count == 0 ? List.of() : derived.files(series.table(), afterId, note.getSnapshotId(), count);
+                count == 0 ? List.of() : derived.countedFiles(series.table(), afterId, note.getSnapshotId(), count);
         if (tail.size() != count) {
             throw Failure.EXPIRED.because("snapshot " + note.getSnapshotId() + " expired while it was being rendered");
         }

@@ -14,6 +14,20 @@ import org.junit.jupiter.api.Test;
 
 class ListedSnapshotTest {
     @Test
+    void aCharacterThatNeedsAnEscapeIsFoundAnywhereInALongValue() {
+        for (char special = 0; special < 256; special++) {
+            for (int position = 0; position < 18; position++) {
+                String value = "x".repeat(position) + special + "é".repeat(9);
+                Snapshot snapshot =
+                        Snapshot.newBuilder().setId(1).putSummary("k", value).build();
+
+                assertThat(ListedSnapshot.of(snapshot).needsEscapes())
+                        .isEqualTo(special < ' ' || special == '"' || special == '\\');
+            }
+        }
+    }
+
+    @Test
     void aWritersTextStaysTextAndCannotReplaceTheCatalogsCounts() {
         Map<String, String> own = Map.of("a\"", "\\", "line\n", "\0\t", "é😀", "\",\"b\":\"", "", "");
         Snapshot snapshot = Snapshot.newBuilder()
@@ -25,9 +39,9 @@ class ListedSnapshotTest {
         TableListing listing = new TableListing(
                 new TableId(1, 1, 1),
                 Definition.getDefaultInstance(),
-                List.of(ListedSnapshot.of(snapshot)),
+                SnapshotLine.unpacked(List.of(ListedSnapshot.of(snapshot))),
                 List.of(),
-                new WrittenBlocks(),
+                new WrittenBlocks(0),
                 List.of(),
                 Map.of(),
                 Map.of(),
@@ -36,7 +50,7 @@ class ListedSnapshotTest {
                 SparkGuards.NONE);
         MetadataText text = new MetadataText(false);
 
-        new HistoryWriter(listing, text).writeSnapshots(listing.line());
+        new HistoryWriter(listing, text).writeSnapshots(listing.line().stretches());
         org.apache.iceberg.Snapshot parsed =
                 SnapshotParser.fromJson(text.finish().toStringUtf8());
 

@@ -2,7 +2,7 @@ package io.tallyhouse.ingest.rows;
 
 import java.util.regex.Pattern;
 
-/** What spreadsheets and exports put among numbers. None of it is read, but it shows that a column is not meant as text. */
+/** What spreadsheets and exports put among numbers. Even where it is not read, it shows that a column is not meant as text. */
 final class CellForms {
     private static final int MAX_CHARS = 48;
 
@@ -16,18 +16,24 @@ final class CellForms {
     private static final String DIGITS =
             "(?:(?!(?:\\d+\\.){3})[1-9]\\d{0,2}(?<group>[,.'’\\h])\\d{3}(?:\\k<group>\\d{3})*(?:(?!\\k<group>)[.,]\\d+)?|\\d*[.,]?\\d+)";
 
-    private static final Pattern FORMATTED_NUMBER =
-            Pattern.compile("(?:(?:about|approx\\.?|ca\\.|[~≈<>≤≥])\\h?)?[-–(]?(?:" + CURRENCY + "\\h*)?[-(]?" + DIGITS
-                    + "\\)?(?:" + SYMBOL + "|\\h" + UNIT + ")?[-)]?");
+    private static final Pattern ROUGHLY = Pattern.compile("(?:about|approx\\.?|ca\\.|[~≈<>≤≥–])\\h?");
+    private static final Pattern FORMATTED_NUMBER = Pattern.compile("(?:" + ROUGHLY + ")?[-–(]?(?:" + CURRENCY
+            + "\\h*)?[-(]?" + DIGITS + "\\)?(?:" + SYMBOL + "|\\h" + UNIT + ")?[-)]?");
     private static final Pattern PLACEHOLDER =
             Pattern.compile("[(<\\[]?(?:(?i:null|none|nil|n[/.]?a\\.?|nat|undefined|unknown|missing|blank|empty|tbd)|"
-                    + UNIT + ")[)>\\]]?" + "|#[A-Z/0]+[!?]|#N/A|#+|[-–—?.]{1,3}|0000-00-00[ 0:.]*");
+                    + UNIT + ")[)>\\]]?" + "|#[A-Z/0]+[!?]|#N/A|#+|[-–—?.]{1,3}|0000-00-00[ 0:.]*"
+                    + "|" + CURRENCY + "\\h*-|-\\h*" + CURRENCY);
 
     private CellForms() {}
 
     /** Such as {@code $9.99}, {@code (5)}, {@code 5-}, {@code 1 200} or {@code 12 kg}. */
     static boolean isFormattedNumber(String cell) {
         return cell.length() <= MAX_CHARS && FORMATTED_NUMBER.matcher(cell).matches();
+    }
+
+    /** Such a number without a word like {@code about}, which is no unit. */
+    static boolean hasUnit(String cell) {
+        return isFormattedNumber(cell) && !ROUGHLY.matcher(cell).lookingAt();
     }
 
     /** Such as {@code NULL}, {@code n/a}, a dash, a formula's error, or a unit in a line under the header. */

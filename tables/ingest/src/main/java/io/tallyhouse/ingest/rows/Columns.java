@@ -90,10 +90,7 @@ public final class Columns {
                 !name.isEmpty(),
                 "it has no name; in CSV, the first line must name every column; if other lines come before that one, set skip-lines to their number");
         checkArgument(
-                Utf8.encodedLength(name) <= MAX_NAME_CHARS
-                        && CharMatcher.javaIsoControl().matchesNoneOf(name),
-                "a column's name has 1 to %s bytes, and no control characters",
-                MAX_NAME_CHARS);
+                isPossibleName(name), "a column's name has 1 to %s bytes, and no control characters", MAX_NAME_CHARS);
         checkArgument(!MetadataColumns.isMetadataColumn(name), "Iceberg reserves this name");
         checkArgument(!foldedPaths.get().contains(Ascii.toLowerCase(name)), "a nested field has this name");
         checkArgument(
@@ -101,6 +98,12 @@ public final class Columns {
                         .flatMap(spec -> spec.fields().stream())
                         .noneMatch(field -> fold(field.name()).equals(fold(name))),
                 "a partition field has this name");
+    }
+
+    static boolean isPossibleName(String name) {
+        return !name.isEmpty()
+                && Utf8.encodedLength(name) <= MAX_NAME_CHARS
+                && CharMatcher.javaIsoControl().matchesNoneOf(name);
     }
 
     Columns with(Iterable<Guess> guesses, Optional<String> eventTime) {

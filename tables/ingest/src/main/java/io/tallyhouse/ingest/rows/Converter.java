@@ -137,9 +137,13 @@ record Converter(Scalars scalars, LongConsumer memory) {
         return parsed == null ? "null" : parsed.toJson();
     }
 
-    /** A blank is a value only in the types that have an empty one. */
+    /** A blank is a value only in the types that have an empty one, and NaN in those that have it. */
     private boolean isMissing(Value value, NestedField column) {
         Type.TypeID type = column.type().typeId();
+        if (scalars.mayBeMissing(value)) {
+            return (type != Type.TypeID.FLOAT && type != Type.TypeID.DOUBLE)
+                    || scalars.options().isNullMarker(value.text());
+        }
         return (type != Type.TypeID.STRING || (value.kind() == Kind.CELL && ExactValues.holdsJson(column)))
                 && !(type == Type.TypeID.BINARY && value.text().isEmpty())
                 && scalars.isMissing(value);

@@ -34,6 +34,7 @@ public final class EventRows {
     private final ValueChanges changes;
     private final BadEvents bad;
     private List<String> emptyFields = List.of();
+    private List<String> newNames = List.of();
     private boolean wantsRows = true;
     private long lotBytes;
     private long heldBytes;
@@ -80,7 +81,7 @@ public final class EventRows {
      *
      * @param partitionBy the field that must be read as a time, or {@code none}; if absent, the event's time
      */
-    public static Schema guess(EventPost post, Optional<String> partitionBy, LongConsumer memory) {
+    public static FirstColumns guess(EventPost post, Optional<String> partitionBy, LongConsumer memory) {
         Columns none = new Columns(new Schema(), 0, List.of(), Map::of);
         BadEvents bad = new BadEvents(post);
         while (true) {
@@ -97,7 +98,7 @@ public final class EventRows {
                 new EventRows(post, guessed, PartitionSpec.unpartitioned(), memory, bad).check();
             }
             if (bad.count() == knownBad) {
-                return guessed.schema();
+                return new FirstColumns(guessed.schema(), rows.newNames);
             }
         }
     }
@@ -105,6 +106,10 @@ public final class EventRows {
     /** The table's, and those that the post adds. */
     public Columns columns() {
         return columns;
+    }
+
+    public long count() {
+        return count;
     }
 
     public boolean isOneLot() {
@@ -179,6 +184,7 @@ public final class EventRows {
                     reading.checkHeader(event);
                     hasUncheckedHeader = false;
                 }
+                reading.checkIgnoredPaths(event);
                 if (lotBytes > LOT_BYTES) {
                     endLot(full);
                 }
@@ -194,6 +200,7 @@ public final class EventRows {
             }
             countFiles();
             emptyFields = reading.emptyFields();
+            newNames = reading.newNames();
             return reading.guesses();
         }
     }

@@ -57,6 +57,8 @@ final class Guess {
 
     private long timesLessOthers;
     private long numbersLessOthers;
+    private boolean hasLargeWhole;
+    private boolean areAllWhole = true;
     private boolean hasCode;
     private boolean countsDays;
     private boolean hasTextString;
@@ -82,6 +84,9 @@ final class Guess {
     }
 
     void see(Value value, long line) {
+        if (scalars.mayBeMissing(value)) {
+            return;
+        }
         kinds.add(value.kind());
         if (scalars.isMissing(value)) {
             return;
@@ -112,16 +117,14 @@ final class Guess {
         if ((shape == ValueShape.NUMBER || shape == ValueShape.NUMBER_OR_TEXT)
                 && !Numbers.isPlainAndWhole(value.text())) {
             numberTypes.removeIf(type -> !fits(value, type));
-            // A double may hold this one by luck, but not its neighbours.
-            if (Numbers.isLongBeyondDoubles(value.text().strip())) {
-                numberTypes.remove(Types.DoubleType.get());
-            }
+            hasLargeWhole = hasLargeWhole || Numbers.isWholeBeyondDoubles(scalars.plain(value));
+            areAllWhole = areAllWhole && fits(value, Types.DecimalType.of(38, 0));
         }
     }
 
     /** An export that quotes every cell writes a null as a quoted blank, which must not fix the column's type. */
     boolean hasValue() {
-        return !samples.isEmpty() || !isCsv() || declared.isPresent();
+        return !samples.isEmpty() || kinds.contains(Value.Kind.STRING) || declared.isPresent();
     }
 
     boolean isTime() {
@@ -207,8 +210,16 @@ final class Guess {
         return (NUMBERS.containsAll(shapes) || isMostlyNumbers())
                         && shapes.contains(ValueShape.NUMBER)
                         && !numberTypes.isEmpty()
-                ? numberTypes.getFirst()
+                ? numberType()
                 : Types.StringType.get();
+    }
+
+    /** A double may hold a large id by luck, but not its neighbours. */
+    private Type numberType() {
+        return numberTypes.stream()
+                .filter(type -> !(hasLargeWhole && areAllWhole && type instanceof Types.DoubleType))
+                .findFirst()
+                .orElseGet(numberTypes::getFirst);
     }
 
     /** The rest are then taken for mistakes, unless a name or a leading zero shows that these are ids or codes. */

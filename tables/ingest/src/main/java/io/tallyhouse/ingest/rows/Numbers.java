@@ -45,10 +45,11 @@ public final class Numbers {
         return text.indexOf('.') < 0 && isPlain(text);
     }
 
-    /** Whether it is a long in the range where doubles skip whole numbers. */
-    static boolean isLongBeyondDoubles(String text) {
-        Long whole = Longs.tryParse(text);
-        return whole != null && (whole > DOUBLE_WHOLE_LIMIT || whole < -DOUBLE_WHOLE_LIMIT);
+    /** Whether it is only digits, and in the range where doubles skip whole numbers. */
+    static boolean isWholeBeyondDoubles(String text) {
+        return text.length() > DOUBLE_DIGITS
+                && WHOLE.matcher(text).matches()
+                && Math.abs(Double.parseDouble(text)) > DOUBLE_WHOLE_LIMIT;
     }
 
     static long toLong(String text) {
@@ -66,22 +67,23 @@ public final class Numbers {
         return (int) value;
     }
 
-    public static double toDouble(String text) {
+    /** @param exact a whole number must be held to its last digit */
+    public static double toDouble(String text, boolean exact) {
         if (isPlainAndWhole(text)) {
             return Math.copySign((double) Long.parseLong(text), text.charAt(0) == '-' ? -1 : 1);
         }
         requireNumber(text);
         double value = Double.parseDouble(text);
         if (text.length() > DOUBLE_DIGITS || text.indexOf('e') >= 0 || text.indexOf('E') >= 0) {
-            requireSame(text, value, Double.toString(value));
+            requireSame(text, value, Double.toString(value), exact);
         }
         return value;
     }
 
-    public static float toFloat(String text) {
+    public static float toFloat(String text, boolean exact) {
         requireNumber(text);
         float value = Float.parseFloat(text);
-        requireSame(text, value, Float.toString(value));
+        requireSame(text, value, Float.toString(value), exact);
         return value;
     }
 
@@ -117,26 +119,19 @@ public final class Numbers {
     }
 
     private static void requireNumber(String text) {
-        if (!isNumber(text)) {
-            throw new IllegalArgumentException(
-                    CellForms.isFormattedNumber(text)
-                            ? "write the number with no unit, brackets or grouping, and with its sign first"
-                            : "it is not a number");
-        }
+        checkArgument(isNumber(text), "it is not a number");
     }
 
-    /** A whole number must be held exactly, and any other must print as it was written, to as many digits. */
-    private static void requireSame(String text, double value, String shortest) {
+    /** It must be the shortest spelling, as JavaScript's large numbers are, or exact, or if it is not whole, exact to as many digits. */
+    private static void requireSame(String text, double value, String shortest, boolean exact) {
         checkArgument(Double.isFinite(value), "it is out of range");
         BigDecimal written = new BigDecimal(text);
-        BigDecimal held = new BigDecimal(value);
+        boolean isWhole = WHOLE.matcher(text).matches();
+        MathContext digits =
+                isWhole ? MathContext.UNLIMITED : new MathContext(written.precision(), RoundingMode.HALF_EVEN);
         checkArgument(
-                WHOLE.matcher(text).matches()
-                        ? held.compareTo(written) == 0
-                        : new BigDecimal(shortest).compareTo(written) == 0
-                                || held.round(new MathContext(written.precision(), RoundingMode.HALF_EVEN))
-                                                .compareTo(written)
-                                        == 0,
+                (!(exact && isWhole) && new BigDecimal(shortest).compareTo(written) == 0)
+                        || new BigDecimal(value).round(digits).compareTo(written) == 0,
                 "it would be rounded to %s",
                 shortest);
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tallyhouse.ingest.text.Event;
 import io.tallyhouse.ingest.text.HalfCharacters;
+import io.tallyhouse.ingest.text.Value;
 import io.tallyhouse.model.Failure;
 import java.util.BitSet;
 import java.util.Collection;
@@ -28,8 +29,9 @@ final class Reading {
     private final List<NestedField> fields;
     private final int[] required;
     private final Set<String> ignored;
-    private final Map<String, Integer> positions = new HashMap<>();
-    private final Map<String, Guess> guesses = new LinkedHashMap<>();
+    private final List<String> ignoredPaths;
+    private final Map<String, Integer> positions = new LinkedHashMap<>();
+    private final Map<String, Guess> guesses = new HashMap<>();
     private final BitSet filled = new BitSet();
 
     /** @param memory is told what the names of fields take, which outlast the rows */
@@ -40,14 +42,28 @@ final class Reading {
         ignored = converter.scalars().options().ignored().stream()
                 .map(Columns::fold)
                 .collect(Collectors.toSet());
+        ignoredPaths = ignored.stream().filter(name -> name.contains(".")).toList();
         fields = columns.schema().columns();
         required = IntStream.range(0, fields.size())
                 .filter(position -> fields.get(position).isRequired())
                 .toArray();
     }
 
+    /** In the order in which the post first names them, with a value or without. */
     Collection<Guess> guesses() {
-        return guesses.values().stream().filter(Guess::hasValue).toList();
+        return newNames().stream()
+                .map(guesses::get)
+                .filter(guess -> guess != null && guess.hasValue())
+                .toList();
+    }
+
+    /** The {@link Columns#fold folded} names of the fields that have no column, in that order. */
+    List<String> newNames() {
+        return positions.entrySet().stream()
+                .filter(field -> field.getValue() == Columns.ABSENT)
+                .map(field -> Columns.fold(whole(field.getKey())))
+                .distinct()
+                .toList();
     }
 
     /** The fields that have no column, and get none because they had no value. */
@@ -65,6 +81,26 @@ final class Reading {
         if (!fields.isEmpty() && first.fields().stream().allMatch(field -> position(first, field.name()) < 0)) {
             throw Failure.INVALID.because(
                     "the first line must be a header, and it names none of the table's columns; if other lines come before the header, set skip-lines to their number");
+        }
+    }
+
+    /** Only whole fields are left out, so {@code ignore=user.email} must not let that address land inside {@code user}. */
+    void checkIgnoredPaths(Event event) {
+        for (String path : ignoredPaths) {
+            String key = '"' + path.substring(path.lastIndexOf('.') + 1) + '"';
+            for (Event.Field field : event.fields()) {
+                String name = Columns.fold(field.name());
+                Value value = field.value();
+                if (value != null
+                        && path.startsWith(name + ".")
+                        && !ignored.contains(name)
+                        && Columns.fold(value.text()).contains(key)) {
+                    throw event.refusal(
+                            field.name(),
+                            "ignore cannot reach %s inside it; remove that before you send it, or set ignore=%s"
+                                    .formatted(path, field.name()));
+                }
+            }
         }
     }
 
@@ -109,8 +145,12 @@ final class Reading {
         return position;
     }
 
+    private static String whole(String name) {
+        return HalfCharacters.isIn(name) ? HalfCharacters.replaced(name) : name;
+    }
+
     private Guess guess(String sent, long line) {
-        String name = HalfCharacters.isIn(sent) ? HalfCharacters.replaced(sent) : sent;
+        String name = whole(sent);
         return guesses.computeIfAbsent(Columns.fold(name), _ -> {
             columns.checkNew(name, guesses.size());
             return new Guess(name, line, converter.scalars());

@@ -62,12 +62,17 @@ record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
             case Types.IntegerType _ -> Numbers.toInt(numeral(value));
             case Types.LongType _ -> Numbers.toLong(numeral(value));
             case Types.FloatType _ ->
-                notFinite(value).map(Double::floatValue).orElseGet(() -> Numbers.toFloat(numeral(value)));
-            case Types.DoubleType _ -> notFinite(value).orElseGet(() -> Numbers.toDouble(numeral(value)));
+                notFinite(value)
+                        .map(Double::floatValue)
+                        .orElseGet(() -> Numbers.toFloat(numeral(value), options.exact()));
+            case Types.DoubleType _ ->
+                notFinite(value).orElseGet(() -> Numbers.toDouble(numeral(value), options.exact()));
             // Iceberg's own JSON writes a decimal as a string.
             case Types.DecimalType decimal ->
                 Numbers.toDecimal(
-                        value.kind() == Kind.STRING && Numbers.isNumber(value.text()) ? value.text() : numeral(value),
+                        value.kind() == Kind.STRING && options.thousands().isEmpty() && Numbers.isNumber(value.text())
+                                ? value.text()
+                                : numeral(value),
                         decimal);
             case Types.DateType _ ->
                 Moment.parse(word(value), options.dayFirst()).days();
@@ -96,6 +101,20 @@ record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
     boolean isMissing(Value value) {
         return (value.kind() == Kind.CELL || (value.kind() == Kind.STRING && !options.exact()))
                 && (value.text().isBlank() || options.isNullMarker(value.text().strip()));
+    }
+
+    /** pandas writes a bare NaN for a missing value of any type. */
+    boolean mayBeMissing(Value value) {
+        return value.kind() == Kind.NUMBER && value.text().equals("NaN") && !options.exact();
+    }
+
+    /** A number's text in ASCII, without the unit and the grouping that are known to be such. */
+    String plain(Value value) {
+        String text = Numbers.inAscii(value.text().strip());
+        return value.kind() == Kind.NUMBER
+                        || (Numbers.isPlain(text) && options.thousands().isEmpty())
+                ? text
+                : FormattedNumbers.plain(text, options);
     }
 
     /** Python, R and DuckDB each spell these in their own way in CSV. */
@@ -127,7 +146,7 @@ record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
     }
 
     private void checkIsNoCode(Value value, Type type) {
-        String text = Numbers.inAscii(value.text().strip());
+        String text = plain(value);
         // The other types may have been guessed from codes that happened to have no zero.
         boolean isPartOfATime = value.kind() == Kind.CELL
                 && (type instanceof Types.IntegerType || type instanceof Types.FloatType)
@@ -151,16 +170,12 @@ record Scalars(EventOptions options, boolean semicolons, ValueChanges changes) {
         if (value.kind() == Kind.NUMBER) {
             return value.text();
         }
-        String text = Numbers.inAscii(spelling(value, Kind.NUMBER).strip());
-        if (options.decimalMark().isEmpty()) {
-            checkArgument(
-                    !isAmbiguous(text),
-                    "its mark is ambiguous; set decimal-mark to comma or point, and do not group thousands");
-            return text;
+        String text = plain(new Value(value.kind(), spelling(value, Kind.NUMBER)));
+        String numeral = text.replace(options.decimalMark().orElse('.'), '.');
+        if (!knowsMarks(text) || !Numbers.isNumber(numeral)) {
+            throw new IllegalArgumentException(FormattedNumbers.problem(text, options, knowsMarks(text)));
         }
-        char mark = options.decimalMark().get();
-        checkArgument(knowsMarks(text), "the decimal mark is '%s', and thousands cannot be grouped", mark);
-        return text.replace(mark, '.');
+        return numeral;
     }
 
     private long micros(Value value, Types.TimestampType type) {

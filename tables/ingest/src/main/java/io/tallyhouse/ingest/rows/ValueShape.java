@@ -35,7 +35,7 @@ enum ValueShape {
     }
 
     private static ValueShape ofCell(Value value, Scalars scalars) {
-        String cell = Numbers.inAscii(value.text().strip());
+        String cell = scalars.plain(value);
         if (isNumeral(cell) || Scalars.NOT_FINITE.contains(cell)) {
             if (!scalars.knowsMarks(cell)) {
                 return UNREADABLE_NUMBER;

@@ -9,7 +9,6 @@ import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Streams;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.events.EventOptions;
 import java.io.Closeable;
@@ -18,7 +17,6 @@ import java.io.Reader;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,20 +31,15 @@ final class CsvRecords implements Closeable {
 
     private static final String ADVICE =
             "set quote=none if quotes are ordinary text in this file, or quote=double if they enclose cells";
-    /** An address or a note may have fewer in just the places where records would. */
-    private static final int TELLING_DELIMITERS = 4;
-
-    private static final int SAMPLE_LINES = 1000;
-    private static final Pattern NUMBER = Pattern.compile("\\d[\\d.]*+");
-    /** A date or a time of day, once its numbers are zeros. */
-    private static final Pattern TIME_FORM = Pattern.compile("0[-/]0[-/]0|0:0");
+    private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+    private static final Pattern TIME = Pattern.compile("\\d[-/]\\d\\d?[-/]\\d|\\d:\\d\\d");
 
     private final Parser parser;
     private final char delimiter;
     private final EventOptions options;
     private boolean headerHasQuotes;
     private boolean writerQuotesCells;
-    private boolean isPadded;
+    private boolean writerQuotesAllText;
     private boolean lastHadQuotes;
     private long nextLine = 1;
 
@@ -90,7 +83,6 @@ final class CsvRecords implements Closeable {
     }
 
     void trimSpaces() {
-        isPadded = true;
         int trim = CsvParser.Feature.TRIM_SPACES.getMask();
         parser.overrideFormatFeatures(trim, trim);
     }
@@ -121,6 +113,7 @@ final class CsvRecords implements Closeable {
                 headerHasQuotes |= header.isEmpty();
                 boolean isOneLine = LINE_BREAK.matchesNoneOf(cell);
                 spansLines |= !isOneLine;
+                writerQuotesAllText |= headerHasQuotes && !header.isEmpty() && isOneLine && cell.indexOf(delimiter) < 0;
                 writerQuotesCells |= isOneLine
                         && (header.isEmpty()
                                 || cell.indexOf('"') >= 0
@@ -133,8 +126,13 @@ final class CsvRecords implements Closeable {
         }
         nextLine++;
         if (spansLines && options.quoted().isEmpty() && mayBeSeveralRecords(record)) {
-            throw Failure.INVALID.because("line %d: a quoted cell runs over lines that look like records; %s"
-                    .formatted(record.line(), ADVICE));
+            throw Failure.INVALID.because("line %d: a quoted cell runs over lines that look like records; %s%s"
+                    .formatted(
+                            record.line(),
+                            ADVICE,
+                            writerQuotesCells
+                                    ? "; if only these two are text, put their cells in quotes and double them"
+                                    : ""));
         }
         return hasText;
     }
@@ -151,8 +149,8 @@ final class CsvRecords implements Closeable {
     }
 
     /**
-     * Two stray quotes make valid CSV of the lines between them. If a swallowed line could be a record by itself, only a file that
-     * has shown that it quotes cells is believed, and only while the lines look unlike records.
+     * Two stray quotes make valid CSV of the lines between them. In a file that has not shown that it quotes cells, any swallowed
+     * line that could be a record puts it in doubt. In one that has, the first and the last must both be long enough.
      */
     private boolean mayBeSeveralRecords(Event record) {
         List<String> cells = record.fields().stream()
@@ -160,38 +158,28 @@ final class CsvRecords implements Closeable {
                 .toList();
         int delimiters = cells.size() - 1;
         String text = String.join(String.valueOf(delimiter), cells);
-        if (!writerQuotesCells
-                && (delimiters == 0
-                        || text.lines()
-                                .skip(1)
-                                .anyMatch(line -> CharMatcher.is(delimiter).countIn(line) >= delimiters))) {
-            return true;
+        Predicate<String> isFull = line -> CharMatcher.is(delimiter).countIn(line) >= delimiters;
+        if (!writerQuotesCells) {
+            return delimiters == 0 || text.lines().skip(1).anyMatch(isFull);
         }
-        Predicate<String> isFull = line -> CharMatcher.is(delimiter).countIn(line) == delimiters;
-        List<String> lines = text.lines()
-                .filter(line -> !line.isBlank() || isFull.test(line))
-                .limit(SAMPLE_LINES)
-                .toList();
-        if (delimiters == 0 || lines.size() < 2 || !isFull.test(lines.getFirst()) || !isFull.test(lines.getLast())) {
+        // A writer that quotes every text, or that doubled a quote in this very record, leaves no stray one.
+        if (writerQuotesAllText || (headerHasQuotes && delimiters == 0) || text.indexOf('"') >= 0) {
             return false;
         }
-        boolean isProse = !isPadded && lines.stream().filter(isFull).anyMatch(line -> line.contains(delimiter + " "));
-        if (sharedForms(lines.getFirst(), lines.getLast())
-                .anyMatch(form -> !isProse || TIME_FORM.matcher(form).find())) {
-            return true;
-        }
-        return lines.stream().allMatch(isFull)
-                && (delimiter == '|' || (lines.size() - 1) * delimiters >= TELLING_DELIMITERS || !writerQuotesCells);
+        String first = text.substring(0, LINE_BREAK.indexIn(text));
+        String last = text.substring(LINE_BREAK.lastIndexIn(text) + 1);
+        return isFull.test(first) && isFull.test(last) && !isProseBelowAnId(cells.getFirst(), last);
     }
 
-    /** Of cells in the same place that differ at most in their numbers, as the ids or times of records do. */
-    private Stream<String> sharedForms(String one, String other) {
-        return Streams.zip(forms(one), forms(other), (left, right) -> left.equals(right) ? left : "")
-                .filter(form -> !form.isBlank());
-    }
-
-    private Stream<String> forms(String line) {
-        return Splitter.on(delimiter).splitToStream(NUMBER.matcher(line).replaceAll("0"));
+    /** The record starts with an id or a time, where the last line has a word. */
+    private boolean isProseBelowAnId(String firstCell, String lastLine) {
+        String start = Splitter.on(delimiter).split(lastLine).iterator().next();
+        return LINE_BREAK.matchesNoneOf(firstCell)
+                && DIGIT.matchesAnyOf(firstCell)
+                && DIGIT.matchesNoneOf(start)
+                && !start.isBlank()
+                && !options.isNullMarker(start)
+                && !TIME.matcher(lastLine).find();
     }
 
     /** Jackson tells only a subclass whether a cell was quoted. */

@@ -36,7 +36,8 @@ public final class EventReader implements AutoCloseable {
     private static final int PREAMBLE_CHARS = 4096;
     private static final Pattern ONE_WORD = Pattern.compile("(?U)\"?\\w++(?:[.-]\\w++)*+\"?");
     /** It names options of the parser, which a sender cannot set. */
-    private static final Pattern PARSER_ADVICE = Pattern.compile(": enable `.*");
+    private static final Pattern PARSER_ADVICE =
+            Pattern.compile(": enable `.*| \\(not recognized as one since .*| \\(or 'NaN'[^)]*\\)");
 
     /** One format's parser. */
     interface Syntax extends Closeable {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.tallyhouse.ingest.text.Value.Kind;
 import java.io.IOException;
 import java.io.Reader;
@@ -20,6 +21,8 @@ public final class JsonSyntax {
     private static final JsonFactory JSON = JsonFactory.builder()
             // A table of names that all parsers share would let one tenant's names slow another's.
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            // Python writes NaN and Infinity bare.
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxStringLength(Event.MAX_CHARS)
                     .maxNestingDepth(200)
@@ -65,10 +68,20 @@ public final class JsonSyntax {
         return switch (parser.currentToken()) {
             case VALUE_NULL -> null;
             case VALUE_TRUE, VALUE_FALSE -> new Value(Kind.BOOLEAN, parser.getText());
-            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new Value(Kind.NUMBER, parser.getText());
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new Value(Kind.NUMBER, number(parser));
             case START_OBJECT -> new Value(Kind.OBJECT, copy(parser));
             case START_ARRAY -> new Value(Kind.ARRAY, copy(parser));
             default -> new Value(Kind.STRING, parser.getText());
+        };
+    }
+
+    /** Jackson takes spellings of infinity that other readers do not. */
+    private static String number(JsonParser parser) throws IOException {
+        String text = parser.getText();
+        return switch (text) {
+            case "INF", "+INF", "+Infinity" -> "Infinity";
+            case "-INF" -> "-Infinity";
+            default -> text;
         };
     }
 
@@ -79,7 +92,7 @@ public final class JsonSyntax {
             int depth = 0;
             for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
                 if (token.isNumeric()) {
-                    out.writeNumber(parser.getText());
+                    out.writeNumber(number(parser));
                 } else {
                     out.copyCurrentEvent(parser);
                 }

@@ -1,6 +1,7 @@
 package io.tallyhouse.maintenance.compaction;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tallyhouse.data.decoder.ReaderProcesses;
 import io.tallyhouse.data.pruning.Misfiling;
@@ -20,26 +21,29 @@ import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TableState;
 import io.tallyhouse.model.catalog.Upkeep.CompactionEnd;
 import io.tallyhouse.model.catalog.Upkeep.CompactionStart;
+import io.tallyhouse.model.catalog.WaitingPartitions;
 import io.tallyhouse.model.store.ObjectStore;
+import io.tallyhouse.model.upgrade.Change;
 import io.tallyhouse.runtime.Settings;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a table one turn of compaction. Its only lasting state is {@code Head.compacted_through}, which it keeps below
- * the last change of every partition that it must come back to.
+ * Gives a table one turn of compaction. All that lasts from one turn to the next is in the shard: see {@link Agenda}.
  */
 public final class Compactor {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -51,10 +55,23 @@ public final class Compactor {
     private static final Duration TURN = Duration.ofSeconds(5);
 
     private static final Duration AFTER_CONFLICT = Duration.ofSeconds(2);
+    private static final Duration AFTER_REFUSAL = Duration.ofSeconds(30);
 
     private static final Optional<Duration> AT_ONCE = Optional.of(Duration.ZERO);
 
-    private record Progress(long throughSnapshot, Outcome outcome, OptionalLong pin) {}
+    /** Not the mark that the turn began with, which the shard may have lowered since to stand for waiting partitions. */
+    private static final long NO_PROGRESS = 0;
+
+    private record Progress(
+            long throughSnapshot, Optional<WaitingPartitions> waiting, Outcome outcome, OptionalLong pin) {
+        static Progress none(Outcome outcome) {
+            return new Progress(NO_PROGRESS, Optional.empty(), outcome, OptionalLong.empty());
+        }
+
+        Progress releasing(long number) {
+            return new Progress(throughSnapshot, waiting, outcome, OptionalLong.of(number));
+        }
+    }
 
     private final Job.Context context;
     private final Catalog catalog;
@@ -63,6 +80,7 @@ public final class Compactor {
     private final Duration quietAfter;
     private final Erasure erasure;
     private final Refiling refiling;
+    private final ExpiredRows expiredRows;
 
     public Compactor(
             Catalog catalog,
@@ -84,6 +102,7 @@ public final class Compactor {
                 clock,
                 new Rejects(clock, metrics.counter("tallyhouse.compaction.unerasable.files")));
         this.refiling = new Refiling(lister, quietAfter, clock);
+        this.expiredRows = new ExpiredRows(clock);
     }
 
     public void compact(TableId table) {
@@ -99,12 +118,15 @@ public final class Compactor {
         List<CompactionEnd> ends = new ArrayList<>();
         List<RuntimeException> problems = new ArrayList<>();
         boolean late = false;
-        for (CompactionStart start : catalog.upkeep().beginCompaction(tables, PinnedHead.lease(catalog.pins()))) {
+        for (CompactionStart start : begin(tables)) {
             try {
                 ends.add(late ? postpone(start) : turn(start, askedAt));
             } catch (RuntimeException problem) {
                 if (!(problem instanceof RequestException refusal && refusal.failure() == Failure.NO_SUCH_TABLE)) {
                     problems.add(problem);
+                    if (isPassing(problem)) {
+                        ends.add(refused(start.table()));
+                    }
                 }
             }
             late = context.clock().instant().isAfter(askedAt.plus(TURN));
@@ -118,21 +140,34 @@ public final class Compactor {
         return ends.stream().anyMatch(end -> end.again().equals(AT_ONCE));
     }
 
+    private List<CompactionStart> begin(List<TableId> tables) {
+        try {
+            return catalog.upkeep().beginCompaction(tables, PinnedHead.lease(catalog.pins()));
+        } catch (RequestException refusal) {
+            if (isPassing(refusal)) {
+                catalog.upkeep().finishCompaction(Lists.transform(tables, Compactor::refused));
+            }
+            throw refusal;
+        }
+    }
+
+    /** The catalog takes a turn that never ends for one that crashed its worker, and waits ever longer after each. */
+    private static CompactionEnd refused(TableId table) {
+        return new CompactionEnd(table, NO_PROGRESS, Optional.of(AFTER_REFUSAL), OptionalLong.empty());
+    }
+
     private static CompactionEnd postpone(CompactionStart start) {
         OptionalLong pin = start.pin().stream().mapToLong(Pin::getNumber).findAny();
-        return new CompactionEnd(start.table(), start.head().getCompactedThrough(), AT_ONCE, pin);
+        return new CompactionEnd(start.table(), NO_PROGRESS, AT_ONCE, pin);
     }
 
     private CompactionEnd turn(CompactionStart start, Instant askedAt) {
         TableId table = start.table();
         Head head = start.head();
         Progress progress = start.pin()
-                .map(pin -> compactChanges(
-                        table, head, new PinnedHead(catalog.pins(), context.clock(), table, askedAt, pin)))
-                .orElseGet(() -> new Progress(
-                        head.getCompactedThrough(),
-                        head.getState() == TableState.STAGED ? Outcome.UNSETTLED : Outcome.SETTLED,
-                        OptionalLong.empty()));
+                .map(pin -> compactChanges(start, new PinnedHead(catalog.pins(), context.clock(), table, askedAt, pin)))
+                .orElseGet(() ->
+                        Progress.none(head.getState() == TableState.STAGED ? Outcome.UNSETTLED : Outcome.SETTLED));
         boolean hasDeletes =
                 head.getState() == TableState.LIVE && head.getTotals().getDeleteFiles() > 0;
         Outcome erased = hasDeletes && erasure.isLookDue(table)
@@ -142,9 +177,17 @@ public final class Compactor {
         Outcome retyped = head.getState() == TableState.LIVE && head.hasNarrowFiles()
                 ? Job.atHead(context, table, job -> retype(job, narrow)).orElse(Outcome.OVERTAKEN)
                 : Outcome.SETTLED;
-        Outcome overall = Collections.max(List.of(progress.outcome(), erased, retyped, refileIfDue(table, head)));
+        boolean rowsExpire = head.getState() == TableState.LIVE
+                && head.getTotals().getDataFiles() > 0
+                && catalog.has(Change.ROW_EXPIRY)
+                && ExpiredRows.mayBeIn(catalog.tables().layout(table, head.getDefinitionVersion()));
+        Outcome expired = rowsExpire && expiredRows.isLookDue(table, head.getDefinitionVersion())
+                ? Job.atHead(context, table, this::expire).orElse(Outcome.OVERTAKEN)
+                : Outcome.SETTLED;
+        Outcome overall =
+                Collections.max(List.of(progress.outcome(), erased, retyped, expired, refileIfDue(table, head)));
         Optional<Duration> again = switch (overall) {
-            case SETTLED -> Optional.of(erasure.betweenLooks()).filter(_ -> hasDeletes);
+            case SETTLED -> nextLook(hasDeletes, rowsExpire);
             case UNSETTLED -> Optional.of(quietAfter);
             case OVERTAKEN -> Optional.of(AFTER_CONFLICT);
             case UNFINISHED -> AT_ONCE;
@@ -154,33 +197,43 @@ public final class Compactor {
                 progress.throughSnapshot(),
                 again,
                 progress.pin(),
-                Optional.of(narrow.build()).filter(_ -> head.hasNarrowFiles()));
+                Optional.of(narrow.build()).filter(_ -> head.hasNarrowFiles()),
+                progress.waiting());
     }
 
-    private Progress compactChanges(TableId table, Head head, PinnedHead pin) {
+    private Progress compactChanges(CompactionStart start, PinnedHead pin) {
+        Head head = start.head();
         try (pin) {
-            Progress progress = Job.of(context, table, pin, head.getDefinitionVersion(), true)
-                    .map(job -> compactPartitions(job, TouchedPartitions.read(job, head)))
-                    .orElseGet(() -> new Progress(head.getCompactedThrough(), Outcome.OVERTAKEN, OptionalLong.empty()));
-            return new Progress(progress.throughSnapshot(), progress.outcome(), OptionalLong.of(pin.handOver()));
+            return Job.of(context, start.table(), pin, head.getDefinitionVersion(), true)
+                    .map(job -> compactPartitions(job, start))
+                    .orElseGet(() -> Progress.none(Outcome.OVERTAKEN))
+                    .releasing(pin.handOver());
         }
     }
 
-    private Progress compactPartitions(Job job, TouchedPartitions touched) {
-        boolean behind = touched.throughSnapshot() < job.snapshotId();
-        long through = touched.throughSnapshot();
-        Outcome overall = behind ? Outcome.UNFINISHED : Outcome.SETTLED;
+    private Progress compactPartitions(Job job, CompactionStart start) {
+        Agenda agenda = new Agenda(job, TouchedPartitions.read(job, start.head()), start.waiting(), quietAfter);
         Instant turnEnds = context.clock().instant().plus(TURN);
         PartitionCompaction compaction = new PartitionCompaction(job, lister, tiers, quietAfter, turnEnds);
-        for (Map.Entry<PartitionId, Long> partition : touched.lastChange().entrySet()) {
-            Outcome outcome = runOrGiveUp(job, () -> compaction.run(partition.getKey()));
-            overall = Comparators.max(overall, outcome);
-            // With more changes waiting, holding back for a quiet spell would keep them out of sight.
-            if (outcome != Outcome.SETTLED && !(behind && outcome == Outcome.UNSETTLED)) {
-                through = Math.min(through, partition.getValue() - 1);
+        MergeBatch batch = new MergeBatch(job, work -> runOrGiveUp(job, work));
+        Map<PartitionId, Outcome> hoped = new LinkedHashMap<>();
+        // A shard that keeps no list may not know how to list several partitions either.
+        int atOnce = start.waiting().isPresent() ? PartitionLister.MAX_TOGETHER : 1;
+        for (List<PartitionId> some : Lists.partition(agenda.due(), atOnce)) {
+            Function<PartitionId, PartitionFiles> files = lister.together(job, some);
+            for (PartitionId id : some) {
+                hoped.put(id, runOrGiveUp(job, () -> compaction.run(() -> files.apply(id), agenda, batch)));
             }
         }
-        return new Progress(through, overall, OptionalLong.empty());
+        batch.land();
+        Outcome overall = Outcome.SETTLED;
+        for (Map.Entry<PartitionId, Outcome> look : hoped.entrySet()) {
+            Outcome outcome = batch.outcomeOf(look.getKey(), look.getValue());
+            agenda.lookedAt(look.getKey(), outcome);
+            overall = Comparators.max(overall, outcome);
+        }
+        return new Progress(
+                agenda.throughSnapshot(), agenda.list(), Comparators.max(overall, agenda.rest()), OptionalLong.empty());
     }
 
     private Outcome erase(Job job) {
@@ -197,6 +250,18 @@ public final class Compactor {
             erasure.looked(job.table());
         }
         return overall;
+    }
+
+    private Outcome expire(Job job) {
+        return runOrGiveUp(
+                job, () -> expiredRows.remove(job, context.clock().instant().plus(TURN)));
+    }
+
+    private Optional<Duration> nextLook(boolean hasDeletes, boolean rowsExpire) {
+        Optional<Duration> forErasure = Optional.of(erasure.betweenLooks()).filter(_ -> hasDeletes);
+        return rowsExpire
+                ? Optional.of(Comparators.min(ExpiredRows.BETWEEN_LOOKS, forErasure.orElse(ExpiredRows.BETWEEN_LOOKS)))
+                : forErasure;
     }
 
     private Outcome retype(Job job, NarrowFiles.Builder left) {
@@ -231,8 +296,8 @@ public final class Compactor {
         try {
             return work.get();
         } catch (RuntimeException problem) {
-            if (problem instanceof RequestException refusal && !isLasting(refusal)) {
-                throw refusal;
+            if (isPassing(problem)) {
+                throw problem;
             }
             // If the pin has run out, that explains a missing file, and the next turn takes a new one.
             job.keepAlive();
@@ -243,7 +308,8 @@ public final class Compactor {
     }
 
     /** A merge that an outage held up writes a new file the next time. */
-    private static boolean isLasting(RequestException refusal) {
-        return LASTING_FAILURES.contains(refusal.failure()) && !Commits.isForLostUpload(refusal);
+    private static boolean isPassing(RuntimeException problem) {
+        return problem instanceof RequestException refusal
+                && (!LASTING_FAILURES.contains(refusal.failure()) || Commits.isForLostUpload(refusal));
     }
 }

@@ -38,11 +38,19 @@ record FileMerge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows de
         DeletedRows deleted = deletedRows(job, files, deletes);
 
         List<FileEntry> inputs = new ArrayList<>(job.rewritable(files, deletes));
+        if (inputs.size() >= fewest
+                && order.isEmpty()
+                && inputs.stream().allMatch(input -> deleted.in(input).isEmpty())) {
+            Optional<FileEntry> output = job.mergeByColumns(inputs).map(merged -> NewFile.store(job, merged, inputs));
+            if (output.isPresent()) {
+                return Optional.of(new FileMerge(inputs, applying(deletes, inputs), deleted, output));
+            }
+        }
         while (inputs.size() >= fewest || !applying(deletes, inputs).isEmpty()) {
             NewFile output = NewFile.of(
                     job,
                     DeleteScope.partitionOf(inputs.getFirst()),
-                    job.layout().schema(),
+                    job.copies().layout().schema(),
                     inputs);
             boolean isCopied = order.isPresent()
                     ? copySorted(job, inputs, deleted, order.get(), output)
@@ -57,9 +65,7 @@ record FileMerge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows de
                         inputs,
                         applying(deletes, inputs),
                         deleted,
-                        expectedRows == 0
-                                ? Optional.empty()
-                                : Optional.of(marked(output.finishData(job.snapshotId()), order))));
+                        expectedRows == 0 ? Optional.empty() : Optional.of(marked(output.finishData(inputs), order))));
             }
         }
         return Optional.empty();
@@ -136,7 +142,7 @@ record FileMerge(List<FileEntry> inputs, List<FileEntry> deletes, DeletedRows de
         for (RowFile input : job.openForCopying(List.copyOf(inputs))) {
             RoaringBitmap leftOut = deleted.in(input.entry());
             boolean[] begun = {false};
-            boolean copied = job.tryReading(() -> input.forEachRow(job.layout().schema(), (row, position) -> {
+            boolean copied = job.tryReading(() -> job.copies().forEachRow(input, (row, position) -> {
                 if (!leftOut.contains(position)) {
                     begun[0] = true;
                     output.accept(row);

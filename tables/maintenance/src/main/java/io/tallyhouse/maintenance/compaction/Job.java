@@ -8,6 +8,7 @@ import io.tallyhouse.data.decoder.RowFiles;
 import io.tallyhouse.data.decoder.RowOrder;
 import io.tallyhouse.data.decoder.UnreadableFileException;
 import io.tallyhouse.data.deletes.DeleteScope;
+import io.tallyhouse.data.merge.MergedFile;
 import io.tallyhouse.maintenance.PinnedHead;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
@@ -64,6 +65,7 @@ final class Job {
     private final TableId table;
     private final TableLayout layout;
     private final PinnedHead pin;
+    private final RowCopies copies;
     private final RowFiles files;
     private final Set<Long> unreadableWriteIds = new HashSet<>();
     private final Map<String, KnownUpload> uploads = new HashMap<>();
@@ -77,7 +79,8 @@ final class Job {
         this.layout = layout;
         this.pin = pin;
         this.mayWrite = mayWrite;
-        this.files = new RowFiles(context.store(), table, layout, context.readers(), this::keepAlive);
+        this.copies = new RowCopies(layout, context.catalog());
+        this.files = new RowFiles(context.store(), table, copies.layout(), context.readers(), this::keepAlive);
     }
 
     /**
@@ -119,6 +122,10 @@ final class Job {
 
     TableLayout layout() {
         return layout;
+    }
+
+    RowCopies copies() {
+        return copies;
     }
 
     /** The table's sort order, if it has one that we can sort by. */
@@ -195,6 +202,10 @@ final class Job {
 
     Iterable<RowFile> openForCopying(List<FileEntry> entries) {
         return files.openForCopying(entries);
+    }
+
+    Optional<MergedFile> mergeByColumns(List<FileEntry> entries) {
+        return files.mergeByColumns(entries);
     }
 
     /** Runs a step that reads one file. Returns false, and remembers it, if the file is to blame for a failure. */

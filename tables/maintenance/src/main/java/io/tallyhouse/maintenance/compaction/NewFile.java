@@ -6,13 +6,17 @@ import com.google.common.primitives.Ints;
 import io.tallyhouse.data.decoder.RowFile;
 import io.tallyhouse.data.deletes.DeleteScope;
 import io.tallyhouse.data.deletes.DeletedPositions;
+import io.tallyhouse.data.merge.MergedFile;
 import io.tallyhouse.data.parquet.RowWriter;
+import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.PartitionId;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.store.StoreOutputFile;
 import io.tallyhouse.model.store.TableFileIO;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFiles;
@@ -79,14 +83,39 @@ final class NewFile {
     static FileEntry copyWithout(Job job, RowFile input, RoaringBitmap positions, long rowsKept) {
         StoreOutputFile file = newObject(job, FileEntries.format(input.entry()));
         input.copyWithout(positions, file);
+        return job.copies()
+                .describedLike(
+                        stored(job, file, input.entry(), FileEntry.newBuilder().setRecordCount(rowsKept)),
+                        input.entry());
+    }
+
+    static FileEntry store(Job job, MergedFile merged, List<FileEntry> inputs) {
+        long rows = inputs.stream().mapToLong(FileEntry::getRecordCount).sum();
+        checkState(
+                merged.entry().getRecordCount() == rows,
+                "merged %s rows of %s",
+                merged.entry().getRecordCount(),
+                rows);
+        StoreOutputFile file = newObject(job, FileFormat.PARQUET);
+        try {
+            // Closing it stores it, so a write that fails must not.
+            OutputStream out = file.create();
+            merged.content().writeTo(out);
+            out.close();
+        } catch (IOException problem) {
+            throw Failure.UNAVAILABLE.because("cannot write " + file.location() + ": " + problem.getMessage(), problem);
+        }
+        job.context().metrics().counter("tallyhouse.compaction.column.merges").increment();
+        return job.copies().described(stored(job, file, inputs.getFirst(), merged.entry().toBuilder()), inputs);
+    }
+
+    private static FileEntry stored(Job job, StoreOutputFile file, FileEntry input, FileEntry.Builder entry) {
         String path = TablePaths.pathOfKey(file.object().key());
         job.wrote(path, file.object());
-        return FileEntry.newBuilder()
-                .setPath(path)
-                .setFormat(input.entry().getFormat())
-                .setSpecId(input.entry().getSpecId())
-                .setPartition(input.entry().getPartition())
-                .setRecordCount(rowsKept)
+        return entry.setPath(path)
+                .setFormat(input.getFormat())
+                .setSpecId(input.getSpecId())
+                .setPartition(input.getPartition())
                 .setSizeBytes(file.object().size())
                 .setDataSequenceNumber(job.snapshotId())
                 .build();
@@ -110,9 +139,9 @@ final class NewFile {
         return rows;
     }
 
-    FileEntry finishData(long sequenceNumber) {
+    FileEntry finishData(List<FileEntry> inputs) {
         FileAppender<?> written = writer.finish();
-        return entry(
+        FileEntry output = entry(
                 // For a real spec Iceberg would build an Avro schema of the partition, which the entry does not use.
                 DataFiles.builder(PartitionSpec.unpartitioned())
                         .withPath(file.location())
@@ -120,7 +149,8 @@ final class NewFile {
                         .withMetrics(written.metrics())
                         .withSplitOffsets(written.splitOffsets())
                         .build(),
-                sequenceNumber);
+                job.snapshotId());
+        return job.copies().described(output, inputs);
     }
 
     FileEntry finishEqualityDeletes(List<Integer> equalityIds, long sequenceNumber) {

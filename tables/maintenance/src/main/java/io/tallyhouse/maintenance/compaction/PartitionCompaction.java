@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Does what is due in one partition: merges of data files, then the delete files that are left. */
 final class PartitionCompaction {
@@ -41,26 +42,28 @@ final class PartitionCompaction {
         this.turnEnds = turnEnds;
     }
 
-    Outcome run(PartitionId id) {
+    Outcome run(Supplier<PartitionFiles> listing, Agenda agenda, MergeBatch batch) {
         if (isTurnOver()) {
             return Outcome.UNFINISHED;
         }
-        PartitionFiles files = lister.list(job, id);
+        PartitionFiles files = listing.get();
         MergePlan plan = new MergePlan(files, job.rewritable(files.data(), files.deletes()), tiers, job.order());
         if (plan.merges(true).isEmpty() && !isTidyingDue(job, files, true)) {
             return files.data().stream().anyMatch(job::isReserved) ? Outcome.UNSETTLED : Outcome.SETTLED;
         }
-        boolean quiet = isQuiet(files);
+        boolean quiet = isQuiet(files, agenda);
         List<List<FileEntry>> merges = plan.merges(quiet);
         if (merges.isEmpty()) {
             return tidyDeletes(job, files, quiet);
         }
-        Outcome outcome = merge(files, merges, job.order().filter(_ -> quiet));
+        Optional<RowOrder> order = job.order().filter(_ -> quiet);
         if (files.deletes().isEmpty()) {
-            return outcome;
+            return merge(files, merges, order, Optional.of(batch));
         }
+        batch.land();
+        Outcome outcome = merge(files, merges, order, Optional.empty());
         Outcome tidied = Job.atHead(
-                        job.context(), job.table(), after -> tidyDeletes(after, lister.list(after, id), quiet))
+                        job.context(), job.table(), after -> tidyDeletes(after, lister.list(after, files.id()), quiet))
                 .orElse(Outcome.OVERTAKEN);
         return Comparators.max(outcome, tidied);
     }
@@ -76,7 +79,7 @@ final class PartitionCompaction {
         // Deletes hold keys too, and nothing may have touched their partition since they went stale.
         Outcome outcome = overdue.isEmpty()
                 ? tidyDeletes(job, files, true)
-                : merge(files, tiers.pack(overdue, 1), Optional.empty());
+                : merge(files, tiers.pack(overdue, 1), Optional.empty(), Optional.empty());
         if (files.data().stream().noneMatch(job::isUnreadable)) {
             return outcome;
         }
@@ -109,14 +112,18 @@ final class PartitionCompaction {
         return outcome;
     }
 
-    private Outcome merge(PartitionFiles files, List<List<FileEntry>> merges, Optional<RowOrder> order) {
+    private Outcome merge(
+            PartitionFiles files, List<List<FileEntry>> merges, Optional<RowOrder> order, Optional<MergeBatch> batch) {
         Outcome outcome = files.whole() ? Outcome.UNSETTLED : Outcome.UNFINISHED;
         for (List<FileEntry> inputs : merges) {
             if (isTurnOver()) {
                 return Outcome.UNFINISHED;
             }
+            batch.ifPresent(earlier -> earlier.makeRoomFor(inputs));
             Optional<FileMerge> merge = FileMerge.write(job, inputs, files.deletes(), order.isPresent() ? 1 : 2, order);
-            if (merge.isPresent() && !new MergeCommit(job, merge.get()).land()) {
+            if (batch.isPresent()) {
+                merge.ifPresent(batch.get()::add);
+            } else if (merge.isPresent() && !new MergeCommit(job, merge.get()).land()) {
                 outcome = Comparators.max(outcome, Outcome.OVERTAKEN);
             }
         }
@@ -155,10 +162,10 @@ final class PartitionCompaction {
         return replacement.commit(job, job.snapshotId()) ? Outcome.UNSETTLED : Outcome.OVERTAKEN;
     }
 
-    private boolean isQuiet(PartitionFiles files) {
+    private boolean isQuiet(PartitionFiles files, Agenda agenda) {
         long newestMs = Streams.concat(files.data().stream(), files.deletes().stream())
                 .max(Comparator.comparingLong(FileEntry::getAddedSnapshot))
-                .map(this::arrivedAtMs)
+                .map(file -> agenda.arrivedByMs(files.id(), file).orElseGet(() -> arrivedAtMs(file)))
                 .orElse(0L);
         return job.context().clock().millis() - newestMs >= quietAfter.toMillis();
     }

@@ -42,6 +42,7 @@ record Replacement(List<FileEntry> remove, List<FileEntry> add) {
         Commit commit = terms.addKeys(RequestKey.newBuilder()
                         .setKey("compaction-" + job.context().uuids().get()))
                 .setCopiedUnderSchemaId(job.layout().schema().schemaId())
+                .setKeepsRowNumbers(job.copies().keepNumbers())
                 .addAllKnownUploads(job.uploadsAmong(add))
                 .addSnapshots(SnapshotDraft.newBuilder()
                         .setOperation(Operation.REPLACE)
@@ -59,7 +60,8 @@ record Replacement(List<FileEntry> remove, List<FileEntry> add) {
         return landed;
     }
 
-    private static boolean send(Job job, Commit commit) {
+    /** Returns false only if it certainly did not land. */
+    static boolean send(Job job, Commit commit) {
         for (int sends = 1; ; sends++) {
             try {
                 job.catalog().commits().commit(TableRef.byId(job.table()), commit);

@@ -39,7 +39,7 @@ final class Split {
         }
         RowFile rows = job.open(inputs).iterator().next();
         Map<ByteString, RoaringBitmap> positions = new LinkedHashMap<>();
-        boolean isRead = job.tryReading(() -> rows.forEachRow(job.layout().schema(), (row, position) -> {
+        boolean isRead = job.tryReading(() -> job.copies().forEachRow(rows, (row, position) -> {
             if (!deleted.contains(position) && positions.size() <= MAX_PARTITIONS) {
                 positions
                         .computeIfAbsent(misfiling.rightPartition(row, input.getPartition()), _ -> new RoaringBitmap())
@@ -62,14 +62,14 @@ final class Split {
         PartitionId id = DeleteScope.partitionOf(input).toBuilder()
                 .setPartition(partition)
                 .build();
-        NewFile output = NewFile.of(job, id, job.layout().schema(), List.of(input));
-        rows.forEachRow(job.layout().schema(), (row, position) -> {
+        NewFile output = NewFile.of(job, id, job.copies().layout().schema(), List.of(input));
+        job.copies().forEachRow(rows, (row, position) -> {
             if (wanted.contains(position)) {
                 output.add(row);
             }
         });
         long expected = wanted.getLongCardinality();
         checkState(output.rows() == expected, "copied %s rows of %s", output.rows(), expected);
-        return output.finishData(job.snapshotId());
+        return output.finishData(List.of(input));
     }
 }

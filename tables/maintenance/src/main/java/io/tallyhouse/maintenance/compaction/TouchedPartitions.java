@@ -16,9 +16,10 @@ import java.util.Map;
  * The partitions that changed after {@code Head.compacted_through}.
  *
  * @param lastChange the snapshot that last changed each, in the order of their first changes
+ * @param lastAddition the same, for those that gained files
  * @param throughSnapshot the head, unless there was too much for one turn
  */
-record TouchedPartitions(Map<PartitionId, Long> lastChange, long throughSnapshot) {
+record TouchedPartitions(Map<PartitionId, Long> lastChange, Map<PartitionId, Long> lastAddition, long throughSnapshot) {
     private static final int MAX_CHANGES = 20_000;
 
     static TouchedPartitions read(Job job, Head head) {
@@ -27,6 +28,9 @@ record TouchedPartitions(Map<PartitionId, Long> lastChange, long throughSnapshot
         Map<PartitionId, Long> lastChange = new LinkedHashMap<>();
         long after = head.getCompactedThrough();
         long through = head.getSnapshotId();
+        if (after == through) {
+            return new TouchedPartitions(Map.of(), Map.of(), through);
+        }
         long latest = after;
         int changes = 0;
         for (FileEntry added : Pages.changes(tables, table, Direction.ADDED, after, through)) {
@@ -37,6 +41,7 @@ record TouchedPartitions(Map<PartitionId, Long> lastChange, long throughSnapshot
             latest = added.getAddedSnapshot();
             lastChange.put(DeleteScope.partitionOf(added), latest);
         }
+        Map<PartitionId, Long> lastAddition = Map.copyOf(lastChange);
         // Removing data can leave deletes with nothing to apply to.
         if (head.getTotals().getDeleteFiles() > 0) {
             for (FileEntry removed : Pages.changes(tables, table, Direction.REMOVED, after, through)) {
@@ -49,6 +54,6 @@ record TouchedPartitions(Map<PartitionId, Long> lastChange, long throughSnapshot
                 }
             }
         }
-        return new TouchedPartitions(lastChange, through);
+        return new TouchedPartitions(lastChange, lastAddition, through);
     }
 }

@@ -4,6 +4,7 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.io.Resources;
 import io.tallyhouse.maintenance.StockTable;
 import io.tallyhouse.maintenance.Warehouse;
 import io.tallyhouse.model.KnownBug;
@@ -40,6 +41,7 @@ import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.DeleteSchemaUtil;
 import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.orc.ORC;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
@@ -162,6 +164,32 @@ class AvroAndOrcTest {
                         .isZero());
     }
 
+    /** pyarrow 25 wrote its nine rows. It gives a time before 1970 a negative fraction, which Java's writers never do. */
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "at", "zoned"})
+    void soDoesPyarrowsFileOfTimesBefore1970(String column) throws IOException {
+        Schema schema = new Schema(
+                optional(1, "id", Types.LongType.get()),
+                optional(2, "at", Types.TimestampType.withoutZone()),
+                optional(3, "zoned", Types.TimestampType.withZone()),
+                optional(4, "born", Types.TimestampType.withoutZone()));
+        StockTable table = warehouse.createTable(schema, PartitionSpec.unpartitioned(), Map.of());
+        byte[] content = Resources.toByteArray(Resources.getResource("pyarrow-times-before-1970.orc"));
+        FileEntry original = table.append(
+                table.writer.bytes(content, 9).toBuilder().setFormat("ORC").build());
+        List<Record> rows = storedRows(table);
+        Schema key = schema.select(column);
+        for (int position : List.of(8, 5, 2, 0)) {
+            Record doomed =
+                    StockTable.record(key.asStruct(), rows.remove(position).getField(column));
+            table.delete(table.writer.equalityDeletes(key, List.of(doomed)));
+        }
+        maintainForWeeks();
+
+        assertThat(storedRows(table)).isEqualTo(rows).hasSize(5);
+        assertThat(table.stored()).noneMatch(path -> path.endsWith(original.getPath()));
+    }
+
     private static Record row(int n) {
         if (n % 10 == 3) {
             return GenericRecord.create(ALL);
@@ -218,6 +246,7 @@ class AvroAndOrcTest {
             try (CloseableIterable<Record> read = FormatModelRegistry.<Record, Object>readBuilder(
                             FileEntries.format(file), Record.class, content)
                     .project(table.layout().schema())
+                    .withNameMapping(MappingUtil.create(table.layout().schema()))
                     .build()) {
                 read.forEach(rows::add);
             }

@@ -58,6 +58,25 @@ class CompactionTest {
         assertThat(table.dataFiles()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"before beginCompaction", "before read", "before put", "before commit"})
+    void anHourOfRefusalsCostsNoLongWaitAfterIt(String refused) {
+        table.appendEach(0, 130);
+        worker.calls.on(refused, () -> {
+            throw Failure.UNAVAILABLE.because("no room");
+        });
+        for (int minute = 0; minute < 60; minute++) {
+            assertThatThrownBy(warehouse::maintain).hasMessageEndingWith("no room");
+            warehouse.advance(TestWorker.LEASE);
+        }
+
+        worker.calls.clear();
+        warehouse.maintain();
+
+        assertThat(table.dataFiles()).hasSize(1);
+        assertThat(table.ids()).isEqualTo(range(0, 130));
+    }
+
     @Test
     void mergesSmallFilesUnaskedAndThenRests() {
         table.appendEach(0, 70);

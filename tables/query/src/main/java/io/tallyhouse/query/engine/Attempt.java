@@ -37,6 +37,9 @@ public interface Attempt {
     /** The statement has its process, so the time from now on is its own. The supplier gives the CPU time that it has had. */
     default void started(Supplier<Duration> cpu) {}
 
+    /** The statement is about to give its process back, after which that supplier is no longer its own. */
+    default void leftItsProcess() {}
+
     /** A UUIDv7 that a resend of the query gets too, even if the ledger has lost this run. */
     Optional<UUID> lastingKey();
 

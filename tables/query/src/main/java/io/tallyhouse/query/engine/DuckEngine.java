@@ -1,9 +1,16 @@
 package io.tallyhouse.query.engine;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tallyhouse.catalog.client.shard.TableSettings;
+import io.tallyhouse.catalog.protocol.queries.Job;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.upgrade.Gate;
+import io.tallyhouse.query.engine.direct.DirectAnswer;
+import io.tallyhouse.query.engine.direct.DirectEngine;
+import io.tallyhouse.query.engine.direct.DirectReader;
 import io.tallyhouse.query.engine.sandbox.ChildUsage;
 import io.tallyhouse.query.engine.sandbox.Limits;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
@@ -21,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 
 /** SQL on DuckDB, in child processes that each serve one tenant under one set of grants. */
 public final class DuckEngine implements SqlEngine {
@@ -28,13 +36,16 @@ public final class DuckEngine implements SqlEngine {
     private static final int RELEASES_AT_ONCE = 8;
 
     private final Sandboxes sandboxes;
+    private final Gate gate;
     private final FileCache cache;
     private final boolean prunes;
     private final Duration maxTime;
+    private final DirectEngine direct;
     private final Ticker sweeper;
 
-    private DuckEngine(Settings settings, Path directory, InstantSource clock, MeterRegistry metrics)
+    private DuckEngine(Settings settings, Path directory, Gate gate, InstantSource clock, MeterRegistry metrics)
             throws IOException {
+        this.gate = gate;
         Duration cacheLife = settings.get(EngineSettings.CACHE_LIFE);
         ScratchDisk disk = new ScratchDisk(directory, settings.get(EngineSettings.RESERVED_BYTES));
         Limits limits = new Limits(
@@ -56,17 +67,23 @@ public final class DuckEngine implements SqlEngine {
                 directory.resolve("children"), limits, settings.get(EngineSettings.IDLE_PROCESSES), cacheLife, clock);
         this.prunes = settings.get(EngineSettings.PRUNE);
         this.maxTime = settings.get(EngineSettings.MAX_TIME);
+        this.direct = new DirectEngine(
+                sandboxes,
+                (sandbox, audience) -> new Scans(sandbox, cache, audience, prunes, () -> true),
+                Comparators.min(cacheLife, settings.get(TableSettings.PIN_MAX)),
+                metrics);
         this.sweeper = new Ticker(SWEEP_INTERVAL, SWEEP_INTERVAL, () -> {
+            direct.sweep();
             cache.sweep();
             sandboxes.sweep();
         });
     }
 
     /** It empties its part of the directory, and starts no process before the first statement. */
-    public static DuckEngine start(Settings settings, Path directory, MeterRegistry metrics) {
+    public static DuckEngine start(Settings settings, Path directory, Gate gate, MeterRegistry metrics) {
         List.of("cache", "children").forEach(part -> ChildUsage.delete(directory.resolve(part)));
         try {
-            DuckEngine engine = new DuckEngine(settings, directory, InstantSource.system(), metrics);
+            DuckEngine engine = new DuckEngine(settings, directory, gate, InstantSource.system(), metrics);
             Gauge.builder("tallyhouse.sql.cache.bytes", engine.cache, FileCache::totalBytes)
                     .register(metrics);
             Gauge.builder("tallyhouse.sql.processes", engine.sandboxes, Sandboxes::count)
@@ -80,13 +97,18 @@ public final class DuckEngine implements SqlEngine {
     @Override
     public StatementOutcome run(Tenant tenant, Statement statement, Attempt attempt) throws InterruptedException {
         try {
-            return new Execution(tenant, statement, attempt).run(work -> inSandbox(statement, attempt, work));
+            return new Execution(tenant, statement, attempt, gate).run(work -> inSandbox(statement, attempt, work));
         } catch (RuntimeException failure) {
             if (Thread.interrupted()) {
                 throw new InterruptedException("the statement was stopped");
             }
             throw failure;
         }
+    }
+
+    @Override
+    public Optional<DirectAnswer> readDirectly(DirectReader reader, Job job) {
+        return direct.read(reader, job);
     }
 
     @Override
@@ -100,6 +122,7 @@ public final class DuckEngine implements SqlEngine {
     @Override
     public void close() {
         sweeper.close();
+        direct.close();
         sandboxes.close();
     }
 
@@ -111,6 +134,7 @@ public final class DuckEngine implements SqlEngine {
             sandbox.useClock(attempt.clock());
             return work.run(sandbox, scans);
         } finally {
+            attempt.leftItsProcess();
             sandboxes.giveBack(statement.audience(), sandbox);
         }
     }

@@ -5,6 +5,7 @@ import com.google.common.base.Throwables;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.upgrade.Gate;
 import io.tallyhouse.query.engine.child.LostCause;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.PinnedTable;
@@ -40,6 +41,7 @@ final class Execution {
     private final Tenant tenant;
     private final Statement statement;
     private final Attempt attempt;
+    private final Gate gate;
     private final TargetBinding target;
     private Checkpoint saved;
     private boolean isCauseLost;
@@ -50,7 +52,8 @@ final class Execution {
     /** Why the last change that was sent is certainly not applied, if it is not. */
     private @Nullable RequestException conflict;
 
-    Execution(Tenant tenant, Statement statement, Attempt attempt) {
+    Execution(Tenant tenant, Statement statement, Attempt attempt, Gate gate) {
+        this.gate = gate;
         this.tenant = tenant;
         this.statement = statement;
         this.attempt = attempt;
@@ -110,12 +113,13 @@ final class Execution {
     }
 
     private StatementOutcome round(Sandbox sandbox, Scans scans) {
-        SqlTransaction transaction = new SqlTransaction(statement.transaction());
+        SqlTransaction transaction = new SqlTransaction(statement.transaction(), gate);
         mayStartOver = !transaction.isOpen();
         if (saved.hasChange()) {
             return count(send(saved.getChange()), sandbox, scans);
         }
-        try (Sources sources = new Sources(tenant, transaction, saved.getSourcesMap(), this::save);
+        try (Sources sources = new Sources(
+                        tenant, new Sources.Pinning(tenant), transaction, saved.getSourcesMap(), this::save);
                 Ticker _ = new Ticker(FIRST_RENEWAL, RENEWAL_INTERVAL, sources::renew)) {
             StatementContext session = new StatementContext(statement, tenant, sandbox, scans, sources, target);
             try {

@@ -3,7 +3,6 @@ package io.tallyhouse.query.flight;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.BaseEncoding;
-import io.tallyhouse.catalog.table.Key;
 import io.tallyhouse.query.engine.syntax.TimeZones;
 import java.util.Optional;
 import java.util.regex.Matcher;

@@ -1,8 +1,8 @@
 package io.tallyhouse.query.results;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.queries.proto.Result;
-import io.tallyhouse.catalog.queries.proto.ResultStream;
+import io.tallyhouse.catalog.protocol.queries.Result;
+import io.tallyhouse.catalog.protocol.queries.ResultStream;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import java.io.OutputStream;

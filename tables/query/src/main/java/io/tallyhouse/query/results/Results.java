@@ -1,9 +1,9 @@
 package io.tallyhouse.query.results;
 
 import com.google.common.base.Splitter;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryId;
-import io.tallyhouse.catalog.queries.proto.ResultStream;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
+import io.tallyhouse.catalog.protocol.queries.ResultStream;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;

@@ -3,19 +3,23 @@ package io.tallyhouse.query.service;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tallyhouse.catalog.KeyLifetimes;
-import io.tallyhouse.catalog.queries.QueryLedgers;
-import io.tallyhouse.catalog.queries.QueryService;
-import io.tallyhouse.catalog.queries.QueryService.Place;
-import io.tallyhouse.catalog.queries.QueryStates;
-import io.tallyhouse.catalog.queries.proto.Backlog;
-import io.tallyhouse.catalog.queries.proto.Job;
-import io.tallyhouse.catalog.queries.proto.Lifetimes;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.proto.QueryRecord;
-import io.tallyhouse.catalog.queries.proto.QueryReply;
-import io.tallyhouse.catalog.table.TableSettings;
+import io.tallyhouse.catalog.client.queries.QueryLedgers;
+import io.tallyhouse.catalog.client.queries.QueryService;
+import io.tallyhouse.catalog.client.queries.QueryService.Place;
+import io.tallyhouse.catalog.client.queries.Relations;
+import io.tallyhouse.catalog.client.shard.TableSettings;
+import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.KeyLifetimes;
+import io.tallyhouse.catalog.protocol.QueryStates;
+import io.tallyhouse.catalog.protocol.TenantAccount;
+import io.tallyhouse.catalog.protocol.metering.Amounts;
+import io.tallyhouse.catalog.protocol.queries.Backlog;
+import io.tallyhouse.catalog.protocol.queries.Job;
+import io.tallyhouse.catalog.protocol.queries.Lifetimes;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryRecord;
+import io.tallyhouse.catalog.protocol.queries.QueryReply;
 import io.tallyhouse.model.catalog.RequestKey;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.query.engine.SqlEngine;
@@ -31,6 +35,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.arrow.memory.BufferAllocator;
@@ -44,6 +49,7 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     private final Object readingALongStatement = new Object();
     private final QueryLedgers ledgers;
     private final Offers others;
+    private final BiConsumer<TenantAccount, Amounts> meter;
     private final QueryWaiters waiters;
     private final Surveyor surveyor;
     private final Results results;
@@ -52,9 +58,16 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     private final Lifetimes lifetimes;
     private final BufferAllocator memory = new RootAllocator();
     private volatile Optional<Worker> worker = Optional.empty();
+    private volatile Optional<DirectReads> direct = Optional.empty();
 
     public LocalQueryService(
-            QueryLedgers ledgers, Offers others, ObjectStore store, InstantSource clock, Settings settings) {
+            QueryLedgers ledgers,
+            Offers others,
+            BiConsumer<TenantAccount, Amounts> meter,
+            ObjectStore store,
+            InstantSource clock,
+            Settings settings) {
+        this.meter = meter;
         this.clock = clock;
         this.ledgers = ledgers;
         this.others = others;
@@ -81,9 +94,23 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
             BooleanSupplier accepting,
             DiskHealth disk,
             MeterRegistry metrics) {
-        Workshop workshop = new Workshop(ledgers, waiters, engine, submitters, results, clock, metrics);
+        Workshop workshop = new Workshop(ledgers, waiters, others, engine, submitters, results, meter, clock, metrics);
 
         worker = Optional.of(Worker.start(node, workshop, accepting, disk, settings));
+        direct = Optional.of(new DirectReads(
+                workshop,
+                new DirectReadLog(node, workshop, lifetimes),
+                () -> !disk.isBad() && accepting.getAsBoolean()));
+    }
+
+    /** In the shards that this node leads, a few seconds ago. */
+    public int queued() {
+        return surveyor.queued();
+    }
+
+    @Override
+    public boolean runsHere(String pool) {
+        return others.isForThisNode(pool);
     }
 
     public int runningHere() {
@@ -113,6 +140,11 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     @Override
     public boolean surelyOnlyReads(String sql) {
         return read(sql, Statements::onlyReads);
+    }
+
+    @Override
+    public boolean onlyRemoves(String sql) {
+        return read(sql, Statements::onlyRemoves);
     }
 
     @Override
@@ -157,6 +189,11 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     }
 
     @Override
+    public Optional<byte[]> readDirectly(Client client, Job job, Relations relations) {
+        return direct.flatMap(here -> here.read(client, job, relations));
+    }
+
+    @Override
     public QueryRecord await(QueryRecord known, long pages, Duration patience) {
         return waiters.await(
                 known,
@@ -187,6 +224,7 @@ public final class LocalQueryService implements QueryService, AutoCloseable {
     @Override
     public void close() {
         surveyor.close();
+        direct.ifPresent(here -> here.log().close());
         worker.ifPresent(Worker::close);
     }
 

@@ -1,8 +1,8 @@
 package io.tallyhouse.query.service;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.ResultStream;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.ResultStream;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

@@ -4,18 +4,18 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Timer;
-import io.tallyhouse.catalog.KeyLifetimes;
-import io.tallyhouse.catalog.queries.QueryStates;
-import io.tallyhouse.catalog.queries.QuerySubmitters;
-import io.tallyhouse.catalog.queries.proto.Backlog;
-import io.tallyhouse.catalog.queries.proto.Job;
-import io.tallyhouse.catalog.queries.proto.Problem;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.proto.QueryId;
-import io.tallyhouse.catalog.queries.proto.QueryRecord;
-import io.tallyhouse.catalog.queries.proto.QueryReply;
-import io.tallyhouse.catalog.queries.proto.Result;
+import io.tallyhouse.catalog.protocol.KeyLifetimes;
+import io.tallyhouse.catalog.protocol.QueryStates;
+import io.tallyhouse.catalog.protocol.QuerySubmitters;
+import io.tallyhouse.catalog.protocol.queries.Backlog;
+import io.tallyhouse.catalog.protocol.queries.Job;
+import io.tallyhouse.catalog.protocol.queries.Problem;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
+import io.tallyhouse.catalog.protocol.queries.QueryRecord;
+import io.tallyhouse.catalog.protocol.queries.QueryReply;
+import io.tallyhouse.catalog.protocol.queries.Result;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -69,6 +69,7 @@ final class QueryRun {
     private final Job job;
     private final Workshop workshop;
     private final BooleanSupplier isOnTrial;
+    private final QueryCost cost;
     private final AtomicBoolean abandoned = new AtomicBoolean();
     private volatile OptionalLong startedNanos = OptionalLong.empty();
     private volatile Supplier<Duration> cpu = () -> Duration.ZERO;
@@ -89,6 +90,7 @@ final class QueryRun {
         this.query = claimed.getQuery();
         this.job = claimed.getJob();
         this.workshop = workshop;
+        this.cost = new QueryCost(query, workshop);
         this.committing = query.getCommitting();
         this.checkpoint = job.getCheckpoint();
         this.saves = job.getSaves();
@@ -100,6 +102,7 @@ final class QueryRun {
                 .setAttempt(query.getAttempt())
                 .setProgress(progress)
                 .setHasFailed(handsOn)
+                .setCpuMs(cost.cpuMs())
                 .build();
     }
 
@@ -164,7 +167,8 @@ final class QueryRun {
                 return;
             }
             QueryCommand.End.Builder end = reached.get().setId(query.getId()).setAttempt(query.getAttempt());
-            end.setOnlyReads(end.hasProblem() && onlyReads());
+            end.setOnlyReads(end.hasProblem() && onlyReads()).setCpuMs(cost.cpuMs());
+            cost.finished(end.getResult());
             persist(() -> {
                 QueryReply reply = workshop.ledgerOf(query).end(end);
                 backlogAtEnd = reply.getBacklog();
@@ -365,9 +369,15 @@ final class QueryRun {
         @Override
         public void started(Supplier<Duration> ofProcess) {
             cpu = ofProcess;
+            cost.enter(ofProcess);
             if (startedNanos.isEmpty()) {
                 startedNanos = OptionalLong.of(System.nanoTime());
             }
+        }
+
+        @Override
+        public void leftItsProcess() {
+            cost.leave();
         }
 
         @Override

@@ -1,10 +1,10 @@
 package io.tallyhouse.query.service;
 
-import io.tallyhouse.catalog.queries.QueryLedger;
-import io.tallyhouse.catalog.queries.QueryLedgers;
-import io.tallyhouse.catalog.queries.proto.Lifetimes;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.client.queries.QueryLedger;
+import io.tallyhouse.catalog.client.queries.QueryLedgers;
+import io.tallyhouse.catalog.protocol.queries.Lifetimes;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.results.Results;

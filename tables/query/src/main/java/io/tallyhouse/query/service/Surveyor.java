@@ -1,10 +1,12 @@
 package io.tallyhouse.query.service;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tallyhouse.catalog.queries.QueryLedger;
-import io.tallyhouse.catalog.queries.QueryLedgers;
-import io.tallyhouse.catalog.queries.proto.Backlog;
+import io.tallyhouse.catalog.client.queries.QueryLedger;
+import io.tallyhouse.catalog.client.queries.QueryLedgers;
+import io.tallyhouse.catalog.protocol.queries.Backlog;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -20,6 +22,11 @@ final class Surveyor implements AutoCloseable {
     /** For a shard with no open query. */
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
+    private static final Duration COUNT_INTERVAL = Duration.ofSeconds(5);
+
+    private record Count(int queued, long atNanos) {}
+
+    private final Map<Integer, Count> counts = new ConcurrentHashMap<>();
     private final QueryLedgers ledgers;
     private final Consumer<Backlog> workers;
     private final StrayResults strays;
@@ -37,6 +44,14 @@ final class Surveyor implements AutoCloseable {
         Surveyor surveyor = new Surveyor(ledgers, workers, strays);
         surveyor.thread.start();
         return surveyor;
+    }
+
+    int queued() {
+        return ledgers.ledHere().stream()
+                .map(ledger -> counts.get(ledger.shard()))
+                .filter(Objects::nonNull)
+                .mapToInt(Count::queued)
+                .sum();
     }
 
     @Override
@@ -74,8 +89,16 @@ final class Surveyor implements AutoCloseable {
     }
 
     private void survey(QueryLedger ledger) {
-        Backlog backlog = ledger.backlog();
-        workers.accept(backlog);
+        Count last = counts.get(ledger.shard());
+        boolean counting = last == null || System.nanoTime() - last.atNanos() > COUNT_INTERVAL.toNanos();
+        Backlog backlog = counting ? ledger.countedBacklog() : ledger.backlog();
+        if (counting) {
+            counts.put(ledger.shard(), new Count(backlog.getQueued(), System.nanoTime()));
+        }
+        workers.accept(backlog.toBuilder().clearPools().clearQueued().build());
+        backlog.getPoolsList()
+                .forEach(pool ->
+                        workers.accept(pool.toBuilder().setShard(ledger.shard()).build()));
 
         if (backlog.getPackedFor() != 0) {
             QueryLedger home = ledgers.of(backlog.getPackedFor());

@@ -1,9 +1,10 @@
 package io.tallyhouse.query.service;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.queries.QueryLedger;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryRecord;
+import io.tallyhouse.catalog.client.queries.QueryLedger;
+import io.tallyhouse.catalog.protocol.LedgerRules;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryRecord;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.Checkpoints;
 import java.time.Duration;
@@ -54,7 +55,7 @@ final class Tidier implements AutoCloseable {
         do {
             claimed = ledger.claimTidying(LEASE);
             tidy(claimed, ledger);
-        } while (claimed.size() == QueryLedger.MAX_TIDIED && !threads.isShutdown());
+        } while (claimed.size() == LedgerRules.MAX_TIDIED && !threads.isShutdown());
     }
 
     private void tidy(List<QueryRecord> claimed, QueryLedger ledger) {
@@ -73,6 +74,9 @@ final class Tidier implements AutoCloseable {
     }
 
     private void tidy(Query query, ByteString checkpoint) {
+        if (query.getWasDirect()) {
+            return;
+        }
         if (query.getTidying() == Query.Tidying.ERASE) {
             workshop.results().erase(query.getId());
             return;

@@ -1,13 +1,13 @@
 package io.tallyhouse.query.service;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tallyhouse.catalog.queries.QueryLedger;
-import io.tallyhouse.catalog.queries.proto.Backlog;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.proto.QueryRecord;
-import io.tallyhouse.catalog.queries.proto.QueryReply;
-import io.tallyhouse.catalog.queries.proto.Room;
+import io.tallyhouse.catalog.client.queries.QueryLedger;
+import io.tallyhouse.catalog.protocol.queries.Backlog;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryRecord;
+import io.tallyhouse.catalog.protocol.queries.QueryReply;
+import io.tallyhouse.catalog.protocol.queries.Room;
 import io.tallyhouse.runtime.DiskHealth;
 import io.tallyhouse.runtime.Scheduling;
 import io.tallyhouse.runtime.Settings;
@@ -72,6 +72,8 @@ final class Worker implements AutoCloseable {
         }
     }
 
+    private record Queue(Line line, String pool) {}
+
     private record Turn(Line line, Backlog waiting, long servedNanos) {
         static final Comparator<Turn> ORDER = Comparator.<Turn>comparingInt(turn -> turn.waiting.getFewestRunning())
                 .thenComparingLong(Turn::servedNanos);
@@ -85,8 +87,8 @@ final class Worker implements AutoCloseable {
     private final WorkerSlots slots;
     private final Duration lease;
     private final Map<Integer, Line> lines = new ConcurrentHashMap<>();
-    /** The shards where queries are thought to wait. */
-    private final Map<Line, Backlog> offered = new ConcurrentHashMap<>();
+    /** Where queries are thought to wait. A shared worker also serves the pools that have none of their own. */
+    private final Map<Queue, Backlog> offered = new ConcurrentHashMap<>();
 
     private final Semaphore wakeUps = new Semaphore(0);
     private final Thread thread = Thread.ofVirtual().name("query-worker").unstarted(this::serve);
@@ -147,8 +149,14 @@ final class Worker implements AutoCloseable {
         Line line = line(submit.getSubmitter().getHomeShard());
         Optional<WorkerSlots.Slot> claim = slots.isHalfFull() || !offered.isEmpty()
                 ? Optional.empty()
-                : claim(line, Backlog.newBuilder().setShard(line.ledger.shard()).build());
-        claim.ifPresent(_ -> submit.setThenBeat(beat(line, claim)));
+                : claim(
+                        line,
+                        Backlog.newBuilder()
+                                .setShard(line.ledger.shard())
+                                .setPool(submit.getPool())
+                                .build());
+        // A submission that is sent again must not keep the beat of its first try, whose slot has gone.
+        claim.ifPresentOrElse(_ -> submit.setThenBeat(beat(line, claim)), submit::clearThenBeat);
         QueryReply reply = exchange(line, claim, () -> line.ledger.submit(submit));
         noteWaiting(reply.getBacklog());
         if (reply.getBacklog().hasFewestRunning() && !(others.send(reply.getBacklog()) && slots.isHalfFull())) {
@@ -191,8 +199,8 @@ final class Worker implements AutoCloseable {
     }
 
     private void noteWaiting(Backlog backlog) {
-        if (backlog.hasFewestRunning()) {
-            offered.put(line(backlog.getShard()), backlog);
+        if (backlog.hasFewestRunning() && workshop.offers().isForThisNode(backlog.getPool())) {
+            offered.put(new Queue(line(backlog.getShard()), backlog.getPool()), backlog);
         }
     }
 
@@ -225,12 +233,14 @@ final class Worker implements AutoCloseable {
                             line -> line.runs.keySet().forEach(run -> Thread.startVirtualThread(run::cancelIfRevoked)));
         }
         slots.failedTrials().forEach(this::requeue);
+        offered.keySet().removeIf(queue -> !workshop.offers().isForThisNode(queue.pool()));
         offered.entrySet().stream()
-                .map(offer -> new Turn(offer.getKey(), offer.getValue(), offer.getKey().servedNanos))
-                .filter(turn -> !turn.line().isBeating)
+                .map(offer -> new Turn(
+                        offer.getKey().line(), offer.getValue(), offer.getKey().line().servedNanos))
                 .sorted(Turn.ORDER)
+                .filter(turn -> !turn.line().isBeating)
                 .forEachOrdered(turn -> claim(turn.line(), turn.waiting()).ifPresent(claim -> {
-                    offered.remove(turn.line());
+                    offered.remove(new Queue(turn.line(), turn.waiting().getPool()));
                     startBeat(turn.line(), Optional.of(claim));
                 }));
         lines.values().stream()
@@ -251,6 +261,7 @@ final class Worker implements AutoCloseable {
         Optional<WorkerSlots.Slot> claim = slots.claim(waiting);
         if (claim.isPresent()
                 && (isClosed
+                        || !workshop.offers().isForThisNode(waiting.getPool())
                         || disk.isBad()
                         || line.handedOnUntilNanos.size() >= MAX_HANDED_ON
                         || !accepting.getAsBoolean())) {
@@ -266,6 +277,7 @@ final class Worker implements AutoCloseable {
                 .addAllGivenUp(List.copyOf(line.handedOnUntilNanos.keySet()))
                 .setWorker(node)
                 .setLeaseMs(lease.toMillis())
+                .setPool(claim.map(WorkerSlots.Slot::pool).orElse(""))
                 .setRoom(claim.map(WorkerSlots.Slot::room).orElse(Room.FOR_NOBODY));
     }
 

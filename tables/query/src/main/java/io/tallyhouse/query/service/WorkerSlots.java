@@ -1,7 +1,7 @@
 package io.tallyhouse.query.service;
 
-import io.tallyhouse.catalog.queries.proto.Backlog;
-import io.tallyhouse.catalog.queries.proto.Room;
+import io.tallyhouse.catalog.protocol.queries.Backlog;
+import io.tallyhouse.catalog.protocol.queries.Room;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,13 +32,19 @@ final class WorkerSlots {
     /** It is set aside for a command that may bring a query, and is free again once it is closed. */
     final class Slot implements AutoCloseable {
         private final int shard;
+        private final String pool;
         private final long sinceNanos = System.nanoTime();
         private volatile Room room;
         private @Nullable QueryRun run;
 
-        private Slot(int shard, Room room) {
+        private Slot(int shard, String pool, Room room) {
+            this.pool = pool;
             this.shard = shard;
             this.room = room;
+        }
+
+        String pool() {
+            return pool;
         }
 
         Room room() {
@@ -97,7 +103,7 @@ final class WorkerSlots {
         if (room == Room.FOR_NOBODY || count(slot -> slot.shard == waiting.getShard() && slot.isOverdue()) > 0) {
             return Optional.empty();
         }
-        Slot slot = new Slot(waiting.getShard(), room);
+        Slot slot = new Slot(waiting.getShard(), waiting.getPool(), room);
         open.add(slot);
         return Optional.of(slot);
     }

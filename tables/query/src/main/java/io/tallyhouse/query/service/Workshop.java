@@ -1,14 +1,17 @@
 package io.tallyhouse.query.service;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tallyhouse.catalog.queries.QueryLedger;
-import io.tallyhouse.catalog.queries.QueryLedgers;
-import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.client.queries.QueryLedger;
+import io.tallyhouse.catalog.client.queries.QueryLedgers;
+import io.tallyhouse.catalog.protocol.TenantAccount;
+import io.tallyhouse.catalog.protocol.metering.Amounts;
+import io.tallyhouse.catalog.protocol.queries.Query;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.query.engine.SqlEngine;
 import io.tallyhouse.query.results.Results;
 import java.time.InstantSource;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,9 +19,11 @@ import org.slf4j.LoggerFactory;
 record Workshop(
         QueryLedgers ledgers,
         QueryWaiters waiters,
+        Offers offers,
         SqlEngine engine,
         Submitters submitters,
         Results results,
+        BiConsumer<TenantAccount, Amounts> meter,
         InstantSource clock,
         MeterRegistry metrics) {
     private static final Logger LOG = LoggerFactory.getLogger(Workshop.class);

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
-import io.tallyhouse.catalog.queries.proto.Query;
+import io.tallyhouse.catalog.protocol.queries.Query;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.store.MemoryObjectStore;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.proto.QueryId;
-import io.tallyhouse.catalog.queries.proto.Room;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
+import io.tallyhouse.catalog.protocol.queries.Room;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.Attempt;
 import io.tallyhouse.query.engine.StatementOutcome;
@@ -191,5 +191,25 @@ class FailedAttemptsTest extends ScriptedWorkers {
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
+    }
+
+    @Test
+    void everyAttemptsCpuIsChargedOnceEvenIfItsProcessIsKilled() {
+        QueryId id = submit();
+        AtomicBoolean failed = new AtomicBoolean();
+        startWorker(attempt -> {
+            attempt.started(() -> Duration.ofMillis(700));
+            attempt.leftItsProcess();
+            attempt.started(() -> Duration.ofMillis(-5));
+            attempt.leftItsProcess();
+            if (!failed.getAndSet(true)) {
+                throw Failure.UNAVAILABLE.because("its process was killed");
+            }
+            return ONE_ROW_CHANGED;
+        });
+
+        assertThat(ended(id).getCpuMs()).isEqualTo(1400);
+        assertThat(metered.get().getCpuMs()).isEqualTo(1400);
+        assertThat(metered.get().getQueries()).isOne();
     }
 }

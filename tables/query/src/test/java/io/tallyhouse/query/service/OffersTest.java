@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.queries.proto.Backlog;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.proto.QueryId;
+import io.tallyhouse.catalog.protocol.queries.Backlog;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.Groups;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +22,11 @@ class OffersTest extends ScriptedWorkers {
     private final AtomicInteger reads = new AtomicInteger();
     private final AtomicInteger unanswered = new AtomicInteger();
     private final Groups follower = new Groups() {
+        @Override
+        public Level level() {
+            return Level.NEWEST;
+        }
+
         @Override
         public CompletableFuture<ByteString> propose(int group, ByteString command) {
             if (group == 2) {

@@ -4,19 +4,21 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tallyhouse.catalog.ShardMachine;
-import io.tallyhouse.catalog.home.HomeMachine;
-import io.tallyhouse.catalog.queries.QueryLedger;
-import io.tallyhouse.catalog.queries.QueryLedgers;
-import io.tallyhouse.catalog.queries.QueryStates;
-import io.tallyhouse.catalog.queries.QuerySubmitters;
-import io.tallyhouse.catalog.queries.proto.Job;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.proto.QueryId;
-import io.tallyhouse.catalog.queries.proto.Room;
-import io.tallyhouse.catalog.table.TableMachine;
-import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.client.queries.QueryLedger;
+import io.tallyhouse.catalog.client.queries.QueryLedgers;
+import io.tallyhouse.catalog.machine.ShardMachine;
+import io.tallyhouse.catalog.machine.dispatch.TableMachine;
+import io.tallyhouse.catalog.machine.home.HomeMachine;
+import io.tallyhouse.catalog.protocol.Client;
+import io.tallyhouse.catalog.protocol.Metered;
+import io.tallyhouse.catalog.protocol.QueryStates;
+import io.tallyhouse.catalog.protocol.QuerySubmitters;
+import io.tallyhouse.catalog.protocol.metering.Amounts;
+import io.tallyhouse.catalog.protocol.queries.Job;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
+import io.tallyhouse.catalog.protocol.queries.Room;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.model.access.Grants;
 import io.tallyhouse.model.access.TenantRole;
@@ -34,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.util.UUIDUtil;
 import org.junit.jupiter.api.AutoClose;
 
@@ -52,6 +55,7 @@ abstract class ScriptedWorkers {
     final QueryLedger ledger = new QueryLedger(groups, 1);
     final List<ByteString> released = new CopyOnWriteArrayList<>();
 
+    final AtomicReference<Amounts> metered = new AtomicReference<>(Amounts.getDefaultInstance());
     final AtomicLong diskNanos = new AtomicLong();
     final DiskHealth disk = new DiskHealth(diskNanos::get);
 
@@ -64,7 +68,12 @@ abstract class ScriptedWorkers {
 
     LocalQueryService newNode(Groups reach, Offers others) {
         return new LocalQueryService(
-                new QueryLedgers(reach, () -> 1), others, store, groups.clock(), Settings.DEFAULTS);
+                new QueryLedgers(reach, () -> 1),
+                others,
+                (_, spent) -> metered.accumulateAndGet(spent, Metered::plus),
+                store,
+                groups.clock(),
+                Settings.DEFAULTS);
     }
 
     QueryId pinnedByADeadWorker(String sql) {
@@ -102,7 +111,7 @@ abstract class ScriptedWorkers {
         return QueryCommand.Submit.newBuilder()
                 .setId(id)
                 .setSubmitter(QuerySubmitters.of(new Client(
-                        new io.tallyhouse.catalog.tenants.TenantAccount(1, "acme", 1),
+                        new io.tallyhouse.catalog.protocol.TenantAccount(1, "acme", 1),
                         Client.FIRST,
                         TenantRole.WRITE,
                         Grants.WHOLE_TENANT,
@@ -141,7 +150,7 @@ abstract class ScriptedWorkers {
         };
         Submitters anyone = new Submitters() {
             @Override
-            public Tenant actingFor(Query query) {
+            public Tenant actingFor(Client client) {
                 return null;
             }
 

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.queries.QueryStates;
-import io.tallyhouse.catalog.queries.proto.Query;
-import io.tallyhouse.catalog.queries.proto.QueryCommand;
-import io.tallyhouse.catalog.queries.proto.QueryId;
-import io.tallyhouse.catalog.queries.proto.Room;
+import io.tallyhouse.catalog.protocol.QueryStates;
+import io.tallyhouse.catalog.protocol.queries.Query;
+import io.tallyhouse.catalog.protocol.queries.QueryCommand;
+import io.tallyhouse.catalog.protocol.queries.QueryId;
+import io.tallyhouse.catalog.protocol.queries.Room;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.PartlyDone;
 import io.tallyhouse.query.engine.StatementOutcome;
@@ -32,6 +32,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** How a query ends when its worker, its ledger or its commit fails. */
 class WorkerTest extends ScriptedWorkers {
     private static final String LONG_READ = "SELECT 1" + ", 1".repeat(10_000);
+
+    /** As the second ending of a transaction is, under another key. */
+    @Test
+    void aSubmissionThatIsSentAgainTakesNoQueryForASlotThatHasGone() {
+        CompletableFuture<StatementOutcome> outcome = new CompletableFuture<>();
+        startWorker(_ -> outcome.join());
+        QueryCommand.Submit.Builder reused = submission("SELECT 1", "k", 100);
+        List<QueryId> ids;
+        try {
+            ids = IntStream.range(0, 8)
+                    .mapToObj(number -> submission("SELECT 1", "k" + number, 100))
+                    .map(next -> queries.submit(reused.setId(next.getId()).setKey(next.getKey())))
+                    .map(submitted -> submitted.getQuery().getId())
+                    .toList();
+        } finally {
+            outcome.complete(ONE_ROW_CHANGED);
+        }
+
+        assertThat(ids).allSatisfy(id -> assertThat(ended(id).getAttempt()).isOne());
+    }
 
     @Test
     void aWriteOfUnknownOutcomeIsTriedAgainFromItsCheckpointWhichIsThenReleased() {
@@ -303,11 +323,14 @@ class WorkerTest extends ScriptedWorkers {
                 .setLeaseMs(Duration.ofDays(9).toMillis()));
         groups.advance(Duration.ofDays(3));
 
-        startWorker(_ -> ONE_ROW_CHANGED);
+        // The first node may have swept before the pages were old, and then rests for half a minute.
+        try (LocalQueryService node = newNode()) {
+            startWorker(node, _ -> ONE_ROW_CHANGED);
 
-        await().untilAsserted(() -> assertThat(store.list("", "", 10))
-                .singleElement()
-                .matches(page -> page.key().contains(open.getUuid())));
+            await().untilAsserted(() -> assertThat(store.list("", "", 10))
+                    .singleElement()
+                    .matches(page -> page.key().contains(open.getUuid())));
+        }
     }
 
     @Test

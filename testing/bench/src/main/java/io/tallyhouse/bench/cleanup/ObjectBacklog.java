@@ -96,7 +96,7 @@ public final class ObjectBacklog implements Backlog {
 
     private static double drop(Tenant tenant, TableIdentifier name) {
         long startNanos = System.nanoTime();
-        tenant.dropTable(name);
+        tenant.purgeTable(name);
         return (System.nanoTime() - startNanos) / 1e6;
     }
 }

@@ -1,5 +1,6 @@
 package io.tallyhouse.bench.faults;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.data.EventFile;
 import io.tallyhouse.bench.load.Fleet;
@@ -28,13 +29,16 @@ import java.util.stream.Collectors;
  * begins when it is due, however many are unanswered, and is timed from then.
  */
 final class ClientWrites implements AutoCloseable {
-    /** @param nanos negative if the client gave up */
-    record Write(int table, int shard, long dueNanos, long nanos) {}
+    /** All of a client's connections share one thread, which must not be what is timed. */
+    private static final int WRITES_PER_CLIENT = 1_000;
 
-    private final Tallyhouse house;
+    /** @param nanos negative if the client gave up */
+    record Write(int table, int shard, long dueNanos, long uploadNanos, long nanos) {}
+
+    private final List<Tallyhouse> clients = new ArrayList<>();
     private final Workload workload;
     private final Fleet fleet;
-    private final List<Table> tables;
+    private final List<Table> tables = new ArrayList<>();
     private final RunClock clock;
     private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
     private final Set<String> failures = ConcurrentHashMap.newKeySet();
@@ -43,9 +47,12 @@ final class ClientWrites implements AutoCloseable {
 
     ClientWrites(Target target, Workload workload) {
         this.workload = workload;
-        house = Tallyhouse.connect(target.urls(), Timeouts.DEFAULT, target.trust());
         fleet = Fleet.create(target, workload, Map.of());
-        tables = target.reopen(fleet.tables(), house);
+        int each = Math.ceilDiv(fleet.tables().size(), Math.ceilDiv(workload.rate(), WRITES_PER_CLIENT));
+        for (List<Fleet.Member> share : Lists.partition(fleet.tables(), each)) {
+            clients.add(Tallyhouse.connect(target.urls(), Timeouts.DEFAULT, target.trust()));
+            tables.addAll(target.reopen(share, clients.getLast()));
+        }
         tables.forEach(table -> table.storage().keys());
         clock = RunClock.startingSoon(workload);
         sender = Thread.ofPlatform().name("client-writes").start(this::send);
@@ -53,6 +60,10 @@ final class ClientWrites implements AutoCloseable {
 
     RunClock clock() {
         return clock;
+    }
+
+    List<Table> tables() {
+        return tables;
     }
 
     /** Waits for the writes that have begun, and returns all. */
@@ -80,7 +91,7 @@ final class ClientWrites implements AutoCloseable {
     @Override
     public void close() {
         stop();
-        house.close();
+        clients.forEach(Tallyhouse::close);
     }
 
     private void send() {
@@ -105,15 +116,17 @@ final class ClientWrites implements AutoCloseable {
 
     private void write(int index, EventFile file, long dueNanos) {
         Table table = tables.get(index);
+        long uploadNanos = -1;
         long nanos = -1;
         try {
             byte[] parquet = file.parquet();
             table.storage().put(file.location(table.location()), parquet);
+            uploadNanos = clock.elapsedNanos() - dueNanos;
             table.commit(Commit.append(List.of(file.dataFile(table.location(), parquet.length, table.spec()))));
             nanos = clock.elapsedNanos() - dueNanos;
         } catch (RuntimeException failed) {
             failures.add("a write failed: " + failed.getMessage());
         }
-        writes.add(new Write(index, fleet.tables().get(index).shard(), dueNanos, nanos));
+        writes.add(new Write(index, fleet.tables().get(index).shard(), dueNanos, uploadNanos, nanos));
     }
 }

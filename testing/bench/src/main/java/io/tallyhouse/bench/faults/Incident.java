@@ -1,23 +1,23 @@
 package io.tallyhouse.bench.faults;
 
 import com.google.common.base.Preconditions;
-import com.google.common.collect.Lists;
+import io.tallyhouse.bench.faults.IncidentReport.Goal;
 import io.tallyhouse.bench.load.Latency;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.bench.load.Workload;
 import io.tallyhouse.cli.local.LocalCluster;
 import io.tallyhouse.client.ClusterStatus;
-import io.tallyhouse.server.config.Members;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One thing that happens to a cluster's machines while the Java client writes. */
 public final class Incident {
@@ -29,15 +29,19 @@ public final class Incident {
 
     private static final Duration THROTTLE_PERIOD = Duration.ofMillis(300);
     private static final Duration SYNC_DELAY = Duration.ofMillis(100);
-    private static final int GROWTH_FACTOR = 3;
+
+    /** The longest that a node which is back is watched while it is handed its shards. */
+    private static final Duration HANDING_BACK = Duration.ofSeconds(40);
+
+    private static final Goal SLOWEST_WRITE = Goal.slowestMs(700);
+    private static final Goal UNDISTURBED = Goal.timesQuietP99(1.5);
 
     public enum Kind {
         SLOW_CPU,
         SLOW_DISK,
         DEATH,
         CUT_LINK,
-        RESTART,
-        GROWTH
+        RESTART
     }
 
     private interface Action {
@@ -45,12 +49,21 @@ public final class Incident {
     }
 
     /** The writes to some shards that fell due in a stretch of the run. */
-    private record Phase(String name, long fromNanos, long toNanos, IntPredicate shards) {
-        Latency of(List<ClientWrites.Write> writes) {
+    private record Phase(
+            String name,
+            long fromNanos,
+            long toNanos,
+            IntPredicate shards,
+            @Nullable Goal goal) {
+        Phase(String name, long fromNanos, long toNanos) {
+            this(name, fromNanos, toNanos, _ -> true, null);
+        }
+
+        Latency of(List<ClientWrites.Write> writes, ToLongFunction<ClientWrites.Write> nanos) {
             return Latency.of(writes.stream()
                     .filter(write -> write.dueNanos() >= fromNanos && write.dueNanos() < toNanos)
                     .filter(write -> shards.test(write.shard()))
-                    .mapToLong(ClientWrites.Write::nanos));
+                    .mapToLong(nanos));
         }
     }
 
@@ -115,20 +128,54 @@ public final class Incident {
             }
             case SLOW_DISK -> watchFirst(RELIEF);
             case CUT_LINK -> watchFirst(FAILOVER);
-            case DEATH -> silence(victim);
+            case DEATH -> {
+                Set<Integer> led = victim.shardsLed(target.admin().cluster());
+                silence(victim, led);
+                bringBack("return", victim);
+                during("crash", () -> {
+                    victim.kill();
+                    Thread.sleep(FAILOVER);
+                });
+                victim.forgetMarks();
+                victim.setDiskAside();
+                bringBack("rebuild", victim);
+            }
             case RESTART -> restartEach();
-            case GROWTH -> grow();
         }
     }
 
     /** A machine that loses power closes no connection, and nor does a stopped process. */
-    private void silence(Machine victim) throws IOException, InterruptedException {
-        Set<Integer> led = victim.shardsLed(target.admin().cluster());
+    private void silence(Machine victim, Set<Integer> led) throws IOException, InterruptedException {
         long fromNanos = load.clock().elapsedNanos();
         victim.signal("STOP");
         watchFirst(FAILOVER);
-        phases.add(new Phase("other shards", fromNanos, load.clock().elapsedNanos(), shard -> !led.contains(shard)));
+        long toNanos = load.clock().elapsedNanos();
+        phases.add(new Phase("death", fromNanos, toNanos, _ -> true, SLOWEST_WRITE));
+        phases.add(new Phase("other shards", fromNanos, toNanos, shard -> !led.contains(shard), UNDISTURBED));
         victim.kill();
+    }
+
+    /** Lasts until every copy is back and the node leads its share again, and for a window at least. */
+    private void bringBack(String name, Machine victim) throws IOException, InterruptedException {
+        long fromNanos = load.clock().elapsedNanos();
+        victim.start();
+        try (Monitor monitor = new Monitor(target.ownCluster().adminToken())) {
+            monitor.awaitRedundancy(target::urls);
+        }
+        long giveUpNanos = load.clock().elapsedNanos() + HANDING_BACK.toNanos();
+        while (!leadsItsShare(victim, target.admin().cluster()) && load.clock().elapsedNanos() < giveUpNanos) {
+            Thread.sleep(Duration.ofSeconds(1));
+        }
+        load.clock().awaitUnlessPast(fromNanos + window.toNanos());
+        phases.add(new Phase(name, fromNanos, load.clock().elapsedNanos(), _ -> true, UNDISTURBED));
+    }
+
+    private static boolean leadsItsShare(Machine node, ClusterStatus status) {
+        Set<Integer> led = node.shardsLed(status);
+        return status.settled()
+                && status.shards().stream()
+                        .filter(shard -> shard.replicas().getFirst().equals(node.id()))
+                        .allMatch(shard -> led.contains(shard.id()));
     }
 
     private void restartEach() throws IOException, InterruptedException {
@@ -138,22 +185,7 @@ public final class Incident {
             during(node + " starts", target.ownCluster()::up);
             watch(node + " cold", window);
         }
-        phases.add(new Phase("throughout", fromNanos, load.clock().elapsedNanos(), _ -> true));
-    }
-
-    private void grow() throws IOException, InterruptedException {
-        LocalCluster cluster = target.ownCluster();
-        during("growing", () -> {
-            while (cluster.nodes().size() < GROWTH_FACTOR * target.urls().size()) {
-                cluster.addNode(node -> target.admin().addNode(Members.toRequest(node, Optional.empty())));
-                // One at a time, since they share this machine's cores.
-                cluster.up();
-            }
-            try (Monitor monitor = new Monitor(cluster.adminToken())) {
-                monitor.awaitRedundancy(() -> Lists.transform(machines(cluster), Machine::url));
-            }
-        });
-        watch("grown", window);
+        phases.add(new Phase("throughout", fromNanos, load.clock().elapsedNanos()));
     }
 
     private void watchFirst(Duration allowed) throws IOException, InterruptedException {
@@ -168,7 +200,7 @@ public final class Incident {
     private void during(String name, Action action) throws IOException, InterruptedException {
         long fromNanos = load.clock().elapsedNanos();
         action.run();
-        phases.add(new Phase(name, fromNanos, load.clock().elapsedNanos(), _ -> true));
+        phases.add(new Phase(name, fromNanos, load.clock().elapsedNanos()));
     }
 
     private IncidentReport report() {
@@ -182,14 +214,18 @@ public final class Incident {
         long startNanos = phases.getFirst().toNanos();
         List<Long> p99s = new ArrayList<>();
         for (long nanos = startNanos; nanos < phases.getLast().toNanos(); nanos += 1_000_000_000) {
-            p99s.add(Math.round(new Phase("", nanos, nanos + 1_000_000_000, _ -> true)
-                    .of(writes)
+            p99s.add(Math.round(new Phase("", nanos, nanos + 1_000_000_000)
+                    .of(writes, ClientWrites.Write::nanos)
                     .p99Ms()));
         }
         return new IncidentReport(
                 phases.stream()
                         .map(phase -> new IncidentReport.Timed(
-                                phase.name(), (phase.toNanos() - phase.fromNanos()) / 1e9, phase.of(writes)))
+                                phase.name(),
+                                (phase.toNanos() - phase.fromNanos()) / 1e9,
+                                phase.of(writes, ClientWrites.Write::nanos),
+                                phase.of(writes, ClientWrites.Write::uploadNanos),
+                                phase.goal()))
                         .toList(),
                 p99s,
                 commands,

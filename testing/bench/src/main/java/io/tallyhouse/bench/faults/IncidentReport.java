@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an incident did to whole writes.
@@ -19,7 +20,35 @@ public record IncidentReport(
         List<Timed> phases, List<Long> p99MsBySecond, Map<String, Long> commandsPerSecond, List<String> problems) {
     private static final int PRINTED_PROBLEMS = 10;
 
-    public record Timed(String name, double seconds, Latency writes) {}
+    public record Timed(
+            String name,
+            double seconds,
+            Latency writes,
+            Latency uploads,
+            @Nullable Goal goal) {}
+
+    /** A bound on the slowest write in milliseconds, or else on the p99 as a multiple of the quiet one. */
+    public record Goal(boolean ofSlowest, double bound) {
+        static Goal slowestMs(double ms) {
+            return new Goal(true, ms);
+        }
+
+        static Goal timesQuietP99(double times) {
+            return new Goal(false, times);
+        }
+
+        String judge(Latency writes, double quietMs) {
+            double measured = ofSlowest ? writes.maxMs() : writes.p99Ms() / quietMs;
+            return String.format(
+                    Locale.ROOT,
+                    ofSlowest
+                            ? "the slowest write took %.0f ms, against %.0f: %s"
+                            : "%.2f times the quiet p99, against %.1f: %s",
+                    measured,
+                    bound,
+                    measured <= bound ? "within the target" : "OVER THE TARGET");
+        }
+    }
 
     public void print(PrintWriter out) {
         double quietMs = phases.getFirst().writes().p99Ms();
@@ -29,12 +58,18 @@ public record IncidentReport(
                     phase.name(),
                     String.format(
                             Locale.ROOT,
-                            "%s in %.1f s, %.2f times the quiet p99",
+                            "%s in %.1f s, %.2f times the quiet p99; uploads' p99 %.1f ms",
                             phase.writes(),
                             phase.seconds(),
-                            phase.writes().p99Ms() / quietMs));
+                            phase.writes().p99Ms() / quietMs,
+                            phase.uploads().p99Ms()));
         }
         WriterReport.line(out, "p99 by second", p99MsBySecond);
+        for (Timed phase : phases) {
+            if (phase.goal() != null) {
+                WriterReport.line(out, phase.name(), phase.goal().judge(phase.writes(), quietMs));
+            }
+        }
         LongSummaryStatistics led =
                 commandsPerSecond.values().stream().mapToLong(Long::longValue).summaryStatistics();
         WriterReport.line(

@@ -53,6 +53,10 @@ public final class Machine {
         return beside(".properties");
     }
 
+    public Path logFile() {
+        return beside(".log");
+    }
+
     public boolean isUp() {
         return cluster.process(id()).isPresent();
     }

@@ -47,6 +47,7 @@ public final class Driver implements AutoCloseable {
     private final EventLoopGroup storeThreads;
 
     private final Map<URI, List<Lane>> lanes = new ConcurrentHashMap<>();
+    private final Map<URI, List<Lane>> followUpLanes = new ConcurrentHashMap<>();
     private final SSLContext trust;
     private final Duration longestQueueing;
 
@@ -62,7 +63,7 @@ public final class Driver implements AutoCloseable {
 
     /** For other timed requests, which should not queue in the generator behind the main load's bursts. */
     public static Driver secondary(SSLContext trust, int nodes) {
-        return timed(trust, CORES / 8, affordableConnections(nodes, 0.2));
+        return timed(trust, CORES / 8, affordableConnections(nodes, 0.15));
     }
 
     private static Driver timed(SSLContext trust, int threads, int connectionsPerNode) {
@@ -86,11 +87,16 @@ public final class Driver implements AutoCloseable {
 
     /** The request is built on a driver thread, and the future completes on it, so neither may block. */
     public CompletableFuture<Reply> send(URI node, String tenant, Supplier<ByteBuf> request) {
-        return sendOn(apiThreads, node, tenant, request);
+        return sendOn(lanes, apiThreads, node, tenant, request);
+    }
+
+    /** For a client that would still have the connection of its last request, and so never waits behind newcomers for one. */
+    public CompletableFuture<Reply> followUp(URI node, String tenant, Supplier<ByteBuf> request) {
+        return sendOn(followUpLanes, apiThreads, node, tenant, request);
     }
 
     CompletableFuture<Reply> sendToStore(URI front, String tenant, Supplier<ByteBuf> request) {
-        return sendOn(storeThreads, front, tenant, request);
+        return sendOn(lanes, storeThreads, front, tenant, request);
     }
 
     private static EventLoopGroup start(String name, int threads, Scheduling scheduling) {
@@ -98,8 +104,9 @@ public final class Driver implements AutoCloseable {
                 threads, scheduling.threads(new DefaultThreadFactory(name, true)), NioIoHandler.newFactory());
     }
 
-    private CompletableFuture<Reply> sendOn(EventLoopGroup group, URI node, String tenant, Supplier<ByteBuf> request) {
-        return lanes.computeIfAbsent(node, _ -> openLanes(group, node))
+    private CompletableFuture<Reply> sendOn(
+            Map<URI, List<Lane>> pool, EventLoopGroup group, URI node, String tenant, Supplier<ByteBuf> request) {
+        return pool.computeIfAbsent(node, _ -> openLanes(group, node))
                 .get(ThreadLocalRandom.current().nextInt(threads))
                 .send(tenant, request);
     }

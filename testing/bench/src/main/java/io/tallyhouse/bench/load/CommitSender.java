@@ -16,6 +16,9 @@ import java.util.function.Supplier;
 
 /** Sends a plan's commits through HTTP, each with its tenant's token and its own request key. */
 final class CommitSender {
+    /** Describing more on the driver's thread would delay other writers' requests. */
+    private static final int MOST_FILES_ON_DRIVER = 8;
+
     private final Driver driver;
     private final Fleet fleet;
     private final Plan plan;
@@ -39,16 +42,18 @@ final class CommitSender {
         Fleet.Member member = fleet.tables().get(commit.table());
         URI node = style.viaAnyNode() ? leaders.any() : leaders.of(member.shard());
         UUID key = key(keyTimeMs, index);
-        return driver.send(
-                        node,
-                        member.tenant().name(),
-                        style.inOneCall() && !commit.isHistory()
-                                ? post(node, member, plan.file(commit, 0).parquet(), key)
-                                : () -> request(node, member, commit, key))
-                .thenApply(reply -> {
-                    leaders.learn(member.shard(), node, reply);
-                    return reply;
-                });
+        Supplier<ByteBuf> request = style.inOneCall() && !commit.isHistory()
+                ? post(node, member, plan.file(commit, 0).parquet(), key)
+                : () -> request(node, member, commit, key);
+        String tenant = member.tenant().name();
+        CompletableFuture<Reply> sent = commit.files() <= MOST_FILES_ON_DRIVER
+                ? driver.send(node, tenant, request)
+                : CompletableFuture.supplyAsync(request, Thread::startVirtualThread)
+                        .thenCompose(built -> driver.send(node, tenant, () -> built));
+        return sent.thenApply(reply -> {
+            leaders.learn(member.shard(), node, reply);
+            return reply;
+        });
     }
 
     private static Supplier<ByteBuf> post(URI node, Fleet.Member member, byte[] file, UUID key) {

@@ -13,6 +13,7 @@ import java.net.URI;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,16 @@ final class Errand {
         this.shard = shard;
     }
 
+    void run(Consumer<Errand> work) {
+        try {
+            work.accept(this);
+        } catch (Missed _) {
+            // It has been counted.
+        } catch (RuntimeException unusable) {
+            wrong("an answer could not be used: " + unusable);
+        }
+    }
+
     /** On the run's clock. */
     long now() {
         return clock.elapsedNanos();
@@ -84,10 +95,14 @@ final class Errand {
         RawRequest request = new RawRequest(method, route.toString())
                 .to(node, tenant.token())
                 .header("Content-Type", "application/json")
+                .header("Accept-Encoding", "gzip")
                 .header("Idempotency-Key", UUIDUtil.generateUuidV7());
         byte[] body = json == null ? new byte[0] : RestJson.write(json);
         long fromNanos = begin();
-        return recorded(kind, await(kind, fromNanos, driver.send(node, tenantName, () -> request.body(body))));
+        CompletableFuture<Reply> sent = kind == RequestKind.ENGINE_COMMIT
+                ? driver.followUp(node, tenantName, () -> request.body(body))
+                : driver.send(node, tenantName, () -> request.body(body));
+        return recorded(kind, await(kind, fromNanos, sent));
     }
 
     Answer send(RequestKind kind, ObjectCall call) {

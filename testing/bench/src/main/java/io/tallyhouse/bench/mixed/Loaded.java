@@ -5,6 +5,7 @@ import io.tallyhouse.bench.http.ObjectCall;
 import io.tallyhouse.bench.load.Fleet;
 import io.tallyhouse.client.storage.StorageKeys;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -29,8 +30,11 @@ record Loaded(JsonNode reply, long nanos) {
         return reply.required("metadata");
     }
 
+    /** A stock client knows only the one front that its load names. */
     StorageKeys keys() {
-        return StorageKeys.parse(reply);
+        StorageKeys keys = StorageKeys.parse(reply);
+        URI front = URI.create(reply.required("config").required("s3.endpoint").asText());
+        return new StorageKeys(keys.credentials(), keys.region(), List.of(front));
     }
 
     /** Tallyhouse's id of the current snapshot. */

@@ -28,11 +28,7 @@ record MixedReaders(Fleet fleet, Part part, Leaders leaders, Sightings sightings
         Reply head = errand.get(
                 RequestKind.HEAD, node, member.tenant(), route(member).to("head"));
         leaders.learn(member.shard(), node, head);
-        JsonNode json = RestJson.read(head.body());
-        long snapshotId = json.required("snapshot-id").asLong();
-        sightings.sawHead(query.table(), RequestKind.HEAD, askedNanos, snapshotId);
-        sightings.sawTotal(
-                query.table(), snapshotId, json.required("total-records").asLong());
+        sightings.sawHead(query.table(), askedNanos, RestJson.read(head.body()));
         if (query.loads()) {
             readLoaded(errand, query.table(), member);
         }
@@ -63,7 +59,7 @@ record MixedReaders(Fleet fleet, Part part, Leaders leaders, Sightings sightings
         RoutePath pins = route(member).to("pins");
         JsonNode pin = RestJson.read(errand.change(
                         RequestKind.PIN, node, member.tenant(), "POST", pins, Map.of("lease-seconds", LEASE_SECONDS))
-                .body());
+                .content());
         long snapshotId = pin.required("snapshot-id").asLong();
         sightings.sawHead(table, RequestKind.PIN, askedNanos, snapshotId);
         RoutePath pinned =

@@ -5,13 +5,11 @@ import io.tallyhouse.bench.http.Driver;
 import io.tallyhouse.bench.load.Fleet;
 import io.tallyhouse.bench.load.Latency;
 import io.tallyhouse.bench.load.Leaders;
-import io.tallyhouse.bench.load.Ledger;
 import io.tallyhouse.bench.load.Part;
 import io.tallyhouse.bench.load.Plan;
 import io.tallyhouse.bench.load.RunClock;
 import io.tallyhouse.bench.load.Target;
 import io.tallyhouse.bench.load.TimedRun;
-import io.tallyhouse.bench.load.Timings;
 import io.tallyhouse.bench.load.Verdict;
 import io.tallyhouse.bench.load.Workload;
 import io.tallyhouse.bench.load.WriterReport;
@@ -152,20 +150,10 @@ public final class MixedRun {
                 clock.awaitUnlessPast(due.nanos());
                 Driver driver = due.isEngine() ? ofEngines : ofOthers;
                 threads.execute(
-                        () -> run(due, new Errand(driver, tally, clock, due.nanos(), due.shard(), due.tenant())));
+                        () -> new Errand(driver, tally, clock, due.nanos(), due.shard(), due.tenant()).run(due.work()));
             }
         } catch (InterruptedException stopped) {
             throw new IllegalStateException("the generator was interrupted", stopped);
-        }
-    }
-
-    private static void run(Due due, Errand errand) {
-        try {
-            due.work().accept(errand);
-        } catch (Errand.Missed _) {
-            // It has been counted.
-        } catch (RuntimeException unusable) {
-            errand.wrong("an answer could not be used: " + unusable);
         }
     }
 
@@ -201,16 +189,7 @@ public final class MixedRun {
     }
 
     private Verdict check() {
-        Plan plan = schedule.writes();
-        Ledger ledger = writes.writers().ledger();
-        Timings times = writes.writers().writeTimes();
-        // A commit that missed was acknowledged only by its resend, after all the reads.
-        List<String> reads = sightings.problems(
-                plan,
-                ledger,
-                index -> times.nanos(index) < 0
-                        ? Long.MAX_VALUE
-                        : plan.commit(index).dueNanos() + times.nanos(index));
+        List<String> reads = sightings.problems(writes);
         List<String> others = Stream.of(tally.problems(), reads, engines.problems(), swaps.problems(target.progress()))
                 .flatMap(List::stream)
                 .toList();

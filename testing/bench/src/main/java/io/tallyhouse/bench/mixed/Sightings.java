@@ -1,8 +1,11 @@
 package io.tallyhouse.bench.mixed;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.bench.data.EventFile;
 import io.tallyhouse.bench.load.Ledger;
 import io.tallyhouse.bench.load.Plan;
+import io.tallyhouse.bench.load.TimedRun;
+import io.tallyhouse.bench.load.Timings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -34,6 +37,13 @@ final class Sightings {
                         : Optional.empty());
     }
 
+    /** Takes a whole reply to {@code GET head}. */
+    void sawHead(int table, long askedNanos, JsonNode head) {
+        long snapshotId = head.required("snapshot-id").asLong();
+        sawHead(table, RequestKind.HEAD, askedNanos, snapshotId);
+        sawTotal(table, snapshotId, head.required("total-records").asLong());
+    }
+
     void sawTotal(int table, long snapshotId, long rows) {
         add(table, past -> past.compare("the head", past.allRows, snapshotId, rows));
     }
@@ -44,6 +54,18 @@ final class Sightings {
 
     long count() {
         return byTable.values().stream().mapToLong(Queue::size).sum();
+    }
+
+    /** A commit that missed was acknowledged only by its resend, after all the reads. */
+    List<String> problems(TimedRun writes) {
+        Plan plan = writes.plan();
+        Timings times = writes.writers().writeTimes();
+        return problems(
+                plan,
+                writes.writers().ledger(),
+                index -> times.nanos(index) < 0
+                        ? Long.MAX_VALUE
+                        : plan.commit(index).dueNanos() + times.nanos(index));
     }
 
     /** @param answeredNanos when a commit was acknowledged, on the run's clock */

@@ -15,9 +15,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -25,13 +32,17 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
 import org.apache.iceberg.types.Types;
 
-/** Queries that each have another filter, over a table of 10,000 rows in 10 files. */
+/** Groupings over a table of 10,000 rows in 10 files. Unless they are said to be repeated, no two have the same text. */
 public final class SmallQueries {
     private static final int FILES = 10;
     private static final int ROWS_PER_FILE = 1_000;
-    private static final int WARM_UP_QUERIES = 50;
+    private static final int WARM_UP_QUERIES = 2_000;
+    private static final int PANELS = 8;
+    private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(3);
+    private static final TableIdentifier TABLE = TableIdentifier.of("app", "events");
     private static final int FILTERS = 600;
     /** It keeps one core busy. */
     private static final String MODEL = "SELECT max(hash(range)) FROM range(1000000000000000)";
@@ -43,9 +54,24 @@ public final class SmallQueries {
     /** @param firstMs the tenant's very first query, for which no process is warm and no file is cached */
     public record Times(double firstMs, Latency warm, boolean sameAnswers) {}
 
-    /** @param first each tenant's first query, half a second after the last tenant's */
-    public record Crowd(int tenants, Latency first, double perSecond, Latency warm, boolean sameAnswers) {}
+    /**
+     * @param first each tenant's first query, half a second after the last tenant's
+     * @param perSecond of new statements, while each table gets a commit every three seconds
+     * @param besideWriters a dashboard's eight statements, again and again, with the same writers
+     * @param unchanged those statements once the writers have stopped
+     */
+    public record Crowd(
+            int tenants,
+            Latency first,
+            double perSecond,
+            Latency warm,
+            Rate besideWriters,
+            Rate unchanged,
+            boolean sameAnswers) {}
 
+    public record Rate(double perSecond, Latency each) {}
+
+    private final AtomicLong lastStatement = new AtomicLong(FILES * ROWS_PER_FILE);
     private final List<List<String>> answers;
     private final AtomicBoolean sameAnswers = new AtomicBoolean(true);
 
@@ -53,7 +79,7 @@ public final class SmallQueries {
         plain.run("CREATE OR REPLACE TABLE events AS SELECT range AS id, 'kind' || range % 5 AS kind FROM range("
                 + FILES * ROWS_PER_FILE + ")");
         answers = IntStream.range(0, FILTERS)
-                .mapToObj(filter -> Timed.of(() -> plain.rows(sql(filter))).rows())
+                .mapToObj(filter -> Timed.of(() -> plain.rows(sql(filter, -1))).rows())
                 .toList();
     }
 
@@ -61,7 +87,7 @@ public final class SmallQueries {
     public Times alone(Tenant tenant, int count) {
         Queries queries = fill(tenant);
         double firstMs = nanosOf(queries, 0) / 1e6;
-        IntStream.range(1, Math.min(count, WARM_UP_QUERIES)).forEach(number -> nanosOf(queries, number));
+        IntStream.range(1, Math.min(4 * count, WARM_UP_QUERIES)).forEach(number -> nanosOf(queries, number));
         Latency warm = Latency.of(IntStream.range(0, count).mapToLong(number -> nanosOf(queries, number)));
         return new Times(firstMs, warm, sameAnswers.get());
     }
@@ -95,49 +121,78 @@ public final class SmallQueries {
             arrivals.acquire();
             return nanosOf(queries, 0);
         }));
-        var _ = together(all, clients, length);
-        long[] nanos = together(all, clients, length);
+        Rate fresh;
+        Rate besideWriters;
+        try (ScheduledExecutorService writers = Executors.newScheduledThreadPool(clients)) {
+            List<ScheduledFuture<?>> writing = tenants.stream()
+                    .<ScheduledFuture<?>>map(tenant -> keepWriting(tenant.table(TABLE), writers))
+                    .toList();
+            var _ = together(all, clients, length, this::nanosOf);
+            fresh = together(all, clients, length, this::nanosOf);
+            besideWriters = together(all, clients, length, this::nanosOfPanel);
+            checkState(writing.stream().noneMatch(Future::isDone), "a writer has failed");
+        }
+        Rate unchanged = together(all, clients, length, this::nanosOfPanel);
         return new Crowd(
-                tenants.size(),
-                first,
-                (double) nanos.length / length.toSeconds(),
-                Latency.of(Arrays.stream(nanos)),
-                sameAnswers.get());
+                tenants.size(), first, fresh.perSecond(), fresh.each(), besideWriters, unchanged, sameAnswers.get());
     }
 
-    private long[] together(List<Queries> tenants, int clients, Duration length) {
+    /** No query's filter passes its rows. */
+    private static ScheduledFuture<?> keepWriting(Table table, ScheduledExecutorService writers) {
+        Record row = GenericRecord.create(table.schema()).copy("id", -1L, "kind", "late");
+        long intervalMs = COMMIT_INTERVAL.toMillis();
+        return writers.scheduleAtFixedRate(
+                () -> table.append(List.of(row)),
+                ThreadLocalRandom.current().nextLong(intervalMs),
+                intervalMs,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private Rate together(
+            List<Queries> tenants, int clients, Duration length, ToLongBiFunction<Queries, Integer> query) {
         long endNanos = System.nanoTime() + length.toNanos();
         Supplier<long[]> client = () -> new Random()
                 .doubles()
                 .takeWhile(_ -> System.nanoTime() - endNanos < 0)
-                .mapToLong(draw ->
-                        nanosOf(tenants.get((int) (draw * draw * tenants.size())), (int) (draw * Integer.MAX_VALUE)))
+                .mapToLong(draw -> query.applyAsLong(
+                        tenants.get((int) (draw * draw * tenants.size())), (int) (draw * Integer.MAX_VALUE)))
                 .toArray();
-        return Stream.generate(() -> CompletableFuture.supplyAsync(client, Thread::startVirtualThread))
+        long[] nanos = Stream.generate(() -> CompletableFuture.supplyAsync(client, Thread::startVirtualThread))
                 .limit(clients)
                 .toList()
                 .stream()
                 .flatMapToLong(each -> Arrays.stream(each.join()))
                 .toArray();
+        return new Rate((double) nanos.length / length.toSeconds(), Latency.of(Arrays.stream(nanos)));
     }
 
     private long nanosOf(Queries queries, int number) {
-        Timed ours = Timed.of(() -> Race.rows(queries, sql(number % FILTERS)));
-        if (!ours.rows().equals(answers.get(number % FILTERS))) {
+        return nanosOf(queries, number % FILTERS, lastStatement.incrementAndGet());
+    }
+
+    private long nanosOfPanel(Queries queries, int number) {
+        return nanosOf(queries, number % PANELS, FILES * ROWS_PER_FILE);
+    }
+
+    private long nanosOf(Queries queries, int filter, long absentId) {
+        Timed ours = Timed.of(() -> queries.read(sql(filter, absentId), List.of())
+                .flatMap(page -> ArrowRows.of(page).stream())
+                .toList());
+        if (!ours.rows().equals(answers.get(filter))) {
             sameAnswers.set(false);
         }
         return (long) (ours.ms() * 1e6);
     }
 
-    private static String sql(int filter) {
-        return "SELECT kind, count(*), sum(id) FROM events WHERE id >= %d GROUP BY kind"
-                .formatted(filter * 37 % (FILES * ROWS_PER_FILE));
+    private static String sql(int filter, long absentId) {
+        return "SELECT kind, count(*), sum(id) FROM events WHERE id >= %d AND id <> %d GROUP BY kind"
+                .formatted(filter * 37 % (FILES * ROWS_PER_FILE), absentId);
     }
 
     private static Queries fill(Tenant tenant) {
         tenant.createNamespace(Namespace.of("app"));
         Table table = tenant.createTable(
-                TableIdentifier.of("app", "events"),
+                TABLE,
                 new Schema(
                         Types.NestedField.required(1, "id", Types.LongType.get()),
                         Types.NestedField.required(2, "kind", Types.StringType.get())));

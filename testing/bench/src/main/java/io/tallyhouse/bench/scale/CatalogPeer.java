@@ -4,13 +4,14 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.bench.load.Target;
-import io.tallyhouse.catalog.home.Home;
-import io.tallyhouse.catalog.table.TableShards;
-import io.tallyhouse.catalog.tenants.OperatorLimits;
+import io.tallyhouse.catalog.client.Home;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.client.tenants.OperatorLimits;
 import io.tallyhouse.cli.local.LocalCluster;
 import io.tallyhouse.client.ClusterStatus;
 import io.tallyhouse.membership.ClusterNode;
 import io.tallyhouse.model.catalog.Catalog;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.ReplicationService;
 import io.tallyhouse.server.config.NodeConfig;
 import io.tallyhouse.transport.NettyTransport;
@@ -80,6 +81,11 @@ public final class CatalogPeer implements AutoCloseable {
 
     public Catalog catalog() {
         return catalog;
+    }
+
+    /** It hears of no cluster map, and so starts at the oldest level. Only for a cluster that this build has founded. */
+    void followNewestLevel() {
+        transport.setLevel(Level.NEWEST);
     }
 
     Home home() {

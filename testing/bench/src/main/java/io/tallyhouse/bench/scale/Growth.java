@@ -4,7 +4,7 @@ import com.google.common.base.Stopwatch;
 import io.tallyhouse.bench.load.Fleet;
 import io.tallyhouse.bench.load.Parallel;
 import io.tallyhouse.bench.load.Target;
-import io.tallyhouse.catalog.tenants.TenantAccount;
+import io.tallyhouse.catalog.protocol.TenantAccount;
 import io.tallyhouse.client.TenantCredentials;
 import java.time.Duration;
 import java.util.List;

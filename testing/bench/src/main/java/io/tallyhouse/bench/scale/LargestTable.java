@@ -39,21 +39,22 @@ public record LargestTable(
         Latency listLastDay,
         Latency listPage,
         Verdict check) {
+    static final String NAME = "largest";
+
     private static final int FULL_SNAPSHOTS = 1_000_000;
     private static final int FILES_PER_SNAPSHOT = 10;
     private static final Duration BETWEEN_FILES = Duration.ofSeconds(3);
-    private static final int BUSY_COMMITS_PER_OWN = 10;
     private static final int WARM_UP_LISTINGS = 20;
     private static final int LISTINGS = 100;
     private static final int PAGE_FILES = 1000;
 
-    public static LargestTable measure(Target target, Growth growth, Workload busy, double factor)
+    /** @param rate of both tables' commits together, which last as long as those of {@code busy} */
+    public static LargestTable measure(Target target, Growth growth, Workload busy, int rate, double factor)
             throws InterruptedException {
         int snapshots = Size.scaled(FULL_SNAPSHOTS, factor);
         long files = (long) snapshots * FILES_PER_SNAPSHOT;
         target.progress().printf(Locale.ROOT, "Seeding one table with %,d files%n", files);
-        Fleet.Member large =
-                growth.addTable("largest", new Seeder.History(snapshots, FILES_PER_SNAPSHOT, BETWEEN_FILES));
+        Fleet.Member large = growth.addTable(NAME, new Seeder.History(snapshots, FILES_PER_SNAPSHOT, BETWEEN_FILES));
         Fleet.Member small = growth.addTable("small", new Seeder.History(1, 1, BETWEEN_FILES));
 
         long dayStartMicros = Plan.startOfDayMicros(-1);
@@ -65,7 +66,6 @@ public record LargestTable(
         long listedOfPage = listSince(large.table(), pageStartMicros);
         Preconditions.checkState(listedOfPage == Math.min(files, PAGE_FILES), "%s files were listed", listedOfPage);
 
-        int rate = Math.ceilDiv(busy.rate(), BUSY_COMMITS_PER_OWN);
         Plan plan = new Plan(IdleTables.evenly(2, rate, busy.warmUpSeconds(), busy));
         TimedRun run =
                 TimedRun.prepare(target, Growth.fleet(List.of(large, small)), plan, new Writers.Style(false, false));
@@ -86,11 +86,11 @@ public record LargestTable(
                 run.check(plan.startMicros()));
     }
 
-    boolean passed() {
+    public boolean passed() {
         return check.passed() && listedFiles == lastDayFiles;
     }
 
-    void print(PrintWriter out) {
+    public void print(PrintWriter out) {
         out.printf(Locale.ROOT, "%nThe largest table: %,d snapshots, %,d live files%n", snapshots, files);
         WriterReport.line(out, "commit", commit);
         WriterReport.line(out, "small table", smallTableCommit);

@@ -72,6 +72,19 @@ abstract class BatchEngineContract<E extends Engine> extends EngineContract<E> {
     }
 
     @Test
+    void readsTheDeleteFilesThatOurSqlWrites() {
+        Table table = lake.create(
+                "edited_by_sql", Map.of("compaction.enabled", "false", "write.delete.mode", "merge-on-read"));
+        table.append(Clicks.rows(1, 2, 3, 4));
+        lake.tenant().queries().run("DELETE FROM app.edited_by_sql WHERE id = 1");
+        lake.tenant().queries().run("DELETE FROM app.edited_by_sql WHERE id = 4");
+
+        assertThat(table.head().totalRecords()).isEqualTo(4);
+        assertThat(engine.rows("edited_by_sql")).isEqualTo(events(2, 3));
+        assertThat(engine.sql("SELECT count(*) FROM edited_by_sql")).containsExactly("2");
+    }
+
+    @Test
     void replacesATableAndReadsItThroughAView() {
         lake.create("replaced", NO_COMPACTION).append(Clicks.rows(1));
         lake.create("replacement", NO_COMPACTION).append(Clicks.rows(2, 3));

@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.catalog.client.TableShards;
 import io.tallyhouse.maintenance.collection.Collector;
 import io.tallyhouse.maintenance.collection.OrphanSweeper;
 import io.tallyhouse.model.TableId;

@@ -1,7 +1,10 @@
 package io.tallyhouse.simulation.clients;
 
-import io.tallyhouse.catalog.names.TableLifecycle;
-import io.tallyhouse.catalog.table.TableShards;
+import com.google.common.reflect.Reflection;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.client.shard.ShardClient;
+import io.tallyhouse.catalog.client.shard.SplitDriver;
+import io.tallyhouse.catalog.client.shard.TableLifecycle;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
@@ -21,6 +24,7 @@ import io.tallyhouse.simulation.cluster.SimulatedCluster;
 import io.tallyhouse.simulation.cluster.SimulatedGateway;
 import io.tallyhouse.simulation.world.Chance;
 import io.tallyhouse.simulation.world.World;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,6 +60,7 @@ public final class SimulatedWorkload {
     private final SimulatedCluster cluster;
     private final MemoryObjectStore objects;
     private final FailingStore store;
+    private final SimulatedSplits splits;
     private final List<TableRecord> tables = new ArrayList<>();
     private final List<CompletableFuture<Void>> clients = new ArrayList<>();
     private long lastSerial;
@@ -67,11 +72,15 @@ public final class SimulatedWorkload {
         this.cluster = cluster;
         this.objects = new MemoryObjectStore(() -> Instant.ofEpochMilli(world.wallTimeMs()));
         this.store = new FailingStore(world, objects);
+        this.splits = new SimulatedSplits(world, cluster);
     }
 
     public void start() {
         TableLifecycle lifecycle = connect().lifecycle();
         clients.add(repeat(() -> !stopping, 100, 1_000, () -> createOrDrop(lifecycle)));
+        if (hasSplits()) {
+            startSplitting();
+        }
         double longestPauseMs = chance.pick(List.of(400, 1_200));
         boolean hasLargeCommits = chance.oneIn(5);
         for (int count = 0; count < 3; count++) {
@@ -94,6 +103,31 @@ public final class SimulatedWorkload {
         }
     }
 
+    private boolean hasSplits() {
+        return cluster.families() < cluster.shards();
+    }
+
+    /** Two drivers race, as when the root group has a new leader and the old one has not noticed. */
+    private void startSplitting() {
+        world.spawn(() -> {
+            world.sleep(chance.nanos(1_000, 6_000));
+            repeat(() -> !stopping, 500, 5_000, splits::planOne);
+        });
+        for (int count = 0; count < 2; count++) {
+            SplitDriver driver =
+                    new SplitDriver(new ShardClient(stalling(gateway()), splits.view(), cluster.settings()));
+            repeat(() -> true, 10, 1_000, () -> splits.drive(driver));
+            repeat(() -> true, 100, 2_000, () -> driver.discard(1 + chance.below(cluster.shards())));
+        }
+        // The usual writers would seldom come between a page and the handover.
+        SimulatedWriter hasty = newWriter();
+        clients.add(repeat(() -> !stopping, 1, 30, () -> {
+            if (splits.areCopying()) {
+                withTable(hasty::appendAndRead);
+            }
+        }));
+    }
+
     /** Blocks until the clients have their last answers. The workers go on. */
     public void stop() {
         stopping = true;
@@ -105,12 +139,16 @@ public final class SimulatedWorkload {
     public void checkEnd() {
         TableShards shards = connect();
         SimulatedWriter writer = new SimulatedWriter(world, shards.catalog(), store, objects, cluster.settings());
+        untilTrue(splits::areDone);
         for (TableRecord table : tables) {
             untilTrue(() -> table.dropSent ? drop(shards.lifecycle(), table) : writer.append(table));
         }
         for (TableRecord table : tables) {
             untilTrue(() -> holdsOnlyWhatItNeeds(shards, table));
             table.checkListings();
+            if (splits.hasMoved(table.ref.id())) {
+                world.count("moved tables");
+            }
         }
     }
 
@@ -190,8 +228,11 @@ public final class SimulatedWorkload {
 
     private void createOrDrop(TableLifecycle lifecycle) {
         List<TableRecord> live = live();
-        if (live.size() < 2) {
-            TableId id = new TableId(1, 1 + chance.below(cluster.shards()), ++lastSerial);
+        if (live.size() < (hasSplits() ? 4 : 2)) {
+            TableId id = new TableId(
+                    1,
+                    1 + chance.below(cluster.families()),
+                    hasSplits() ? chance.anyLong() & TableId.MAX_SERIAL : ++lastSerial);
             TableName name = TableName.newBuilder()
                     .addNamespace("simulated")
                     .setName("t" + id.serial())
@@ -246,9 +287,26 @@ public final class SimulatedWorkload {
     private TableShards connect(Map<String, String> ownSettings) {
         Map<String, String> settings = new HashMap<>(cluster.settings().given());
         settings.putAll(ownSettings);
-        Groups gateway = new SimulatedGateway(
+        return new TableShards(gateway(), splits.view(), store, new Settings(settings), () -> chance.oneIn(2));
+    }
+
+    private Groups gateway() {
+        return new SimulatedGateway(
                 world, cluster, chance.pick(cluster.machines()), Duration.ofNanos(chance.nanos(500, 8_000)));
-        return new TableShards(gateway, cluster::shards, store, new Settings(settings), () -> chance.oneIn(2));
+    }
+
+    /** Without stalls between its steps, hardly a commit or a fault would come in the middle of a split. */
+    private Groups stalling(Groups gateway) {
+        return Reflection.newProxy(Groups.class, (_, method, arguments) -> {
+            if (method.getName().equals("propose")) {
+                world.sleep(chance.nanos(2, 400));
+            }
+            try {
+                return method.invoke(gateway, arguments);
+            } catch (InvocationTargetException failed) {
+                throw failed.getCause();
+            }
+        });
     }
 
     private void untilTrue(BooleanSupplier step) {

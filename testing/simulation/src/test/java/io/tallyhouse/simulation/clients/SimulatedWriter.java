@@ -2,7 +2,7 @@ package io.tallyhouse.simulation.clients;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.table.TableSettings;
+import io.tallyhouse.catalog.client.shard.TableSettings;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.Catalog;

@@ -96,6 +96,11 @@ final class Agreement {
             }
 
             @Override
+            public boolean servesReaders(ByteString command) {
+                return machine.servesReaders(unpadded(command.substring(Long.BYTES)));
+            }
+
+            @Override
             public void rebuilt(Duration gap, LogPosition position, WritableRows rows) {
                 machine.rebuilt(gap, position, rows);
                 ByteBuffer state = state(rows);

@@ -3,6 +3,7 @@ package io.tallyhouse.simulation.cluster;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.simulation.world.World;
 import io.tallyhouse.transport.Service;
 import io.tallyhouse.transport.Transport;
@@ -24,11 +25,14 @@ final class Endpoint implements Transport {
     private final Map<Service, BiConsumer<String, ByteString>> receivers = new EnumMap<>(Service.class);
     private final Map<Service, CallHandler> handlers = new EnumMap<>(Service.class);
     private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+    /** Such a node runs every command itself, and so shows whether they are deterministic. */
+    private final boolean losesSharedRows;
 
     Endpoint(World world, SimulatedNetwork network, NodeProcess process) {
         this.world = world;
         this.network = network;
         this.process = process;
+        this.losesSharedRows = world.chance().oneIn(2);
     }
 
     /** Nothing that is sent to the node from now on arrives before this time has passed. */
@@ -36,6 +40,11 @@ final class Endpoint implements Transport {
         for (Service service : Service.values()) {
             lastArrivalNanos.merge(new Connection(node, service), world.nowNanos() + nanos, Math::max);
         }
+    }
+
+    @Override
+    public Level level() {
+        return Level.NEWEST;
     }
 
     @Override
@@ -68,7 +77,7 @@ final class Endpoint implements Transport {
     }
 
     private void receive(String from, Service service, ByteString message) {
-        if (process.isAlive()) {
+        if (process.isAlive() && !(losesSharedRows && service == Service.SHARED_ROWS)) {
             process.io().execute(() -> receivers.get(service).accept(from, message));
         }
     }

@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Pins;
+import io.tallyhouse.model.catalog.TableRef;
+import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -50,6 +56,29 @@ class FullDiskTest extends ScriptedRun {
             world.sleep(2 * SECOND);
             write(survivor);
             leader.start();
+        });
+    }
+
+    /** Only a command that was applied can find that its table is missing. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pinsMayTakeHalfOfTheReserveEvenIfTheLeaderHasUsedUpItsOwn(boolean leaderHasNone) {
+        run(1, 3, () -> {
+            SimulatedMachine leader = leader();
+            Pins pins = cluster.tables(leader).catalog().pins();
+            ThrowingCallable pin =
+                    () -> pins.pin(TableRef.byId(new TableId(1, 1, 1)), OptionalLong.empty(), Duration.ofMinutes(1));
+            holders.forEach(
+                    machine -> machine.drive().setFreeBytes(machine == leader && leaderHasNone ? 0 : 200 << 20));
+            world.sleep(2 * SECOND);
+
+            assertThatThrownBy(() -> write(leader)).hasMessageContaining("are full");
+            assertThatThrownBy(pin).hasFieldOrPropertyWithValue("failure", Failure.NO_SUCH_TABLE);
+
+            holders.forEach(machine -> machine.drive().setFreeBytes(100 << 20));
+            world.sleep(SECOND);
+            assertThatThrownBy(pin).hasMessageContaining("are full");
+            holders.forEach(machine -> machine.drive().setFreeBytes(Long.MAX_VALUE));
         });
     }
 

@@ -1,6 +1,6 @@
 package io.tallyhouse.simulation.cluster;
 
-import io.tallyhouse.catalog.names.TableLifecycle;
+import io.tallyhouse.catalog.client.shard.TableLifecycle;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;

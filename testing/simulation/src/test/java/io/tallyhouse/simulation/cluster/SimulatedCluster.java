@@ -1,11 +1,11 @@
 package io.tallyhouse.simulation.cluster;
 
 import com.google.protobuf.TextFormat;
-import io.tallyhouse.catalog.ShardMachine;
-import io.tallyhouse.catalog.home.HomeMachine;
-import io.tallyhouse.catalog.names.TableLifecycle;
-import io.tallyhouse.catalog.table.TableMachine;
-import io.tallyhouse.catalog.table.TableShards;
+import io.tallyhouse.catalog.client.TableShards;
+import io.tallyhouse.catalog.client.shard.TableLifecycle;
+import io.tallyhouse.catalog.machine.ShardMachine;
+import io.tallyhouse.catalog.machine.dispatch.TableMachine;
+import io.tallyhouse.catalog.machine.home.HomeMachine;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.Stoppage;
 import io.tallyhouse.model.store.MemoryObjectStore;
@@ -38,8 +38,14 @@ public final class SimulatedCluster {
     private final Logs logs;
     private final Settings settings;
     private final int replicas;
+    private final int families;
 
     public SimulatedCluster(World world, int replicas, Map<String, String> settings) {
+        this(world, replicas, 0, settings);
+    }
+
+    /** @param spareShards have no tables until a split gives them some */
+    public SimulatedCluster(World world, int replicas, int spareShards, Map<String, String> settings) {
         Chance chance = world.chance();
         this.world = world;
         this.logs = new Logs(world);
@@ -50,7 +56,8 @@ public final class SimulatedCluster {
         for (int index = 0; index < size; index++) {
             machines.add(new SimulatedMachine(Character.toString('a' + index), this, world));
         }
-        for (int shard = 1 + chance.below(2); shard >= 1; shard--) {
+        this.families = 1 + chance.below(2);
+        for (int shard = families + spareShards; shard >= 1; shard--) {
             int first = shard - 1;
             placement.put(
                     shard,
@@ -68,6 +75,11 @@ public final class SimulatedCluster {
 
     public int shards() {
         return placement.size();
+    }
+
+    /** The shards whose numbers are in UUIDs. */
+    public int families() {
+        return families;
     }
 
     public Settings settings() {
@@ -131,9 +143,12 @@ public final class SimulatedCluster {
 
     /** A client that sends bare commands and reads, first through {@code node}. Its calls block. */
     TableLifecycle client(SimulatedMachine node) {
+        return tables(node).lifecycle();
+    }
+
+    TableShards tables(SimulatedMachine node) {
         Groups gateway = new SimulatedGateway(world, this, node, Duration.ofSeconds(5));
-        return new TableShards(gateway, this::shards, new MemoryObjectStore(InstantSource.system()), settings)
-                .lifecycle();
+        return new TableShards(gateway, this::shards, new MemoryObjectStore(InstantSource.system()), settings);
     }
 
     public int replicas() {

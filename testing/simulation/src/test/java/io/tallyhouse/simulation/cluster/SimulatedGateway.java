@@ -2,6 +2,7 @@ package io.tallyhouse.simulation.cluster;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.replication.Groups;
 import io.tallyhouse.replication.ReplicationService;
 import io.tallyhouse.simulation.world.World;
@@ -27,6 +28,11 @@ public final class SimulatedGateway implements Groups {
     }
 
     @Override
+    public Level level() {
+        return Level.NEWEST;
+    }
+
+    @Override
     public CompletableFuture<ByteString> propose(int group, ByteString command) {
         return completed(() -> cluster.agreement(group)
                 .propose(command, bytes -> ask(service -> service.groups().propose(group, bytes))));
@@ -36,6 +42,12 @@ public final class SimulatedGateway implements Groups {
     public CompletableFuture<ByteString> query(int group, ByteString query) {
         return completed(() -> cluster.agreement(group)
                 .query(query, bytes -> ask(service -> service.groups().query(group, bytes))));
+    }
+
+    @Override
+    public void pause(Duration wait) {
+        world.count("waits for a split");
+        world.sleep(wait.toNanos());
     }
 
     @Override

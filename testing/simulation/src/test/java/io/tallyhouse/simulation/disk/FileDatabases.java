@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Stands in for RocksDB, which cannot run on a simulated disk. Like it, a database loses what was not flushed, flushes
@@ -71,6 +73,11 @@ public record FileDatabases(Chance chance) implements Databases {
         }
 
         @Override
+        public void forEachWaiting(BiConsumer<byte[], byte[]> target) {
+            buffer.forEachWaiting(target);
+        }
+
+        @Override
         public void store(byte[] reservedKey, byte[] value) {
             if (failure != null) {
                 throw failure;
@@ -90,10 +97,11 @@ public record FileDatabases(Chance chance) implements Databases {
         @Override
         public RowSnapshot snapshot(Runnable onClose) {
             long version = storedVersion;
+            UnaryOperator<Rows> unstored = buffer.overlay();
             return new RowSnapshot() {
                 @Override
                 public ByteString read(Function<Rows, ByteString> query) {
-                    return query.apply(at(version));
+                    return query.apply(unstored.apply(at(version)));
                 }
 
                 @Override
@@ -117,7 +125,17 @@ public record FileDatabases(Chance chance) implements Databases {
         }
 
         @Override
-        public void purge() {
+        public long mark() {
+            return 0;
+        }
+
+        @Override
+        public boolean needsPurge(long mark) {
+            return true;
+        }
+
+        @Override
+        public void purge(long mark) {
             flush();
         }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import io.tallyhouse.bench.scale.CatalogPeer;
+import io.tallyhouse.bench.scale.MeteredMonth;
 import io.tallyhouse.cli.local.ClusterFile;
 import io.tallyhouse.client.AuditEntry;
 import io.tallyhouse.client.Tenant;
@@ -30,6 +32,8 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +78,11 @@ class AccessIT {
         forgery = Forgery.on(CLUSTER);
         FurnishedTenant owner = new FurnishedTenant(CLUSTER, node).withTwoOfEverything();
         FurnishedTenant intruder = new FurnishedTenant(CLUSTER, node).withTwoOfEverything();
+        // Only with past hours does its metering have a second page.
+        try (CatalogPeer peer =
+                new CatalogPeer(CLUSTER.local(), CLUSTER.admin().cluster().shards())) {
+            new MeteredMonth(LocalDate.now(ZoneOffset.UTC).minusDays(2), 1).seed(peer, owner.credentials.name());
+        }
         FurnishedTenant gone = new FurnishedTenant(CLUSTER, node);
         FurnishedTenant suspended = new FurnishedTenant(CLUSTER, node);
         Sample.ALL.forEach(sample -> sample.placeholders().forEach(gone::value));
@@ -252,19 +261,21 @@ class AccessIT {
         FurnishedTenant world = new FurnishedTenant(CLUSTER, CLUSTER.nodes().getFirst());
         Probe probe = new Probe(world);
         assertThat(probe.at(cutOff)).containsOnly(200);
-        world.revoke(Probe.CREDENTIAL);
-        long revokedAtNanos = System.nanoTime();
 
         try {
+            // A running node would hear of the revocation, and read the keyring before the others are paused.
+            cutOff.pause();
+            world.revoke(Probe.CREDENTIAL);
+            long revokedAtNanos = System.nanoTime();
             for (TestNode other : CLUSTER.otherThan(cutOff)) {
                 other.pause();
             }
-            // Only a request would make it ask, so it has had no news of the revocation.
+            cutOff.resume();
             Thread.sleep(LEASE.minusNanos(System.nanoTime() - revokedAtNanos));
             assertThat(probe.at(cutOff)).containsExactly(429, 503);
         } finally {
-            for (TestNode other : CLUSTER.otherThan(cutOff)) {
-                other.resume();
+            for (TestNode node : CLUSTER.nodes()) {
+                node.resume();
             }
         }
         CLUSTER.restartAndSettle();

@@ -2,14 +2,14 @@ package io.tallyhouse.tests.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tallyhouse.catalog.tenants.Client;
+import io.tallyhouse.catalog.protocol.Client;
 import io.tallyhouse.client.storage.StorageKeys;
 import io.tallyhouse.gateway.auth.Tokens;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.model.ClusterSecret;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.CredentialIssuer;
 import io.tallyhouse.model.access.TenantRole;
-import io.tallyhouse.model.store.CredentialIssuer;
 import io.tallyhouse.model.store.StorageCredentials;
 import io.tallyhouse.s3.auth.SignedCredentials;
 import io.tallyhouse.server.config.NodeConfig;

@@ -3,7 +3,7 @@ package io.tallyhouse.tests.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.tallyhouse.catalog.home.proto.Keyring;
+import io.tallyhouse.catalog.protocol.home.Keyring;
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Table;

@@ -9,6 +9,8 @@ import static io.tallyhouse.tests.backup.BackupCase.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import io.tallyhouse.client.Pin;
 import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Query;
@@ -19,6 +21,7 @@ import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.store.bucket.LoopbackBucket;
 import io.tallyhouse.tests.client.CommandRun;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -31,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Tables whose files are in the bucket. The store's own tests cover faults during a move. */
 class BucketTierIT {
+    private static final String PLACE = "s3://bucket/backups";
+
     @AutoClose
     private static final LoopbackBucket BUCKET = new LoopbackBucket();
 
@@ -41,7 +46,7 @@ class BucketTierIT {
     static final TestCluster TARGET = cluster();
 
     @Test
-    void pinsSqlBackupsCollectionAndCheckReachThem(@TempDir Path backups) {
+    void pinsSqlBackupsCollectionAndCheckReachThem(@TempDir Path backups) throws IOException {
         TenantCredentials credentials = SOURCE.newTenant();
         Tenant tenant = SOURCE.client().tenant(credentials);
         Table table = forgetful(tenant, "clicks");
@@ -54,6 +59,7 @@ class BucketTierIT {
             overwrite(table, noise(10_000));
             live = awaitOnlyCopy(SOURCE, List.of(pinned));
             CommandRun.of("backup --to", backups, "--dir", SOURCE.directory()).json();
+            assertThatABackupInTheBucketPassesTheCommandBy(tenant);
             assertSound(SOURCE);
             assertThat(pin.rows()).hasSize(9_000);
         }
@@ -81,8 +87,51 @@ class BucketTierIT {
         assertThat(Clicks.readIds(TARGET.client().tenant(credentials).table(name("clicks"))))
                 .hasSize(10_000);
         assertSound(TARGET);
+        assertThatItRestoresAndShowsDamage(credentials);
 
         assertThatReadsOfManyFilesLetAWritePass(TARGET.client().tenant(credentials));
+    }
+
+    private static void assertThatABackupInTheBucketPassesTheCommandBy(Tenant tenant) {
+        Clicks.uploadAndCommit(forgetful(tenant, "small"), Clicks.rows(7));
+
+        CommandRun run = withBucket("backup --to " + PLACE + " --dir", SOURCE.directory());
+
+        JsonNode made = run.json();
+        long byBucket = made.required("bytes-by-bucket").asLong();
+        assertThat(byBucket).as("%s", run).isGreaterThan(19_000 << 10);
+        assertThat(made.required("bytes-by-nodes").asLong())
+                .isPositive()
+                .isEqualTo(made.required("copied-bytes").asLong() - byBucket);
+    }
+
+    private static void assertThatItRestoresAndShowsDamage(TenantCredentials credentials) throws IOException {
+        withBucket("backup prune --keep 1 --from", PLACE).json();
+        Tenant tenant = TARGET.client().tenant(credentials);
+        for (String table : List.of("clicks", "small")) {
+            withBucket(
+                            "restore --from %s --tenant %s --table app.%s --as app.%s2 --dir"
+                                    .formatted(PLACE, credentials.name(), table, table),
+                            TARGET.directory())
+                    .json();
+        }
+        assertThat(Clicks.readIds(tenant.table(name("clicks2")))).hasSize(10_000);
+        assertThat(Clicks.readIds(tenant.table(name("small2")))).containsExactly(7L);
+        withBucket("backup verify --from", PLACE).json();
+
+        for (String key : BUCKET.keys()) {
+            LoopbackBucket.Blob blob = BUCKET.get(key);
+            if (key.startsWith("backups/") && blob.content().size() > 9_000 << 10) {
+                byte[] damaged = blob.content().toByteArray();
+                damaged[damaged.length - 100] ^= 1;
+                BUCKET.put(key, new LoopbackBucket.Blob(ByteString.copyFrom(damaged), blob.metadata()));
+            }
+        }
+        assertThat(withBucket("backup verify --from", PLACE).toString()).contains("does not match its checksum");
+    }
+
+    private static CommandRun withBucket(String words, Object last) {
+        return CommandRun.of(words, last, "--endpoint", BUCKET.endpoint(), "--region", "us-east-1");
     }
 
     private static void assertThatReadsOfManyFilesLetAWritePass(Tenant tenant) {

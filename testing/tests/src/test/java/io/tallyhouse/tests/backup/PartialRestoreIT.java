@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhouse.backup.repository.Backup;
+import io.tallyhouse.backup.repository.DirectoryStorage;
+import io.tallyhouse.backup.repository.Repository;
 import io.tallyhouse.client.Access;
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Commit;
@@ -27,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -183,6 +187,32 @@ class PartialRestoreIT {
 
         assertThat(restore("--tenant " + tenant.name() + " --as full").json().required("credentials"))
                 .hasSize(100);
+    }
+
+    @Test
+    void aGrantThatOnlyAnEarlierReleaseAcceptedCostsOnlyItsCredential() {
+        Clicks.create(tenant, "clicks").append(Clicks.rows(1));
+        tenant.access().create("quoted", TenantRole.READ, "read:app");
+        tenant.access().create("plain", TenantRole.READ, "read:app");
+        backUp();
+        Backup backup = Repository.open(new DirectoryStorage(backups)).choose(Optional.empty());
+        backup.writeAccess(
+                backup.access().stream()
+                        .map(saved -> {
+                            var edited = saved.toBuilder();
+                            edited.getKeyringBuilder().getCredentialsBuilderList().stream()
+                                    .filter(credential -> credential.getName().equals("quoted"))
+                                    .forEach(credential -> credential.setGrants(0, "read:app.\"clicks\""));
+                            return edited.build();
+                        })
+                        .toList(),
+                backup.moment());
+
+        CommandRun run = restore("--tenant " + tenant.name() + " --as regranted");
+
+        assertThat(run.json().required("tables").asInt()).isOne();
+        assertThat(run.json().required("credentials")).hasSize(2);
+        assertThat(run.err()).contains("The credential quoted was left out");
     }
 
     @Test

@@ -22,7 +22,8 @@ class AccessCommandsIT {
     Path files;
 
     @Test
-    void anAdminHandsOutAndEndsAccessAndTheOperatorReplacesItsToken() throws IOException {
+    void anAdminHandsOutAndEndsAccessAndTheOperatorReplacesItsToken() throws IOException, InterruptedException {
+        assertThat(cluster.counter("tls_certificate_left_seconds")).isPositive();
         local("tenant create acme").lines();
         local("namespace create web --tenant acme").lines();
         Path reader = Files.write(

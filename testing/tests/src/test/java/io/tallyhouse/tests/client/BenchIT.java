@@ -53,7 +53,7 @@ class BenchIT {
         Path file = directory.resolve("report.json");
 
         CommandRun.of(
-                        "bench query --events 100000 --tenants 3"
+                        "bench query --events 100000 --tenants 3 --crowd-seconds 4"
                                 + " --scale 0.01 --rounds 1 --small-queries 5 --threads 2 --dir",
                         CLUSTER.directory(),
                         "--json",
@@ -70,6 +70,7 @@ class BenchIT {
         assertThat(report.at("/result/rows").asLong()).isPositive();
         assertThat(report.at("/beside-models/warm/count").asInt()).isEqualTo(5);
         assertThat(report.at("/crowd/tenants").asInt()).isEqualTo(3);
+        assertThat(report.at("/crowd/unchanged/per-second").asDouble()).isPositive();
     }
 
     @Test

@@ -63,6 +63,7 @@ class CommandLineIT {
         assertThat(run("read web.views --snapshot 1").lines()).hasSize(2);
         run("table restore web.views --tag good").lines();
         assertThat(run("table snapshots web.views").lines()).hasSize(3);
+        run("table restore web.views --tag good").failsWith(1, "would discard the 2 commits");
 
         run("table alter web.views --rename-column page=path --drop-column ms --add-column bot:boolean")
                 .lines();

@@ -3,6 +3,7 @@ package io.tallyhouse.tests.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import io.tallyhouse.client.Commit;
@@ -12,7 +13,6 @@ import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
-import io.tallyhouse.model.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +31,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command does what was typed, and its exit code and advice are true of what it did. */
 class CommandOutcomesIT {
@@ -148,6 +149,26 @@ class CommandOutcomesIT {
         assertThat(Clicks.readIds(table)).hasSize(6);
     }
 
+    @ParameterizedTest
+    @CsvSource({"import app.fresh --progress-dir", "ingest app.fresh --create --partition-by"})
+    void loadsThatRaceToMakeTheirTableAllLand(String command) throws IOException {
+        exportTwoRows();
+        List<Path> sources = new ArrayList<>();
+        for (int number = 0; number < 6; number++) {
+            sources.add(Files.copy(files.resolve("out/part-00000.parquet"), files.resolve(number + ".parquet")));
+        }
+        Object value = command.startsWith("import") ? files.resolve("progress") : "none";
+
+        List<CommandRun> runs = sources.stream()
+                .gather(Gatherers.mapConcurrent(
+                        6, source -> runAt(CLUSTER.nodes().getFirst().url(), command, value, source)))
+                .toList();
+
+        runs.forEach(CommandRun::lines);
+        assertThat(tenant.table(TableIdentifier.of("app", "fresh")).head().totalRecords())
+                .isEqualTo(12);
+    }
+
     @Test
     void anImportWhoseCommitNeverArrivedFinishesAfterAnother() throws IOException {
         exportTwoRows();
@@ -243,13 +264,16 @@ class CommandOutcomesIT {
     }
 
     @Test
-    void aDeletedPartitionOfNullsCanBeLoadedAgain() {
+    void aDeletedPartitionIsLoadedAgainOnlyOnRequest() {
         tenant.queries().run("CREATE OR REPLACE TABLE app.t PARTITIONED BY (k) AS SELECT 1 AS n, 'a' AS k");
         importDirectly(exported("SELECT 1 AS n, NULL::TEXT AS k", "out"), "first");
         tenant.queries().run("DELETE FROM app.t WHERE k IS NULL");
-        importDirectly(files.resolve("out"), "second");
 
-        assertThat(table.imports()).hasSize(2);
+        importByRelay(files.resolve("out")).failsWith(1, "--again");
+        runAt(relay.url(), "import app.t --again", files.resolve("out"), "--progress-dir", files.resolve("progress"))
+                .lines();
+
+        assertThat(table.head().totalRecords()).isEqualTo(2);
     }
 
     @Test
@@ -275,38 +299,67 @@ class CommandOutcomesIT {
             tenant.queries().run(edit);
             importByRelay(source).failsWith(1, "already imported");
         }
-        table.append(Clicks.rows(4));
-        tenant.queries().run("DELETE FROM app.t WHERE id > 10");
-        importByRelay(source).lines();
 
-        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(4L, 11L, 12L, 13L);
+        assertThat(Clicks.readIds(table)).containsExactly(13L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE app.t SET id = id + 20",
+                "DELETE FROM app.t; INSERT INTO app.t (id, name) VALUES (1, 'a'), (11, 'b')",
+                "ALTER TABLE app.t DROP name; ALTER TABLE app.t ADD name TEXT; DELETE FROM app.t WHERE id = 1"
+            })
+    void orAfterChangesThatMayHaveKeptThemButNewFilesStillLand(String changes) {
+        table.append(Clicks.rows(1));
+        Path source = exported("SELECT 11::BIGINT AS id, 'b' AS name", "out");
+        importDirectly(source, "elsewhere");
+        Splitter.on(';').split(changes).forEach(tenant.queries()::run);
+
+        importByRelay(source).failsWith(1, "already imported");
+        importByRelay(exported("SELECT 12::BIGINT AS id", "new")).lines();
+        importByRelay(source).failsWith(1, "already imported");
     }
 
     @Test
-    void orAfterAnUpdateOfAllItsRows() {
-        table.append(Clicks.rows(1));
-        Path source = exported("SELECT id + 10 AS id FROM app.t", "out");
-        importDirectly(source, "elsewhere");
-        tenant.queries().run("UPDATE app.t SET id = 20 WHERE id = 11");
+    void anEmptiedTableIsLoadedAgainFolderByFolder() {
+        List<Path> folders =
+                List.of(exported("SELECT 1::BIGINT AS id", "monday"), exported("SELECT 2::BIGINT AS id", "tuesday"));
+        for (String machine : List.of("first", "second", "third")) {
+            tenant.queries().run("TRUNCATE app.t");
+            folders.forEach(folder -> importDirectly(folder, machine));
+        }
 
-        importByRelay(source);
-
-        List<Long> ids = Clicks.readIds(table);
-        KnownBug.stillFails("11L", () -> assertThat(ids).containsExactlyInAnyOrder(1L, 20L));
+        assertThat(Clicks.readIds(table)).containsExactlyInAnyOrder(1L, 2L);
     }
 
     @Test
     void orIfItHadMoreFilesThanASummaryCanName() throws IOException {
         exportTwoRows();
-        for (int copy = 0; copy < 8_000; copy++) {
-            Files.createLink(files.resolve("out/" + copy), files.resolve("out/part-00000.parquet"));
+        Path first = files.resolve("out/part-00000.parquet");
+        for (int copy = 0; copy < 8_100; copy++) {
+            Files.createLink(files.resolve("out/" + copy), first);
         }
         importDirectly(files.resolve("out"), "elsewhere");
+        assertThat(table.imports()
+                        .mapToInt(past -> past.summary()
+                                        .getOrDefault("imported-files", "")
+                                        .length()
+                                / 8)
+                        .sum())
+                .isEqualTo(8_101);
+        long unfinished = table.imports().toList().getLast().snapshotId();
+        Path more = Files.createDirectory(files.resolve("more"));
+        for (int copy = 0; copy < 1_000; copy++) {
+            Files.createLink(more.resolve("new" + copy), first);
+        }
+        importDirectly(more, "another");
 
-        String marks = table.imports().toList().getFirst().summary().getOrDefault("imported-files", "");
+        // Now the record is as release 0.5.0 left it, or a command that was killed after its commit.
+        table.restore(unfinished);
 
-        KnownBug.stillFails(
-                "but was: 8000", () -> assertThat(marks.length() / 8).isEqualTo(8_001));
+        importByRelay(more).failsWith(1, "the table names only 8000");
+        importDirectly(more, "elsewhere");
     }
 
     @Test
@@ -322,8 +375,8 @@ class CommandOutcomesIT {
         assertThat(Clicks.readIds(table)).hasSize(4);
 
         tenant.queries().run("DELETE FROM app.t");
-        table.append(Clicks.rows(1));
         importDirectly(source, "third");
+        table.append(Clicks.rows(1));
         assertThat(Clicks.readIds(table)).hasSize(3);
 
         tenant.queries().run("DELETE FROM app.t");

@@ -43,6 +43,20 @@ class MixedBenchIT {
     }
 
     @Test
+    void commitsOfManyFilesAreCheckedWhileTheSchemaChanges(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("report.json");
+        String wide = "bench wide --writers 3 --columns 10 --changing-columns 20 --seconds 3 --warm-up 0 --dir";
+
+        CommandRun.of(wide, CLUSTER.directory(), "--json", file).lines();
+
+        JsonNode report = RestJson.read(Files.readAllBytes(file));
+        assertThat(report.at("/check/passed").asBoolean()).isTrue();
+        assertThat(report.at("/kinds/commit-of-many-files/count").asLong()).isGreaterThanOrEqualTo(3);
+        assertThat(report.at("/kinds/release/count").asLong()).isPositive();
+        assertThat(report.at("/background/new schemas/done").asLong()).isPositive();
+    }
+
+    @Test
     void aSteadyRunsLoadsListAThousandSnapshots(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("report.json");
         String mixed =

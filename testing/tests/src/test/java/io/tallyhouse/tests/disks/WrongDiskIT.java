@@ -16,6 +16,7 @@ import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.server.NewCluster;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,7 +130,7 @@ class WrongDiskIT {
                 .isEqualTo(200);
     }
 
-    /** As when the volumes are not mounted after a power cut. */
+    /** As when the machines come back from a power cut without their volumes, and are configured anew. */
     @Test
     void nodesWhoseDirectoriesAreAllMissingFoundNothing() throws Exception {
         grow();
@@ -138,6 +139,7 @@ class WrongDiskIT {
         }
         for (TestNode node : cluster.nodes()) {
             Files.move(node.disk(), node.disk().resolveSibling(node.id() + ".unmounted"));
+            configureAnew(node);
             node.start();
         }
         for (TestNode node : cluster.nodes()) {
@@ -149,6 +151,17 @@ class WrongDiskIT {
                             && Files.exists(node.disk().resolve("lock")));
             assertThat(node.disk().resolve("new-cluster")).doesNotExist();
         }
+    }
+
+    private static void configureAnew(TestNode node) throws IOException {
+        Path config = node.disk().resolveSibling(node.id() + ".properties");
+        String lines = Files.readString(config);
+        try (var withWhatLiesBeside = Files.newDirectoryStream(config.getParent(), config.getFileName() + "*")) {
+            for (Path file : withWhatLiesBeside) {
+                Files.delete(file);
+            }
+        }
+        Files.writeString(config, lines);
     }
 
     private void grow() throws Exception {

@@ -78,7 +78,8 @@ class MovedRowsIT {
         sql.run("INSERT INTO t VALUES (1, 'a stayer'), (99, 'a stayer')");
         insertAndMove("(10, 'b'), (30, 'a')");
 
-        delete(1, 10, 20);
+        delete(1, 20);
+        assertThatThrownBy(() -> delete(10)).hasMessageContaining("may have moved");
         assertThatThrownBy(() -> delete(30, 99)).hasMessageContaining("may have moved");
         deleteIn(table.spec(), 30);
         delete(30, 99);
@@ -141,24 +142,52 @@ class MovedRowsIT {
                 .commit();
         assertThat(table.spec().specId()).isZero();
 
-        delete(20);
+        delete(15);
+        assertThatThrownBy(() -> delete(20)).hasMessageContaining("may have moved");
         assertThatThrownBy(() -> delete(30)).hasMessageContaining("may have moved");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aStaleRowCanBeDeletedThoughItsSuccessorSharesAFileWithMovedRows(boolean hasMoveExpired) throws IOException {
-        sql.run("INSERT INTO t VALUES (1, 'a stayer'), (30, 'a stale one'), (99, 'a stayer')");
+    @Test
+    void aStaleRowCanBeDeletedUntilItsSuccessorMayPassForAMovedRow() throws IOException {
+        sql.run("INSERT INTO t VALUES (1, 'a stayer'), (30, 'a stale one'), (31, 'a stale one'), (99, 'a stayer')");
         insertAndMove("(50, 'a')");
-        sql.run("INSERT INTO t VALUES (30, 'a fresh one'), (31, 'a')");
-        sql.run("UPDATE t SET name = name || '!' WHERE id IN (31, 50)");
-        if (hasMoveExpired) {
-            expireHistory();
-        }
+        sql.run("INSERT INTO t VALUES (30, 'a fresh one'), (31, 'a fresh one'), (32, 'a')");
 
-        assertThatThrownBy(() -> delete(30, 50)).hasMessageContaining("may have moved");
         delete(30);
         assertThat(namesOf(30)).containsExactly("a fresh one");
+
+        sql.run("UPDATE t SET name = name || '!' WHERE id IN (32, 50)");
+        assertThatThrownBy(() -> delete(31)).hasMessageContaining("delete them in SQL");
+    }
+
+    @Test
+    void upsertsGoOnInTheNewSpecUnlessTheyWouldLeaveAKeyInTheOld() throws IOException {
+        sql.run("INSERT INTO t VALUES (1, 'a stayer'), (99, 'a stayer')");
+        sql.run("INSERT INTO t VALUES (30, 'a')");
+        table.updateSpec().removeField("name_trunc").addField("name").commit();
+        sql.run("UPDATE t SET name = name WHERE id = 30");
+        expireHistory();
+
+        deleteIn(table.spec(), 20, 30);
+        assertThatThrownBy(() -> deleteIn(table.spec(), 99)).hasMessageContaining("rewrite the older files");
+
+        sql.run("UPDATE t SET name = 'a'");
+        deleteIn(table.spec(), 99);
+        assertThat(namesOf(30)).isEmpty();
+        assertThat(namesOf(99)).isEmpty();
+        assertThat(namesOf(1)).containsExactly("a");
+    }
+
+    @Test
+    void aRowIsNotMissedOnceItsMoveHasExpiredAndItsFirstSpecIsTheTablesAgain() throws IOException {
+        insertAndMove("(10, 'a'), (30, 'a')");
+        table.updateSpec()
+                .addField("name_trunc", Expressions.truncate("name", 1))
+                .commit();
+        expireHistory();
+
+        delete(20);
+        assertThatThrownBy(() -> delete(30)).hasMessageContaining("may have moved");
     }
 
     @Test
@@ -167,9 +196,7 @@ class MovedRowsIT {
         insertAndMove("(30, 'a')");
         expireHistory();
 
-        KnownBug.stillFails(
-                "to raise a throwable",
-                () -> assertThatThrownBy(() -> delete(30)).hasMessageContaining("may have moved"));
+        assertThatThrownBy(() -> delete(30)).hasMessageContaining("may have moved");
     }
 
     @Test

@@ -26,6 +26,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.Calendar;
 import java.util.List;
 import java.util.Random;
 import java.util.TimeZone;
@@ -200,6 +201,132 @@ class PostgresPortIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"price (%s)", "%s", "it's %s"})
+    void aPreparedQueryFollowsColumnsWhoseNamesLookLikeExpressions(String name) throws Exception {
+        String first = "1 AS \"%s\"".formatted(name.formatted(1));
+        String second = "2 AS \"%s\"".formatted(name.formatted(2));
+        sql.queries().run("CREATE TABLE t AS SELECT %s, %s".formatted(first, second));
+        try (Connection connection = connect();
+                PreparedStatement all = connection.prepareStatement("SELECT *, ? + 1 FROM t")) {
+            connection.setAutoCommit(false);
+            for (int run = 0; run < 8; run++) {
+                all.setInt(1, run);
+                assertThat(rows(all.executeQuery(), name.formatted(1))).containsExactly("1");
+            }
+            connection.setAutoCommit(true);
+            sql.queries().run("CREATE OR REPLACE TABLE t AS SELECT %s, %s".formatted(second, first));
+
+            assertThat(rows(all.executeQuery(), name.formatted(1))).containsExactly("1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stringtype=unspecified", "preferQueryMode=simple"})
+    void textThatLooksLikeADateIsOneOnlyWhereADateIsWanted(String option) throws Exception {
+        String text = "2027-01-05 +02";
+        sql.queries().run("CREATE TABLE t (note VARCHAR, day DATE, wall TIMESTAMP, instant TIMESTAMPTZ)");
+        try (Connection connection = connect(CLUSTER, sql, "&" + option)) {
+            for (String write : List.of(
+                    "INSERT INTO t VALUES (?, ?, ?, ?)",
+                    "INSERT INTO t SELECT ?, ?, ?, ?",
+                    "UPDATE t SET note = ?, day = ?, wall = ?, instant = ?",
+                    "MERGE INTO t USING (VALUES (?, ?, ?, ?)) s(n, d, w, i) ON note = n AND day = d AND wall = w::TIMESTAMP"
+                            + " WHEN MATCHED THEN UPDATE SET note = n, instant = i",
+                    "INSERT INTO t FROM t WHERE note = ? AND day IN (?) AND wall >= ? AND instant <= coalesce(?, now())")) {
+                PreparedStatement statement = connection.prepareStatement(write);
+                statement.setString(1, text);
+                for (int index = 2; index <= 4; index++) {
+                    statement.setDate(
+                            index,
+                            new Date(OffsetDateTime.parse("2027-01-05T00:00+02:00")
+                                            .toEpochSecond()
+                                    * 1000),
+                            Calendar.getInstance(TimeZone.getTimeZone("GMT+02:00")));
+                }
+                assertThat(statement.executeUpdate()).as(write).isPositive();
+
+                assertThat(sql.rows("SELECT DISTINCT note, day, day(wall), hour(instant) FROM t"))
+                        .containsExactly("[\"%s\",\"2027-01-05\",5,22]".formatted(text));
+            }
+        }
+    }
+
+    @Test
+    void aDateReachesItsCastThroughAListOrAnExpression() throws Exception {
+        sql.queries().run("CREATE TABLE t (days DATE[])");
+        try (Connection connection = connect()) {
+            PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (ARRAY[?, NULL]::date[])");
+            insert.setDate(1, Date.valueOf("2027-01-05"));
+            insert.executeUpdate();
+            for (String query : List.of(
+                    "SELECT days[1] AS day FROM t WHERE days[1] = ANY(ARRAY[?]::date[])",
+                    "SELECT day::date AS day FROM unnest(CAST(ARRAY[?] AS timestamptz[])) AS given(day)",
+                    "SELECT coalesce(?, NULL)::date AS day",
+                    "SELECT (CASE WHEN len(days) > 0 THEN ? END)::date AS day FROM t",
+                    "SELECT max(given)::date AS day FROM (SELECT ? AS given)")) {
+                PreparedStatement statement = connection.prepareStatement(query);
+                statement.setDate(1, Date.valueOf("2027-01-05"));
+
+                assertThat(rows(statement.executeQuery(), "day")).as(query).containsExactly("2027-01-05");
+            }
+        }
+    }
+
+    @Test
+    void binaryValuesWithNoTypeAreTextWhereverTextIsStored() throws Exception {
+        sql.queries().run("CREATE TABLE t (bytes BLOB, note VARCHAR, document JSON)");
+        try (RawPostgres client = new RawPostgres(url(CLUSTER), sql.credentials())) {
+            for (String write : List.of(
+                    "INSERT INTO app.t SELECT $1, $1, $1",
+                    "INSERT INTO app.t VALUES (coalesce($1, ''), nullif($1, ''), ($1))",
+                    "UPDATE app.t SET bytes = bytes[:0] || $1, note = note[:0] || $1, document = concat($1, '')",
+                    "MERGE INTO app.t USING (VALUES ($1)) s(x) ON false WHEN NOT MATCHED THEN INSERT VALUES (x, x, x)")) {
+                assertThat(runWithBinary(client, write, "\"\303\251\\n\"", false))
+                        .anyMatch(reply -> reply.startsWith("C"));
+
+                assertThat(sql.rows("SELECT DISTINCT hex(bytes), hex(note), hex(document ->> '$') FROM t"))
+                        .as(write)
+                        .containsExactly("[\"22C3A95C6E22\",\"22C3A95C6E22\",\"C3A90A\"]");
+            }
+        }
+        assertThat(sql.rows("SELECT count(*) = 3 FROM t")).containsExactly("[true]");
+    }
+
+    /** The node-postgres driver sends a Buffer so. */
+    @Test
+    void binaryValuesWithNoTypeKeepTheirBytes() throws Exception {
+        sql.queries().run("CREATE TABLE t (bytes BLOB, note VARCHAR)");
+        List<String> texts = List.of("a\\x41b", "\\x4142", "a\\b", "\303\251", "it's", "", "a\0");
+        try (RawPostgres client = new RawPostgres(url(CLUSTER), sql.credentials())) {
+            for (String bytes : texts) {
+                assertThat(runWithBinary(client, "INSERT INTO app.t VALUES ($1, $1)", bytes, false))
+                        .contains("CINSERT 0 1\0");
+                assertThat(runWithBinary(client, "FROM app.t WHERE bytes = $1 AND encode(note) = bytes", bytes, false))
+                        .contains("CSELECT 1\0");
+            }
+            runWithBinary(client, "INSERT INTO app.t (bytes) VALUES ($1)", "\0\377", false);
+
+            assertThat(runWithBinary(client, "SELECT upper($1)", "\303\251", true))
+                    .as("a client that was told to send text")
+                    .contains("D\0\1\0\0\0\2\303\211");
+        }
+        assertThat(sql.rows("SELECT string_agg(hex(bytes), ' ' ORDER BY bytes) FROM t"))
+                .containsExactly("[\" 00FF 5C7834313432 6100 615C62 615C78343162 69742773 C3A9\"]");
+    }
+
+    private static List<String> runWithBinary(RawPostgres client, String statement, String bytes, boolean asksForTypes)
+            throws IOException {
+        client.send("P", "\0%s\0\0\0".formatted(statement));
+        if (asksForTypes) {
+            client.send("D", "S\0");
+        }
+        client.send("B", "\0\0\0\1\0\1\0\1\0\0\0%c%s\0\0".formatted(bytes.length(), bytes));
+        client.send("E", "\0\0\0\0\0");
+        client.send("S", "");
+        return client.readUntilReady();
+    }
+
     @Test
     void aWriteIsStoppedByACancelATimeoutOrALostClient() throws Exception {
         sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
@@ -346,9 +473,14 @@ class PostgresPortIT {
     }
 
     static Connection connect(TestCluster cluster, TenantSql sql) throws IOException, SQLException {
+        return connect(cluster, sql, "");
+    }
+
+    private static Connection connect(TestCluster cluster, TenantSql sql, String options)
+            throws IOException, SQLException {
         return DriverManager.getConnection(
-                "jdbc:%s/%s?currentSchema=app"
-                        .formatted(url(cluster), sql.tenant().name()),
+                "jdbc:%s/%s?currentSchema=app%s"
+                        .formatted(url(cluster), sql.tenant().name(), options),
                 sql.credentials().clientId(),
                 sql.credentials().clientSecret());
     }

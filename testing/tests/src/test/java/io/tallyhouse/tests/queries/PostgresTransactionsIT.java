@@ -68,6 +68,32 @@ class PostgresTransactionsIT {
     }
 
     @Test
+    void anOffsetMovesOnlyWithTheCommitAndCopiedRowsKeepTheirNumbers() throws Exception {
+        sql.queries().run("CREATE TABLE source AS SELECT 1 AS id");
+        sql.queries().run("CREATE TABLE t AS SELECT * FROM (VALUES (8), (9)) AS given(id)");
+        String fresh = "SELECT id FROM source WHERE _last_updated_sequence_number > consumed('source', 0)";
+        try (Connection connection = connect();
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            assertThat(statement.executeUpdate("INSERT INTO t " + fresh)).isOne();
+            connection.rollback();
+
+            assertThat(statement.executeUpdate("DELETE FROM t WHERE id IN (%s)".formatted(fresh)))
+                    .isZero();
+            assertThat(statement.executeUpdate("INSERT INTO t %s UNION ALL SELECT 7".formatted(fresh)))
+                    .isEqualTo(2);
+            assertThat(statement.executeUpdate("DELETE FROM t WHERE id IN (7, 8)"))
+                    .isEqualTo(2);
+            connection.commit();
+
+            assertThat(statement.executeUpdate("INSERT INTO t " + fresh)).isZero();
+            connection.commit();
+        }
+        assertThat(sql.rows("SELECT id, _last_updated_sequence_number FROM t ORDER BY id"))
+                .containsExactly("[1,2]", "[9,1]");
+    }
+
+    @Test
     void aLostConnectionUndoesItsTransaction() throws Exception {
         sql.queries().run("CREATE TABLE t AS SELECT 1 AS id");
         for (String write : List.of("INSERT INTO t VALUES (2)", "DELETE FROM t", "TRUNCATE t")) {

@@ -232,7 +232,7 @@ class QueriesIT {
         IntStream.range(0, 130).forEach(_ -> table.events().post("{\"id\": 1000}"));
         await().atMost(TestCluster.PATIENCE).until(() -> table.head().totalDataFiles() < 100);
         await().atMost(TestCluster.PATIENCE).until(() -> table.snapshots().count() == 1);
-        sql.tenant().dropTable(TableIdentifier.of(Clicks.NAMESPACE, "t"));
+        sql.tenant().purgeTable(TableIdentifier.of(Clicks.NAMESPACE, "t"));
         sql.queries().run("CREATE TABLE t AS SELECT 7 AS id");
         assertThat(CLUSTER.admin().pins(tenant)).anyMatch(pin -> pin.table() == null && pin.snapshotId() == 20);
         assertThat(query.status().state()).isEqualTo("running");

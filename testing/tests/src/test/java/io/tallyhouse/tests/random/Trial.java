@@ -60,6 +60,10 @@ final class Trial {
 
     private Table create(Tenant tenant, Type schema) {
         Map<String, String> properties = new TreeMap<>(AllSteps.PROPERTIES);
+        // Not drawn, so that a seed keeps its steps. Otherwise a DELETE writes such small files anew.
+        if (seed % 2 == 1) {
+            properties.put("write.delete.mode", "merge-on-read");
+        }
         if (dice.oneIn(3)) {
             properties.put("write.metadata.metrics.default", dice.pick(METRICS));
         }

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tallyhouse.catalog.KeyLifetimes;
+import io.tallyhouse.catalog.protocol.KeyLifetimes;
 import io.tallyhouse.client.http.Resend;
 import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.Checkpoint;

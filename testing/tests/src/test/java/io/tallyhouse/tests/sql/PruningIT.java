@@ -9,6 +9,7 @@ import static org.apache.iceberg.expressions.Expressions.isNull;
 import static org.apache.iceberg.expressions.Expressions.lessThan;
 import static org.apache.iceberg.expressions.Expressions.startsWith;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.client.Commit;
@@ -39,6 +40,82 @@ import org.junit.jupiter.api.Test;
 
 /** Inputs that pruning has hidden rows for, through SQL, the file listing, a planned scan and the Java client. */
 class PruningIT extends SqlTest {
+    /** Each line has the files that a query reads, with those of a probe for a greatest value, and the query. */
+    @Test
+    void skipsFilesByWhatOnlyTheDataCanTell() {
+        tenDays();
+        both("CREATE TABLE model AS FROM days WHERE id < 85");
+        both("CREATE TABLE none AS FROM days LIMIT 0");
+
+        assertAll("""
+                1 SELECT id FROM days ORDER BY ts DESC LIMIT 5
+                2 SELECT id FROM days ORDER BY ts DESC LIMIT 5 OFFSET 6
+                1 SELECT id FROM days ORDER BY id LIMIT 10
+                11 SELECT id FROM days ORDER BY ts DESC NULLS FIRST LIMIT 5
+                11 SELECT id FROM days ORDER BY ts DESC LIMIT 101
+                11 SELECT id FROM days WHERE id % 50 = 0 ORDER BY ts DESC LIMIT 2
+                11 SELECT id FROM days ORDER BY -id LIMIT 2
+                1 SELECT max(ts) FROM days
+                1 SELECT min(day) FROM days
+                11 SELECT max(ts), count(*) FROM days
+                11 SELECT max(id) FILTER (id % 50 = 0) FROM days
+                11 SELECT max(ts) FROM days GROUP BY id < 50
+                4 SELECT id FROM days WHERE ts > (SELECT max(ts) FROM model)
+                4 SELECT id FROM days WHERE (SELECT coalesce(max(id), 0) FROM model) <= id
+                4 SELECT id FROM days WHERE day = (SELECT max(day) FROM model)
+                6 SELECT id FROM days WHERE ts >= (SELECT max(ts) FROM model) - INTERVAL 1 DAY
+                3 SELECT id FROM days WHERE ts >= (SELECT max(ts) - INTERVAL 24 HOURS FROM days)
+                11 SELECT id FROM days WHERE id > (SELECT coalesce(max(id), 3) FROM none)
+                12 SELECT id FROM days WHERE ts < (SELECT max(ts) FROM model)
+                12 SELECT id FROM days WHERE id > (SELECT max(id) FROM model WHERE id % 50 = 0)
+                12 SELECT days.id FROM days LEFT JOIN (SELECT max(id) AS top FROM model) ON id > top
+                2 SELECT id FROM days WHERE id = ANY([3, 95])
+                1 SELECT id FROM days WHERE id = ANY(ARRAY['3', '4']::BIGINT[])""".lines().map(line -> line.split(" ", 2)).map(each -> () -> {
+            assertSameAsPlain(each[1]);
+            assertThat(run(each[1]).filesRead()).as(each[1]).isEqualTo(Long.parseLong(each[0]));
+        }));
+
+        run("ALTER TABLE days SET ('write.delete.mode' = 'merge-on-read')");
+        both("DELETE FROM days WHERE id > 90");
+        assertSameAsPlain("SELECT id FROM days ORDER BY ts DESC LIMIT 5");
+        assertSameAsPlain("SELECT id FROM days WHERE id >= (SELECT max(id) FROM days)");
+    }
+
+    @Test
+    void anEditReadsOnlyTheFilesWithinItsSourcesBounds() {
+        tenDays();
+        both("CREATE TABLE source AS SELECT * REPLACE (id + 1 AS id) FROM days WHERE id IN (95, 99) OR id IS NULL");
+        both("CREATE TABLE none AS FROM days LIMIT 0");
+        String merge =
+                "MERGE INTO days USING %s s ON %s WHEN MATCHED THEN UPDATE SET day = NULL WHEN NOT MATCHED THEN INSERT";
+
+        // The source is read once, and a file that changes is read again to be written anew.
+        assertEdit(3, merge.formatted("source", "days.id = s.id"));
+        assertEdit(0, merge.formatted("none", "days.id = s.id"));
+        // The first has inserted a second row of nulls, in a file of its own.
+        assertEdit(7, merge.formatted("source", "days.id IS NOT DISTINCT FROM s.id"));
+        assertEdit(3, "DELETE FROM days WHERE id IN (SELECT id FROM source)");
+        assertEdit(1, merge.formatted("source", "FALSE"));
+        both(
+                "MERGE INTO days USING source s ON days.id = s.id WHEN NOT MATCHED BY SOURCE AND days.id < 15 THEN DELETE");
+        assertSameAsPlain("FROM days");
+    }
+
+    /** A file for each, with ten rows, and one with a row of nulls. */
+    private void tenDays() {
+        String rows = """
+                SELECT n AS id, TIMESTAMPTZ '2027-01-01 00:00:00Z' + to_hours(n // 10 * 24 + n % 10) AS ts, DATE '2027-01-01' + (n // 10)::INTEGER AS day
+                FROM (FROM range(100) UNION ALL SELECT NULL) AS r(n)""";
+        plain.run("CREATE TABLE days AS " + rows);
+        run("CREATE TABLE days PARTITIONED BY (day(ts)) WITH ('compaction.enabled' = 'false') AS " + rows);
+    }
+
+    private void assertEdit(int filesRead, String sql) {
+        plain.run(sql);
+        assertThat(run(sql).filesRead()).as(sql).isEqualTo(filesRead);
+        assertSameAsPlain("FROM days");
+    }
+
     @Test
     void findsUuidsOnBothSidesOfTheSign() {
         String low = "2b000000-0000-0000-0000-000000000000";

@@ -33,6 +33,16 @@ class SqlAgainstPostgresIT {
 
     private static final Pattern PARAMETER = Pattern.compile("\\$([^$]*)\\$");
 
+    private static final String TIME_FORMATS = """
+            01 Mon
+            MI:00
+            YYYY-MM-DD"T"HH24:MI:SS.US
+            yyyy/mm/dd hh:mi:ss.ms am, HH12 PM
+            MONTH Month month MON Mon mon DAY Day day DY Dy dy
+            FMMonth FMDD, FMYYYY FMHH24:FMMI FMday
+            IYYY-"W"IW-ID "Q"Q W WW FMWW D DDD YY
+            DD% "it''s \\"MM\\"" é""";
+
     /** For a longer search, set {@code -Dqueries.seed} and {@code -Dqueries.count}. */
     @Test
     void generatedReadsAndWritesGivePostgresRows() throws IOException, InterruptedException, SQLException {
@@ -50,6 +60,14 @@ class SqlAgainstPostgresIT {
                             access.get("uri"), access.get("jdbc.user"), access.get("jdbc.password"))) {
                 createTables(ours);
                 createTables(theirs);
+                assertAll(TIME_FORMATS.lines().map(format -> () -> {
+                    String sql = """
+                            SELECT to_char(t, '%1$s'), to_char(t::TIMESTAMP, '%1$s'), to_char(t::DATE, '%1$s')
+                            FROM (VALUES (TIMESTAMPTZ '2027-01-03 23:04:05.067891Z'), ('1999-05-31 16:00:00Z'), ('0987-09-09 12:00:00Z'), (NULL)) AS v(t)""".formatted(format);
+                    assertThat(outcome(ours, "Etc/GMT-8", sql))
+                            .as(format)
+                            .containsExactlyInAnyOrderElementsOf(outcome(theirs, "Etc/GMT-8", sql));
+                }));
                 assertAll(LongStream.range(0, Long.getLong("queries.count", 300))
                         .mapToObj(step -> () -> {
                             String zone = statements.next("zone");

@@ -384,6 +384,24 @@ class SqlConflictsIT extends SqlTest {
         assertRows("SELECT count(*), count(DISTINCT id), max(id) FROM t", "%1$d|%1$d|anon-1".formatted(next.get() + 1));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "DOUBLE, 17 0 -100 9.99 9007199254740992 246801357913579140 100000000000000000000 1e+21",
+        "FLOAT, 17 0.1 16777216",
+        "'DECIMAL(38, 18)', 17 0 100 9.99 18446744073709551615",
+        "'DECIMAL(9, 2)', 17.00 9.90"
+    })
+    void numbersBecomeTheTextThatLaterPostsStore(String type, String numbers) {
+        run("CREATE TABLE t (k INTEGER, \"u%d\" " + type + ")");
+        String events = "{\"k\": 1}{\"u%d\": " + numbers.replace(" ", "}{\"u%d\": ") + "}";
+        table("t").events().post(events);
+
+        run("ALTER TABLE t ALTER \"u%d\" TYPE VARCHAR");
+        table("t").events().post(events);
+
+        assertRows("SELECT \"u%d\" FROM t GROUP BY 1 HAVING count(*) <> 2");
+    }
+
     @Test
     void aColumnBecomesTextWithoutCuttingTheHistory() {
         run(CREATE);

@@ -2,6 +2,8 @@ package io.tallyhouse.tests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.tallyhouse.bench.query.PlainDuck;
 import io.tallyhouse.client.Table;
@@ -117,6 +119,19 @@ abstract class SqlTest {
     void assertRows(String sql, String... expected) {
         assertThat(rows(sql)).as(sql).containsExactlyInAnyOrder(expected);
         assertThat(streaming.rows(tenant, sql)).as("streamed: " + sql).containsExactlyInAnyOrder(expected);
+    }
+
+    /** Each line has a query's only row, an @ and the query. A row that begins with ! is a part of its refusal. */
+    void assertCases(String lines) {
+        assertAll(lines.lines().map(line -> line.split(" +@ ", 2)).map(each -> () -> {
+            if (each[0].startsWith("!")) {
+                assertThatThrownBy(() -> run(each[1]), "%s", each[1]).hasMessageContaining(each[0].substring(1));
+            } else {
+                assertThat(assertDoesNotThrow(() -> rows(each[1]), each[1]))
+                        .as("%s", each[1])
+                        .containsExactly(each[0]);
+            }
+        }));
     }
 
     void assertSameAsPlain(String sql) {

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tallyhouse.bench.query.ArrowRows;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.query.engine.Attempt;
 import io.tallyhouse.query.engine.Checkpoint;
 import io.tallyhouse.query.engine.DuckEngine;
@@ -43,6 +44,7 @@ final class TestEngine implements AutoCloseable {
         UUID lastingKey = UUIDUtil.generateUuidV7();
         boolean describeOnly;
         String timeZone = "";
+        String transaction = "";
         InstantSource clock = InstantSource.system();
         Set<String> grants = Set.of();
         volatile double progress;
@@ -71,7 +73,7 @@ final class TestEngine implements AutoCloseable {
                                 timeZone,
                                 readOnly,
                                 describeOnly,
-                                ""),
+                                transaction),
                         this);
             } catch (InterruptedException stopped) {
                 throw new IllegalStateException("interrupted", stopped);
@@ -157,7 +159,7 @@ final class TestEngine implements AutoCloseable {
         Map<String, String> given = new HashMap<>(Map.of("sql.threads", "4", "sql.memory-bytes", "1000000000"));
         settings.forEach((key, value) -> given.put(key, value.toString()));
         directory = parent.resolve("engine-" + UUID.randomUUID());
-        engine = DuckEngine.start(new Settings(given), directory, metrics);
+        engine = DuckEngine.start(new Settings(given), directory, Level.SIX, metrics);
     }
 
     Query query(Tenant tenant, String sql) {

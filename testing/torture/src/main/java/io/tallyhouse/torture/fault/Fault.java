@@ -46,23 +46,30 @@ public enum Fault {
     /** One node runs for a tenth of the time. At times a second is killed or cut off meanwhile. */
     SLOW_NODE,
     /** Two nodes lose their disks while the third has every acknowledged write, so its rebuild must lose nothing. */
-    REBUILD;
+    REBUILD,
+    /** The busiest shard splits. Each time, a node or all are killed at the next of its milestones. */
+    SPLIT_SHARD;
 
     /** A run that names no faults has these, so that an old seed draws what it always did. */
     public static List<Fault> basic() {
         return List.copyOf(EnumSet.range(KILL, OLD_DISK_BESIDE_LAGGARD));
     }
 
-    /** What {@code --all} stands for, for the same reason. */
+    /** What {@code --all} stands for. */
     public static List<Fault> usual() {
-        return List.copyOf(EnumSet.range(KILL, SLOW_NODE));
+        return List.copyOf(EnumSet.complementOf(EnumSet.of(REBUILD)));
     }
 
     /** It strikes only when everything has three copies. */
     boolean needsWholeCluster() {
         return EnumSet.range(EMPTY_DISK, OLD_DISK_BESIDE_LAGGARD).contains(this)
                 || EnumSet.range(FULL_DISK, HUNG_DISK).contains(this)
-                || this == REBUILD;
+                || this == REBUILD
+                || this == SPLIT_SHARD;
+    }
+
+    boolean reboots() {
+        return this == POWER_OFF || this == POWER_OFF_ALL;
     }
 
     boolean needsImpairments() {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,6 +37,7 @@ public final class Nemesis implements AutoCloseable {
     private static final Duration UNTIL_KEPT_OUT = Duration.ofSeconds(30);
 
     private static final int MOST_FREE_BYTES = 200_000;
+    private static final Set<Fault> LAST = Set.of(Fault.HUNG_DISK, Fault.SPLIT_SHARD);
 
     private final List<Machine> machines;
     private final Map<Machine, Impairments> impairments = new HashMap<>();
@@ -50,6 +52,8 @@ public final class Nemesis implements AutoCloseable {
     private final Operator operator;
     private final Reshaper reshaper;
     private Random random;
+    /** Some writes may be on one disk alone, which nothing could prove current after a reboot. */
+    private boolean mayHaveOneCopy;
 
     public Nemesis(LocalCluster cluster, Network network, History history, List<Fault> kinds, long seed) {
         this.machines =
@@ -61,7 +65,7 @@ public final class Nemesis implements AutoCloseable {
         this.random = new Random(seeds.nextLong());
         this.damageable = machines.get(random.nextInt(machines.size()));
         this.operator = new Operator(machines, damageable, new Monitor(cluster.adminToken()), history);
-        this.reshaper = new Reshaper(cluster, machines);
+        this.reshaper = new Reshaper(cluster, machines, seed);
     }
 
     /** Restarts the nodes so that they reach each other through the network's relays. */
@@ -88,29 +92,30 @@ public final class Nemesis implements AutoCloseable {
         operator.recordMetrics();
     }
 
-    /** Every kind comes once before any comes again. A hung disk comes last, so that old seeds begin as they did. */
+    /** Every kind comes once before any comes again. A hung disk and a split come last, so that old seeds begin as they did. */
     public Struck strike(Progress progress) throws IOException, InterruptedException {
         if (deck.isEmpty()) {
-            kinds.stream().filter(kind -> kind != Fault.HUNG_DISK).forEach(deck::add);
+            kinds.stream().filter(kind -> !LAST.contains(kind)).forEach(deck::add);
             Collections.shuffle(deck, seeds);
-            kinds.stream().filter(kind -> kind == Fault.HUNG_DISK).forEach(deck::addFirst);
+            kinds.stream().filter(LAST::contains).forEach(deck::addFirst);
         }
         Fault fault = deck.removeLast();
         random = new Random(seeds.nextLong());
         Machine victim = fault == Fault.DAMAGED_FILES ? damageable : machines.get(random.nextInt(machines.size()));
         pause(500, 3_000);
         operator.reviveTheDead();
-        if (fault.needsWholeCluster()) {
+        if (fault.needsWholeCluster() || (mayHaveOneCopy && fault.reboots())) {
             operator.awaitRedundancy();
+            mayHaveOneCopy = false;
         }
         long beginUs = history.nowUs();
-        inflict(fault, victim, progress);
+        String target = inflict(fault, victim, progress);
         network.heal();
         for (Impairments impaired : impairments.values()) {
             impaired.clear();
         }
         startAll();
-        Struck struck = new Struck(history.since(beginUs), fault + " " + victim);
+        Struck struck = new Struck(history.since(beginUs), fault + " " + target);
         history.add(struck);
         return struck;
     }
@@ -121,8 +126,10 @@ public final class Nemesis implements AutoCloseable {
         reshaper.close();
     }
 
-    private void inflict(Fault fault, Machine victim, Progress progress) throws IOException, InterruptedException {
+    /** Returns what it has struck. */
+    private String inflict(Fault fault, Machine victim, Progress progress) throws IOException, InterruptedException {
         Machine second = otherThan(victim).get(random.nextInt(2));
+        String target = victim.id();
         switch (fault) {
             case KILL -> victim.kill();
             case STOP -> victim.stop();
@@ -155,16 +162,20 @@ public final class Nemesis implements AutoCloseable {
             case FULL_DISK -> fillDisks(List.of(victim));
             case FULL_DISK_ALL -> fillDisks(machines);
             case ADD_SHARD -> reshaper.addShard(random);
+            case SPLIT_SHARD -> target = reshaper.splitShard(random);
             case DRAIN -> reshaper.drain(victim, random);
             case REPLACE -> reshaper.replace(random);
             case HUNG_DISK -> hangDisk(victim, second, progress);
             case SLOW_NODE -> slowDown(victim, second);
             case REBUILD -> loseAllDisksBut(victim, second, progress);
         }
-        pause(2_000, 9_000);
+        if (fault != Fault.SPLIT_SHARD) {
+            pause(2_000, 9_000);
+        }
         if (fault == Fault.PAUSE) {
             victim.signal("CONT");
         }
+        return target;
     }
 
     private void loseDisk(Fault fault, Machine victim, Machine laggard) throws IOException, InterruptedException {
@@ -177,6 +188,7 @@ public final class Nemesis implements AutoCloseable {
             operator.awaitRedundancy();
         }
         if (besideLaggard) {
+            mayHaveOneCopy = true;
             isolate(laggard);
             pause(5_000, 7_000);
             killTogether(otherThan(laggard));

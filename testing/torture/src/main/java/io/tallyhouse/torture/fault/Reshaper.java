@@ -1,9 +1,13 @@
 package io.tallyhouse.torture.fault;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.faults.Machine;
 import io.tallyhouse.bench.faults.Monitor;
+import io.tallyhouse.catalog.client.shard.SplitMilestone;
 import io.tallyhouse.cli.local.LocalCluster;
 import io.tallyhouse.client.Admin;
 import io.tallyhouse.client.Admin.PartRebuild;
@@ -16,11 +20,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Changes the members, and kills a founder during each move. In the end the founders are alone again, as clients need. */
 final class Reshaper implements AutoCloseable {
@@ -31,17 +40,66 @@ final class Reshaper implements AutoCloseable {
     private final LocalCluster cluster;
     private final List<Machine> founders;
     private final Tallyhouse house;
+    private final Iterator<SplitMilestone> milestones;
 
-    Reshaper(LocalCluster cluster, List<Machine> founders) {
+    Reshaper(LocalCluster cluster, List<Machine> founders, long seed) {
+        this.milestones = Iterables.skip(
+                        Iterables.cycle(SplitMilestone.values()), Math.floorMod(seed, SplitMilestone.values().length))
+                .iterator();
         this.cluster = cluster;
         this.founders = founders;
         this.house = Tallyhouse.connect(founders.stream().map(Machine::url).toList());
     }
 
     void addShard(Random random) throws IOException, InterruptedException {
-        int count = admin().cluster().shards().size() + 1;
+        int count = status().shards().size() + 1;
         order(admin -> admin.setShardCount(count));
         disturbUntil(random, "a new shard", status -> status.shards().size() == count);
+    }
+
+    /** Each call kills at the next milestone. Returns whom, and the last milestone that had been logged by then. */
+    String splitShard(Random random) throws IOException, InterruptedException {
+        ClusterStatus before = status();
+        ClusterStatus.Shard parent =
+                Collections.max(before.shards(), Comparator.comparingLong(ClusterStatus.Shard::commandsPerSecond));
+        int child = before.shards().size() + 1;
+        List<Machine> victims = victimsOfSplit(before, parent, random);
+        // Found beforehand, since that takes as long as a step.
+        List<ProcessHandle> processes = victims.stream()
+                .flatMap(victim -> cluster.process(victim.id()).stream())
+                .toList();
+        String blow;
+        try (SplitWatch watch = new SplitWatch(founders, parent.id(), child)) {
+            order(admin -> admin.splitShard(parent.id()));
+            watch.await(milestones.next(), PATIENCE);
+            processes.forEach(ProcessHandle::destroyForcibly);
+            blow = victims + " at " + watch.furthest().orElseThrow();
+        }
+        victims.forEach(Machine::kill);
+        Thread.sleep(random.nextInt(LONGEST_PAUSE_MS));
+        for (Machine victim : victims) {
+            victim.start();
+        }
+        awaitEnd(
+                "the split of shard " + parent.id(),
+                status -> status.shards().size() >= child
+                        && !status.shards().get(child - 1).filling());
+        return blow;
+    }
+
+    /** The root's leader drives the split. The child has no leader yet, so any node stands for that. */
+    private List<Machine> victimsOfSplit(ClusterStatus status, ClusterStatus.Shard parent, Random random) {
+        List<Machine> victims = switch (random.nextInt(4)) {
+            case 0 -> founders;
+            case 1 -> named(status.root().leader());
+            case 2 -> named(parent.leader());
+            default -> List.of();
+        };
+        return victims.isEmpty() ? List.of(founders.get(random.nextInt(founders.size()))) : victims;
+    }
+
+    private List<Machine> named(@Nullable String id) {
+        return founders.stream().filter(node -> node.id().equals(id)).toList();
     }
 
     /** All that the victim holds goes to a visitor, and comes back. */
@@ -130,15 +188,26 @@ final class Reshaper implements AutoCloseable {
         bystander.kill();
         Thread.sleep(random.nextInt(LONGEST_PAUSE_MS));
         bystander.start();
+        awaitEnd(change, done);
+    }
+
+    private void awaitEnd(String change, Predicate<ClusterStatus> done) throws IOException, InterruptedException {
         Instant latest = Instant.now().plus(PATIENCE);
-        for (ClusterStatus status = admin().cluster();
+        for (ClusterStatus status = status();
                 !(status.settled() && status.allHealthy() && done.test(status));
-                status = admin().cluster()) {
+                status = status()) {
             if (Instant.now().isAfter(latest)) {
                 throw new IOException(change + " did not end: " + status);
             }
             Thread.sleep(POLL);
         }
+    }
+
+    /** After a kill of all nodes, a slow machine may take longer to start one than the client waits. */
+    private ClusterStatus status() {
+        AtomicReference<ClusterStatus> status = new AtomicReference<>();
+        order(admin -> status.set(admin.cluster()));
+        return requireNonNull(status.get());
     }
 
     /** Every order may be given again. */

@@ -51,6 +51,7 @@ public final class ChildMain {
         JsonLabel.register(connection);
         DrawNumbers.register(connection);
         StrayFields.register(connection);
+        NumberKeys.register(connection);
         gate.register(connection);
     }
 
@@ -78,7 +79,7 @@ public final class ChildMain {
     private void accept(Order order) {
         switch (order.getKindCase()) {
             case BATCH, RANGE -> worker.answered(order);
-            case PROGRESS, HOLD_OUTPUT, COUNT_OUTPUT -> obey(order);
+            case PROGRESS, INTERRUPT, HOLD_OUTPUT, COUNT_OUTPUT -> obey(order);
             case RUN_ASIDE -> aside.execute(() -> obey(order));
             default -> inTurn.execute(() -> obey(order));
         }
@@ -112,6 +113,12 @@ public final class ChildMain {
                 closeExport();
                 export = new ArrowExport(connection.stream(order.getOpen()));
             }
+            case EXPORT_AT_ONCE -> {
+                try (ArrowExport whole = new ArrowExport(connection.whole(order.getExportAtOnce()))) {
+                    reply.mergeFrom(whole.next());
+                }
+            }
+            case INTERRUPT -> interrupt();
             case FETCH -> reply.mergeFrom(Objects.requireNonNull(export).next());
             case PROGRESS -> reply.setFraction(progress());
             case COUNT_OUTPUT -> reply.setRows(gate.takeCount());
@@ -123,6 +130,10 @@ public final class ChildMain {
 
     private synchronized double progress() {
         return connection.progress();
+    }
+
+    private synchronized void interrupt() {
+        connection.interrupt();
     }
 
     private void reset() {

@@ -31,11 +31,20 @@ final class DuckConnection implements AutoCloseable {
     String run(List<String> script) {
         String value = "";
         for (String sql : script) {
-            try (Result result = sql.contains(";") ? execute(sql, CApi.EXECUTE_PREPARED) : executeAtOnce(sql)) {
+            try (Result result = whole(sql)) {
                 value = result.firstValue();
             }
         }
         return value;
+    }
+
+    Result whole(String sql) {
+        return sql.contains(";") ? execute(sql, CApi.EXECUTE_PREPARED) : executeAtOnce(sql);
+    }
+
+    /** Any thread may. */
+    void interrupt() {
+        CApi.INTERRUPT.call(handle);
     }
 
     Result stream(String sql) {

@@ -52,10 +52,6 @@ public final class ScanFunction {
     }
 
     void declare(Stream stream, DuckConnection connection) {
-        if (stream.getShapeSql().isEmpty()) {
-            streams.computeIfPresent(stream.getId(), (_, before) -> new Declared(stream, before.columns()));
-            return;
-        }
         try (Result shape = connection.stream(stream.getShapeSql())) {
             streams.put(stream.getId(), new Declared(stream, shape.columns()));
         }

@@ -21,7 +21,7 @@ public record Audience(String tenantId, Set<String> grants) {
 
     /** A hidden name passes for absent, so a statement that tolerates absence would report a change that it never made. */
     public void refuseIfHidden(TableIdentifier table) {
-        if (!parsed().showsInAnyCase(path(table))) {
+        if (!parsed().coversInAnyCase(path(table))) {
             requireWrite(table);
         }
     }

@@ -3,6 +3,8 @@ package io.tallyhouse.query.engine.sandbox;
 import com.google.common.collect.Streams;
 import io.tallyhouse.query.engine.child.DrawNumbers;
 import io.tallyhouse.query.engine.child.StrayFields;
+import io.tallyhouse.query.engine.syntax.CutCollations;
+import io.tallyhouse.query.engine.syntax.ExactOperands;
 import io.tallyhouse.query.engine.syntax.FaultyCalls;
 import io.tallyhouse.query.engine.syntax.FaultyForms;
 import io.tallyhouse.query.engine.syntax.ListTests;
@@ -81,11 +83,12 @@ final class Dialect {
                     SETTINGS.stream(),
                     truncations(TRUNCATION),
                     FaultyForms.DRAWS.stream().map(Dialect::draw),
-                    Stream.of(GuardFailures.MACRO),
+                    Stream.of(GuardFailures.MACRO, CutCollations.MACRO),
                     ZoneMinutes.MACROS.stream(),
                     TextCasts.MACROS.stream(),
                     FaultyCalls.MACROS.stream(),
                     Numerics.MACROS.stream(),
+                    ExactOperands.MACROS.stream(),
                     MendedFunctions.MACROS.stream(),
                     Stream.of("list_select", "array_select", "list_where", "array_where")
                             .map(SELECTION::formatted),

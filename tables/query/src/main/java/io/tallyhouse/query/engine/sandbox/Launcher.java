@@ -23,6 +23,9 @@ final class Launcher {
             "-Djava.io.tmpdir=" + Sandbox.SCRATCH,
             "--add-opens=java.base/java.nio=ALL-UNNAMED");
 
+    /** It runs too briefly to repay a compiler. */
+    private static final List<String> CONFINING_OPTIONS = List.of("-Xms16m", "-Xmx" + Limits.HEAP_BYTES, "-Xint");
+
     private final Path directory;
     private final Limits limits;
 
@@ -35,7 +38,8 @@ final class Launcher {
     static ProcessBuilder command(Path home, boolean confined, Class<?> main, String argument) throws IOException {
         Files.createDirectories(home.resolve(Sandbox.INPUTS));
         Files.createDirectories(home.resolve(Sandbox.SCRATCH));
-        List<String> command = new ArrayList<>(confined ? ChildJvm.command(OPTIONS, Confinement.class) : List.of());
+        List<String> command =
+                new ArrayList<>(confined ? ChildJvm.command(CONFINING_OPTIONS, Confinement.class) : List.of());
         command.addAll(ChildJvm.command(OPTIONS, main));
         command.add(argument);
         ProcessBuilder builder = ChildJvm.builder(command).directory(home.toFile());
@@ -48,8 +52,7 @@ final class Launcher {
         try {
             Path home = Files.createTempDirectory(Files.createDirectories(directory), "child");
             Files.createLink(home.resolve(Sandbox.LIBRARY), library());
-            Process process = command(home, limits.confined(), ChildMain.class, "./" + Sandbox.LIBRARY)
-                    .start();
+            Process process = ChildJvm.start(command(home, limits.confined(), ChildMain.class, "./" + Sandbox.LIBRARY));
             return new Sandbox(process, home, limits);
         } catch (IOException problem) {
             throw Failure.UNAVAILABLE.because("cannot start a process for SQL: " + problem, problem);

@@ -18,17 +18,24 @@ final class MendedFunctions {
             "CREATE MACRO tallyhouse_as_json_once(value) AS list_transform([value], lambda tallyhouse_one: tallyhouse_as_json(tallyhouse_one))[1]";
 
     /** DuckDB stops at a NUL. */
-    private static final String ACCENTS = """
-            CREATE MACRO strip_accents(string) AS CASE WHEN contains(string, chr(0)) THEN array_to_string(
-                list_transform(string_split(string, chr(0)), lambda tallyhouse_each: system.main.strip_accents(tallyhouse_each)), chr(0))
-                ELSE system.main.strip_accents(string) END""";
+    private static final String PAST_NULS = """
+            CREATE MACRO %1$s(string) AS CASE WHEN contains(string, chr(0)) THEN array_to_string(
+                list_transform(string_split(string, chr(0)), lambda tallyhouse_each: system.main.%1$s(tallyhouse_each)), chr(0))
+                ELSE system.main.%1$s(string) END""";
 
     /** DuckDB gives the distance of the version's hexadecimal digit from the character 0, which for a is 49. */
     private static final String UUID_VERSION =
             "CREATE MACRO uuid_extract_version(id) AS system.main.uuid_extract_version(id) % 39";
 
     static final List<String> MACROS = List.of(
-            QUARTERS, realDay("strptime", ""), realDay("try_strptime", "try"), JSON, JSON_ONCE, ACCENTS, UUID_VERSION);
+            QUARTERS,
+            realDay("strptime", ""),
+            realDay("try_strptime", "try"),
+            JSON,
+            JSON_ONCE,
+            PAST_NULS.formatted("strip_accents"),
+            PAST_NULS.formatted("nfc_normalize"),
+            UUID_VERSION);
 
     private MendedFunctions() {}
 

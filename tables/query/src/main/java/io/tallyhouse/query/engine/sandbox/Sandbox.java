@@ -11,6 +11,7 @@ import io.tallyhouse.query.engine.child.Reply;
 import io.tallyhouse.query.engine.child.Report;
 import io.tallyhouse.query.engine.child.Script;
 import io.tallyhouse.query.engine.child.Stream;
+import io.tallyhouse.query.engine.syntax.RefusedForms;
 import io.tallyhouse.query.engine.syntax.TimeZones;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,16 +23,19 @@ import java.time.InstantSource;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
+import java.util.regex.Pattern;
 
 /** One child process with its directory. It runs one statement at a time, and only ever for one {@link Audience}. */
 public final class Sandbox {
@@ -51,6 +55,8 @@ public final class Sandbox {
     /** A statement that has used so much gives way to the node. A short one must not, or it starves on a busy machine. */
     private static final Duration PROMPT_CPU = Duration.ofSeconds(5);
 
+    private static final Pattern OUTLASTS_A_TRANSACTION = Pattern.compile("(?i)^SET |setseed");
+
     private final Process process;
     private final Path home;
     private final Limits limits;
@@ -58,7 +64,15 @@ public final class Sandbox {
     private final CompletableFuture<Reply> lockedDown;
     private final Queue<CompletableFuture<Reply>> posted = new ConcurrentLinkedQueue<>();
     private final Set<String> passesLeftOut = new ConcurrentSkipListSet<>();
+    private final Map<String, String> refusalsByPass = new ConcurrentHashMap<>();
+    private final Queue<String> setUp = new ConcurrentLinkedQueue<>();
     private CompletableFuture<Reply> ready;
+    private volatile boolean isInterrupted;
+    private volatile int maxValueBytes = Integer.MAX_VALUE;
+
+    /** A new one, with its settings, costs half as much as a small query. */
+    private volatile boolean mayKeepConnection;
+
     private volatile Consumer<Report> scans = _ -> {};
     private volatile Consumer<Report> ranges = this::refuseRange;
     private volatile Instant forgetBy = Instant.MAX;
@@ -135,7 +149,22 @@ public final class Sandbox {
 
     /** Does not wait. If it fails, the next call fails with its error. */
     public void post(String sql) {
-        posted.add(channel.ask(Order.newBuilder().setRun(script(List.of(sql)))));
+        postAll(List.of(sql));
+    }
+
+    public void postAll(List<String> script) {
+        setUp.addAll(script);
+        postUnnoted(script);
+    }
+
+    /** Defines a view, as {@link #post} would. Its files are this statement's alone, so it is no part of {@link #postedSoFar}. */
+    public void defineOverFiles(String definition) {
+        postUnnoted(List.of(definition));
+    }
+
+    /** In another process of the audience, these give a statement the same settings, macros and views. */
+    public List<String> postedSoFar() {
+        return List.copyOf(setUp);
     }
 
     /** It lasts for this statement. */
@@ -159,10 +188,32 @@ public final class Sandbox {
         if (passesLeftOut.addAll(List.of(passes))) {
             post(optimizersWithout());
         }
+        requireNeededPasses();
+    }
+
+    public boolean leavesOut(String pass) {
+        return passesLeftOut.contains(pass);
+    }
+
+    /** Refuses the statement if another of its forms has this pass left out, now or later. */
+    public void need(String pass, String formAndWayRound) {
+        refusalsByPass.put(pass, formAndWayRound);
+        requireNeededPasses();
+    }
+
+    private void requireNeededPasses() {
+        refusalsByPass.forEach((pass, refusal) -> RefusedForms.refuseIf(leavesOut(pass), refusal));
+    }
+
+    /** As {@link #run}, with these passes of the optimizer left out meanwhile. */
+    public String runWithout(String sql, String... passes) {
+        String value = run(optimizersWithout(passes), sql);
+        postUnnoted(List.of(optimizersWithout()));
+        return value;
     }
 
     /** The setting that leaves out these passes, and those that this statement does without. */
-    public String optimizersWithout(String... more) {
+    private String optimizersWithout(String... more) {
         return Optimizers.without(Sets.union(passesLeftOut, Set.of(more)).toArray(String[]::new));
     }
 
@@ -194,6 +245,25 @@ public final class Sandbox {
         }
         write(piece.getValue(), results);
         return piece.getRows();
+    }
+
+    /** The first piece of a query's result, for which it is bound only once and run to its end. It ends the statement. */
+    public Reply exportAtOnce(String sql) {
+        Reply piece = call(Order.newBuilder().setExportAtOnce(sql));
+        mayKeepConnection = !OUTLASTS_A_TRANSACTION.matcher(sql).find()
+                && setUp.stream().noneMatch(OUTLASTS_A_TRANSACTION.asPredicate());
+        return piece;
+    }
+
+    /** This statement fails at a longer syntax tree or plan, which would take ten times that of the heap once it is parsed. */
+    public void limitValues(int bytes) {
+        maxValueBytes = bytes;
+    }
+
+    /** From any thread: makes the statement fail, and leaves the process fit for another. */
+    public void interrupt() {
+        isInterrupted = true;
+        var _ = channel.ask(Order.newBuilder().setInterrupt(true));
     }
 
     /** The listener gets the child's requests for batches, and must not block. */
@@ -276,18 +346,23 @@ public final class Sandbox {
     }
 
     /** Starts a statement. It fails unless the guards are up and the last one has been undone. */
-    void begin() {
+    public void begin() {
         Reply tooSlow =
                 Reply.newBuilder().setError("its process does not answer").build();
-        await(ready.completeOnTimeout(tooSlow, READY_WITHIN.toSeconds(), TimeUnit.SECONDS));
-        await(lockedDown);
+        try {
+            await(ready.completeOnTimeout(tooSlow, READY_WITHIN.toSeconds(), TimeUnit.SECONDS));
+            await(lockedDown);
+        } catch (RequestException unfit) {
+            kill(unfit);
+            throw unfit;
+        }
         if (cpuAtBegin.isZero() && limits.confined()) {
             Restraints.capMemory(process, limits.mappedBytes());
             Restraints.capEachFile(process, limits.diskBytes());
         }
         cpuAtBegin = ChildUsage.cpu(process);
         // Only now, since DuckDB's now() is the start of the transaction.
-        post("BEGIN");
+        postUnnoted(List.of("BEGIN"));
     }
 
     public void clearOutputs() {
@@ -298,12 +373,21 @@ public final class Sandbox {
         scans = _ -> {};
         ranges = this::refuseRange;
         posted.clear();
+        setUp.clear();
         passesLeftOut.clear();
+        refusalsByPass.clear();
         clearOutputs();
-        // This setting outlasts a connection, and a statement may have failed while it had changed it.
-        Order.Builder restore = Order.newBuilder().setRun(script(List.of(Optimizers.without())));
-        ready = channel.ask(Order.newBuilder().setReset(true))
-                .thenCombine(channel.ask(restore), (first, second) -> first.hasError() ? first : second);
+        if (mayKeepConnection && !isInterrupted) {
+            ready = channel.ask(Order.newBuilder().setRun(script(List.of("ROLLBACK"))));
+        } else {
+            // This setting outlasts a connection, and a statement may have failed while it had changed it.
+            Order.Builder restore = Order.newBuilder().setRun(script(List.of(Optimizers.without())));
+            ready = channel.ask(Order.newBuilder().setReset(true))
+                    .thenCombine(channel.ask(restore), (first, second) -> first.hasError() ? first : second);
+        }
+        mayKeepConnection = false;
+        isInterrupted = false;
+        maxValueBytes = Integer.MAX_VALUE;
     }
 
     void discard() {
@@ -313,11 +397,22 @@ public final class Sandbox {
         ChildUsage.delete(home);
     }
 
+    private void postUnnoted(List<String> script) {
+        posted.add(channel.ask(Order.newBuilder().setRun(script(script))));
+    }
+
     private Reply call(Order.Builder order) {
-        return await(ask(order));
+        Reply reply = await(ask(order));
+        if (reply.getValue().size() > maxValueBytes) {
+            throw Failure.TOO_LARGE.because("a plan or a result has over %d bytes".formatted(maxValueBytes));
+        }
+        return reply;
     }
 
     private CompletableFuture<Reply> ask(Order.Builder order) {
+        if (isInterrupted) {
+            throw Failure.UNAVAILABLE.because("the statement was stopped");
+        }
         CompletableFuture<Reply> reply = channel.ask(order);
         for (CompletableFuture<Reply> earlier = posted.poll(); earlier != null; earlier = posted.poll()) {
             await(earlier);

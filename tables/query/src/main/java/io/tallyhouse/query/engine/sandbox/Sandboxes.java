@@ -1,5 +1,10 @@
 package io.tallyhouse.query.engine.sandbox;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.OperatingSystemMXBean;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
@@ -14,6 +19,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 
 /**
  * A worker's children. A new one takes about a second, so an audience gets back the one that it last used, and from the
@@ -37,6 +45,8 @@ public final class Sandboxes implements AutoCloseable {
     private final Set<Sandbox> all = new HashSet<>();
     private final Deque<Sandbox> spares = new ArrayDeque<>();
     private final Deque<Instant> sparesTaken = new ArrayDeque<>();
+    private final Multiset<Audience> lentBriefly = HashMultiset.create();
+    private final ListMultimap<Audience, CompletableFuture<Sandbox>> waiting = LinkedListMultimap.create();
     private boolean closed;
 
     public Sandboxes(Path directory, Limits limits, int maxIdle, Duration longestLife, InstantSource clock) {
@@ -62,6 +72,39 @@ public final class Sandboxes implements AutoCloseable {
         }
     }
 
+    /**
+     * One of the audience's own, if it is idle or another brief loan ends within this time. A new process costs as much as hundreds
+     * of short reads, so those wait for each other. The borrower must begin its statement.
+     */
+    public Optional<Sandbox> borrowBriefly(Audience audience, Duration patience) {
+        CompletableFuture<Sandbox> turn = new CompletableFuture<>();
+        synchronized (this) {
+            Optional<Sandbox> idle = takeIdle(audience);
+            if (idle.isPresent() || !lentBriefly.contains(audience)) {
+                idle.ifPresent(_ -> lentBriefly.add(audience));
+                return idle;
+            }
+            waiting.put(audience, turn);
+        }
+        try {
+            return Optional.ofNullable(Uninterruptibles.getUninterruptibly(turn, patience));
+        } catch (ExecutionException | TimeoutException _) {
+            synchronized (this) {
+                return waiting.remove(audience, turn) ? Optional.empty() : Optional.of(turn.join());
+            }
+        }
+    }
+
+    public void giveBackBriefLoan(Audience audience, Sandbox sandbox) {
+        try {
+            giveBack(audience, sandbox);
+        } finally {
+            synchronized (this) {
+                lentBriefly.remove(audience);
+            }
+        }
+    }
+
     public void giveBack(Audience audience, Sandbox sandbox) {
         if (!sandbox.isUsableAt(clock.instant())) {
             discard(sandbox);
@@ -70,6 +113,11 @@ public final class Sandboxes implements AutoCloseable {
         sandbox.reset();
         Idle surplus;
         synchronized (this) {
+            if (waiting.containsKey(audience)) {
+                lentBriefly.add(audience);
+                waiting.get(audience).removeFirst().complete(sandbox);
+                return;
+            }
             idleNewestFirst.addFirst(new Idle(audience, sandbox, clock.instant()));
             surplus = idleNewestFirst.size() > maxIdle ? idleNewestFirst.removeLast() : null;
         }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,16 +24,34 @@ import org.apache.iceberg.expressions.Expressions;
  * and other filters lie between it and the scan.
  */
 final class Demands {
+    /** One place in the plan that reads a table. It needs only rows that pass its filter and all its limits. */
+    record Reading(Expression filter, List<DataLimit> limits) {}
+
     /**
+     * @param dropped passes at least the rows that do not come out of the whole query
      * @param stopsEarly whether only a LIMIT's worth of its rows is read
      * @param columns the positions of those that the answer depends on, or else {@link #ALL} among them
      */
-    record Demand(Expression filter, boolean stopsEarly, Set<Integer> columns) {
-        static final Demand EVERYTHING = new Demand(Expressions.alwaysTrue(), false, Set.of(ALL));
+    record Demand(List<Reading> readings, Expression dropped, boolean stopsEarly, Set<Integer> columns) {
+        static final Demand EVERYTHING = of(Expressions.alwaysTrue(), ALL);
+
+        static Demand of(Expression filter, int column) {
+            return new Demand(List.of(new Reading(filter, List.of())), Expressions.alwaysTrue(), false, Set.of(column));
+        }
+
+        /** Passes at least the rows that any of the readings needs. */
+        Expression filter() {
+            return readings.stream().map(Reading::filter).reduce(Expressions.alwaysFalse(), Expressions::or);
+        }
+
+        Demand only(Expression needed) {
+            return new Demand(List.of(new Reading(needed, List.of())), dropped, stopsEarly, columns);
+        }
 
         Demand or(Demand other) {
             return new Demand(
-                    Expressions.or(filter, other.filter),
+                    Stream.concat(readings.stream(), other.readings.stream()).toList(),
+                    Expressions.alwaysTrue(),
                     stopsEarly && other.stopsEarly,
                     Set.copyOf(Sets.union(columns, other.columns)));
         }
@@ -58,16 +77,20 @@ final class Demands {
 
     private final IntFunction<Schema> schemas;
     private final boolean isInUtc;
+    private final PlannedLimits limits;
     private final Map<Integer, Demand> byScan = new HashMap<>();
+    /** Whether all the operators so far were. */
+    private boolean isRowByRow = true;
 
-    private Demands(IntFunction<Schema> schemas, boolean isInUtc) {
+    private Demands(IntFunction<Schema> schemas, boolean isInUtc, PlannedLimits limits) {
+        this.limits = limits;
         this.isInUtc = isInUtc;
         this.schemas = schemas;
     }
 
     /** A scan that the plan does not have is left out. */
-    static Map<Integer, Demand> of(JsonNode tree, IntFunction<Schema> schemas, boolean isInUtc) {
-        Demands demands = new Demands(schemas, isInUtc);
+    static Map<Integer, Demand> of(JsonNode tree, IntFunction<Schema> schemas, boolean isInUtc, IntPredicate isEdited) {
+        Demands demands = new Demands(schemas, isInUtc, new PlannedLimits(tree, isEdited));
         tree.path("plans").forEach(plan -> demands.visit(plan, List.of(), false, Set.of(ALL)));
         return demands.byScan;
     }
@@ -85,13 +108,15 @@ final class Demands {
             byScan.merge(
                     id,
                     new Demand(
-                            filter,
+                            List.of(new Reading(filter, limits.on(operator))),
+                            dropped(operator, above),
                             isLimited,
                             used.stream()
                                     .map(position -> scanned(operator, position))
                                     .collect(Collectors.toSet())),
                     Demand::or);
         }
+        isRowByRow &= ROW_BY_ROW.contains(type);
         List<Conditions> passed = new ArrayList<>();
         if (ROW_BY_ROW.contains(type)) {
             above.forEach(each -> passed.add(each.through(position -> passedOn(operator, position))));
@@ -106,6 +131,19 @@ final class Demands {
                     type.equals("LOGICAL_LIMIT") || (isLimited && ROW_BY_ROW.contains(type)),
                     inputsUsed(operator, used));
         }
+    }
+
+    /** With no condition it assumes the worst too, since nothing then shows what the plan's maker has left out. */
+    private Expression dropped(JsonNode scan, List<Conditions> above) {
+        if (!isRowByRow || above.isEmpty()) {
+            return Expressions.alwaysTrue();
+        }
+        Schema schema = schemas.apply(StandIn.scanId(scan));
+        return above.stream()
+                .map(each -> each.through(position -> scanned(scan, position)))
+                .map(each -> new RejectedRows(new FilterPushdown(each.positions(), schema, isInUtc))
+                        .byAny(each.expressions()))
+                .reduce(Expressions.alwaysFalse(), Expressions::or);
     }
 
     private static Set<Integer> inputsUsed(JsonNode operator, Set<Integer> outputsUsed) {
@@ -129,7 +167,7 @@ final class Demands {
                 .map(FilterPushdown::position);
     }
 
-    private static int passedOn(JsonNode operator, int position) {
+    static int passedOn(JsonNode operator, int position) {
         if (operator.path("type").asText().equals(FILTER)) {
             return operator.path("projection_map").isEmpty()
                     ? position
@@ -138,7 +176,7 @@ final class Demands {
         return FilterPushdown.position(operator.path("expressions").path(position));
     }
 
-    private static int scanned(JsonNode scan, int position) {
+    static int scanned(JsonNode scan, int position) {
         JsonNode column = scan.path("column_indexes").path(position).path("index");
         return column.canConvertToInt() && scan.path("projection_ids").isEmpty() ? column.asInt() : -1;
     }

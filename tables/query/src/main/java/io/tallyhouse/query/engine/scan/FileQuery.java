@@ -2,6 +2,8 @@ package io.tallyhouse.query.engine.scan;
 
 import io.tallyhouse.data.columns.StoredColumn;
 import io.tallyhouse.model.catalog.Partitions;
+import io.tallyhouse.model.catalog.RowNumbers;
+import io.tallyhouse.model.catalog.StoredNumbers;
 import io.tallyhouse.query.engine.syntax.Sql;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.SingleValueParser;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +44,30 @@ final class FileQuery {
 
     /** A column that is the same for all rows of a file. */
     FileQuery perFile(String name, String type, Function<TableFile, Object> value) {
-        columns.add((_, files) -> "CAST([%s] AS %s[])%s AS %s"
-                .formatted(
-                        Sql.list(files, file -> Sql.string(value.apply(file).toString())), type, OF_THIS_FILE, name));
+        columns.add((_, files) -> ofThisFile(files, type, value) + " AS " + name);
         return this;
+    }
+
+    /** A plain stored column lets DuckDB skip the row groups that have only old rows. Rows that are not committed get NULL. */
+    void rowNumbers(String name, Types.NestedField field, StoredNumbers stored) {
+        columns.add((projection, files) -> {
+            String inherited = "nullif(%s, 0)"
+                    .formatted(ofThisFile(
+                            files,
+                            "BIGINT",
+                            file -> RowNumbers.newest(file.listed().entry())));
+            String number = switch (projection.has(field.fieldId()) ? stored : StoredNumbers.FOR_NO_ROW) {
+                case FOR_ALL_ROWS -> projection.field(field);
+                case FOR_SOME_ROWS -> "coalesce(%s, %s)".formatted(projection.field(field), inherited);
+                default -> inherited;
+            };
+            return number + " AS " + name;
+        });
+    }
+
+    private static String ofThisFile(List<TableFile> files, String type, Function<TableFile, Object> value) {
+        return "CAST([%s] AS %s[])%s"
+                .formatted(Sql.list(files, file -> Sql.string(value.apply(file).toString())), type, OF_THIS_FILE);
     }
 
     String over(List<TableFile> files, Function<TableFile, StoredColumn> layouts) {

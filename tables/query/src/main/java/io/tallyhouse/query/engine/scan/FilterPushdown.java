@@ -36,8 +36,14 @@ record FilterPushdown(IntUnaryOperator positions, Schema schema, boolean isInUtc
             case "COMPARE_IN" -> in(children);
             case "COMPARE_BETWEEN" ->
                 and(
-                        compare(children.path(0), children.path(1), Operand::atLeast),
-                        compare(children.path(0), children.path(2), Operand::atMost));
+                        compare(
+                                children.path(0),
+                                children.path(1),
+                                excludes(condition, "lower") ? Operand::above : Operand::atLeast),
+                        compare(
+                                children.path(0),
+                                children.path(2),
+                                excludes(condition, "upper") ? Operand::below : Operand::atMost));
             case "COMPARE_EQUAL" -> either(children, Operand::equalTo, Operand::equalTo);
             case "COMPARE_LESSTHAN" -> either(children, Operand::below, Operand::above);
             case "COMPARE_LESSTHANOREQUALTO" -> either(children, Operand::atMost, Operand::atLeast);
@@ -49,6 +55,10 @@ record FilterPushdown(IntUnaryOperator positions, Schema schema, boolean isInUtc
                         : alwaysTrue();
             default -> alwaysTrue();
         };
+    }
+
+    private static boolean excludes(JsonNode between, String end) {
+        return !between.path("function_data").path(end + "_inclusive").asBoolean(true);
     }
 
     private Expression in(JsonNode children) {
@@ -68,7 +78,7 @@ record FilterPushdown(IntUnaryOperator positions, Schema schema, boolean isInUtc
         return and(compare(left, right, test), compare(right, left, mirrored));
     }
 
-    private Expression compare(JsonNode value, JsonNode constant, Function<Operand, Expression> test) {
+    Expression compare(JsonNode value, JsonNode constant, Function<Operand, Expression> test) {
         return operand(value, constant).map(test).orElse(alwaysTrue());
     }
 
@@ -81,7 +91,7 @@ record FilterPushdown(IntUnaryOperator positions, Schema schema, boolean isInUtc
                 .flatMap(column -> Operand.of(column, constant.path("value"), isInUtc));
     }
 
-    private Expression on(JsonNode value, Function<Types.NestedField, Expression> test) {
+    Expression on(JsonNode value, Function<Types.NestedField, Expression> test) {
         return column(value).map(test).orElse(alwaysTrue());
     }
 

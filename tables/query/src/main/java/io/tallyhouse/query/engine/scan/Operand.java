@@ -55,6 +55,17 @@ record Operand(Types.NestedField column, Object low, Object high, boolean isExac
         };
     }
 
+    /** A whole number, or a time as its column counts it. */
+    static Optional<Operand> stored(Types.NestedField column, long value) {
+        return switch (column.type().typeId()) {
+            case INTEGER -> exactIf(value == (int) value, column, (int) value);
+            case LONG -> exactIf(true, column, value);
+            case DATE -> time(column, "DATE", value);
+            case TIMESTAMP -> time(column, "TIMESTAMP", value);
+            default -> Optional.empty();
+        };
+    }
+
     static Expression anyOf(List<Operand> operands) {
         Types.NestedField column = operands.getFirst().column;
         if (operands.size() <= MAX_LISTED && operands.stream().allMatch(Operand::isExact)) {

@@ -21,10 +21,18 @@ import io.tallyhouse.data.columns.TableColumns;
 import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.ContentFiles;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Offsets;
+import io.tallyhouse.model.catalog.RowNumbers;
+import io.tallyhouse.model.upgrade.Change;
+import io.tallyhouse.model.upgrade.Level;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -38,6 +46,7 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.And;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Or;
 import org.apache.iceberg.util.JsonUtil;
 import org.slf4j.Logger;
@@ -53,16 +62,25 @@ public final class PinnedTable {
     /** The catalog takes JSON of 200 levels, and each term may add one. */
     private static final int MAX_FILTER_TERMS = 150;
 
+    /** Lists a snapshot by one of two routes, of which the second leaves out the files that a filter rules out. */
+    public interface Lister {
+        Iterable<ListedFile> list(RoutePath all, Supplier<RoutePath> filtered);
+    }
+
     private final Tenant tenant;
     private final TableIdentifier name;
     private final JsonNode reply;
     private final int definitionChars;
     private final Schema schema;
-    private final Supplier<TableColumns> columns = Suppliers.memoize(this::parseColumns);
+    private final Supplier<TableColumns> columns;
     private final Storage storage;
     private final UnaryOperator<Iterable<ListedFile>> overlay;
+    private final Optional<Lister> unpinned;
+    private final boolean isOverlaid;
 
-    private PinnedTable(Tenant tenant, TableIdentifier name, JsonNode reply) {
+    private PinnedTable(Tenant tenant, TableIdentifier name, JsonNode reply, Optional<Lister> unpinned) {
+        this.unpinned = unpinned;
+        this.isOverlaid = false;
         this.tenant = tenant;
         this.name = name;
         this.definitionChars = reply.toString().length();
@@ -71,11 +89,16 @@ public final class PinnedTable {
         this.storage = new Storage(
                 tenant.rest().nodes(),
                 new Renewing<>(
-                        StorageKeys.parse(reply), () -> StorageKeys.parse(extend()), StorageKeys::remainingLife));
+                        StorageKeys.parse(reply),
+                        () -> StorageKeys.parse(unpinned.isPresent() ? reply : extend()),
+                        StorageKeys::remainingLife));
         this.overlay = UnaryOperator.identity();
+        this.columns = Suppliers.memoize(this::parseColumns);
     }
 
     private PinnedTable(PinnedTable committed, UnaryOperator<Iterable<ListedFile>> overlay) {
+        this.unpinned = committed.unpinned;
+        this.isOverlaid = true;
         this.tenant = committed.tenant;
         this.name = committed.name;
         this.definitionChars = committed.definitionChars;
@@ -83,18 +106,58 @@ public final class PinnedTable {
         this.reply = committed.reply;
         this.storage = committed.storage;
         this.overlay = overlay;
+        this.columns = committed.columns;
+    }
+
+    private PinnedTable(PinnedTable owner, ObjectNode reply, Schema schema, Lister files) {
+        this.unpinned = Optional.of(files);
+        this.isOverlaid = false;
+        this.tenant = owner.tenant;
+        this.name = owner.name;
+        this.definitionChars = owner.definitionChars;
+        this.schema = schema;
+        this.reply = reply;
+        this.storage = owner.storage;
+        this.overlay = UnaryOperator.identity();
+        this.columns = Suppliers.ofInstance(TableColumns.of(schema));
     }
 
     /** @param terms fields of the request, which choose the snapshot or reserve it */
     public static PinnedTable take(Tenant tenant, TableIdentifier name, Map<String, ?> terms) {
         // A slow request must get no twin, whose pin nobody would release. It goes to this node, which is not paused.
         return new PinnedTable(
-                tenant, name, ask(tenant.rest().fork(), tenant.route(name).to("pins"), terms, Resend.NEVER));
+                tenant,
+                name,
+                ask(tenant.rest().fork(), tenant.route(name).to("pins"), terms, Resend.NEVER),
+                Optional.empty());
     }
 
     public static PinnedTable resume(Tenant tenant, TableIdentifier name, String pinId) {
         return new PinnedTable(
-                tenant, name, ask(tenant.rest(), route(tenant, pinId).to("renew"), Map.of(), Resend.FREELY));
+                tenant,
+                name,
+                ask(tenant.rest(), route(tenant, pinId).to("renew"), Map.of(), Resend.FREELY),
+                Optional.empty());
+    }
+
+    /**
+     * For a read that can start again elsewhere. Nothing holds the snapshot, so the read fails if a file is collected meanwhile.
+     *
+     * @param layout what a pin's reply has, but for the pin
+     */
+    public static PinnedTable unpinned(Tenant tenant, TableIdentifier name, ObjectNode layout, Lister files) {
+        return new PinnedTable(tenant, name, layout.put("pin-id", "none"), Optional.of(files));
+    }
+
+    /** Other files of this table's location, as an unpartitioned table of their own. Reading that is no reading of this one. */
+    public PinnedTable holding(Schema columns, List<FileEntry> files) {
+        ObjectNode layout = ((ObjectNode) reply).deepCopy();
+        PartitionSpec spec = PartitionSpec.unpartitioned();
+        ContentFiles described = new ContentFiles(TableId.fromUuid(uuid()).orElseThrow(), _ -> spec);
+        List<ListedFile> listed = files.stream()
+                .map(file -> new ListedFile(described.data(file), spec, file))
+                .toList();
+        return new PinnedTable(this, layout.put("pin-id", "none"), columns, (_, _) -> listed);
     }
 
     /** Renews the pin if it has not ended. */
@@ -186,12 +249,73 @@ public final class PinnedTable {
 
     /** Delete files come first. */
     public Iterable<ListedFile> files(Expression filter) {
-        return overlay.apply(committedFiles(filter));
+        return files(filter, 0);
     }
 
-    private FileListing committedFiles(Expression filter) {
-        RoutePath files = filtered(route(tenant, pinId()).to("files"), filter);
-        return FileListing.lean(tenant.rest(), files);
+    /** The committed ones, with their statistics. */
+    Iterable<ListedFile> measuredFiles(Expression filter) {
+        return FileListing.measured(tenant.rest(), filtered(filesRoute(), filter));
+    }
+
+    /** False if a transaction has changed it, which the catalog's statistics do not show. */
+    boolean isCommitted() {
+        return unpinned.isPresent() || !isOverlaid;
+    }
+
+    boolean hasAtLeast(int files, Expression filter) {
+        return Iterables.size(Iterables.limit(committedFiles(filter, 0), files)) == files;
+    }
+
+    private RoutePath filesRoute() {
+        return unpinned.isPresent()
+                ? tenant.route(name).to("files").with("table-uuid", uuid()).with("snapshot-id", snapshotId())
+                : route(tenant, pinId()).to("files");
+    }
+
+    /** @param rowsAfter unless it is zero, only rows that were written after this snapshot are wanted */
+    Iterable<ListedFile> files(Expression filter, long rowsAfter) {
+        return overlay.apply(committedFiles(filter, rowsAfter));
+    }
+
+    /** Whether the cluster's level has {@link RowNumbers}. Any that reads without a pin has. */
+    public boolean numbersRows() {
+        return unpinned.isPresent() || reply.has("offsets");
+    }
+
+    /** Whether SQL can have the numbers as a column. One of the table's own that has their name goes first. */
+    public boolean hidesRowNumbers() {
+        if (schema.asStruct().caseInsensitiveField(RowNumbers.NAME) != null) {
+            return false;
+        }
+        requireRowNumbers();
+        return true;
+    }
+
+    public void requireRowNumbers() {
+        if (!numbersRows()) {
+            Level.FIVE.require(Change.ROW_NUMBERS);
+        }
+    }
+
+    /** Fails unless the numbers tell just which rows were written after that snapshot. */
+    public void requireNumbersAfter(long snapshotId) {
+        var _ = committedFiles(Expressions.alwaysFalse(), snapshotId);
+    }
+
+    /** See {@link Offsets}. */
+    public String offsets() {
+        return reply.path("offsets").asText();
+    }
+
+    public boolean hasRecords() {
+        return reply.required("total-records").asLong() > 0;
+    }
+
+    private Iterable<ListedFile> committedFiles(Expression filter, long rowsAfter) {
+        RoutePath all = rowsAfter == 0 ? filesRoute() : filesRoute().with("rows-after", rowsAfter);
+        return unpinned.isPresent()
+                ? unpinned.get().list(all, () -> filtered(all, filter))
+                : FileListing.lean(tenant.rest(), filtered(all, filter));
     }
 
     private TableColumns parseColumns() {
@@ -232,7 +356,7 @@ public final class PinnedTable {
         RoutePath files = filtered(tenant.route(name).to("files").with("table-uuid", uuid()), read);
         try {
             FileListing head = FileListing.lean(tenant.rest(), files);
-            return Iterables.elementsEqual(identities(head), identities(committedFiles(read)))
+            return Iterables.elementsEqual(identities(head), identities(committedFiles(read, 0)))
                     ? OptionalLong.of(head.snapshotId())
                     : OptionalLong.empty();
         } catch (RequestException failed) {
@@ -243,8 +367,14 @@ public final class PinnedTable {
         }
     }
 
-    private static Iterable<?> identities(FileListing files) {
-        return Iterables.transform(files, listed -> Map.entry(listed.file().location(), listed.dataSequenceNumber()));
+    /** A listing also has the deletes of other files in the same partitions, which do not count. */
+    private static Iterable<?> identities(Iterable<ListedFile> files) {
+        Iterable<ScanTask> tasks = () -> new TaskListing(files);
+        return Iterables.transform(
+                tasks,
+                task -> Map.entry(
+                        task.data().id(),
+                        task.deletes().stream().map(TableFile::id).toList()));
     }
 
     private RoutePath filtered(RoutePath route, Expression filter) {

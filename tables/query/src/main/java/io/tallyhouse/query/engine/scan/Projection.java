@@ -37,6 +37,13 @@ record Projection(StoredColumn root, Map<Integer, String> constants) {
         return find(root, this::column, field.fieldId(), field).orElseGet(() -> missing(field));
     }
 
+    /** The same, but never as a constant. A filter on it may then skip fewer row groups. */
+    String varyingField(Types.NestedField field) {
+        return has(field.fieldId()) || constants.containsKey(field.fieldId())
+                ? field(field)
+                : "CASE WHEN file_index IS NULL THEN %1$s ELSE %1$s END".formatted(missing(field));
+    }
+
     String field(int id, Type type) {
         return field(plain(id, type));
     }

@@ -11,6 +11,7 @@ import io.tallyhouse.data.deletes.KeyColumns;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.catalog.PartitionId;
+import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -44,9 +46,11 @@ public final class ReadQuery {
     private record Equality(List<Integer> ids, boolean isGlobal) {}
 
     private final PinnedTable table;
+    private final Schema schema;
     private final boolean withPlaces;
     private final IntPredicate wanted;
     private final boolean isView;
+    private final boolean hidesConstants;
     private final Allowance allowance;
     private final Map<UUID, StoredColumn> layouts;
     private final IdentityHashMap<StoredColumn, StoredColumn> withIds = new IdentityHashMap<>();
@@ -56,9 +60,11 @@ public final class ReadQuery {
     private ReadQuery(
             Scan scan, IntPredicate wanted, boolean isView, Map<UUID, StoredColumn> layouts, Allowance allowance) {
         this.table = scan.table();
+        this.schema = scan.schema();
         this.withPlaces = scan.withPlaces();
         this.wanted = wanted;
         this.isView = isView;
+        this.hidesConstants = isView && scan.hidesConstants();
         this.allowance = allowance;
         this.layouts = layouts;
     }
@@ -109,16 +115,19 @@ public final class ReadQuery {
             Map<UUID, StoredColumn> layouts,
             Allowance allowance) {
         ReadQuery query = new ReadQuery(scan, wanted, isView, layouts, allowance);
-        String parts =
-                tasks.stream()
-                        .collect(
-                                Collectors.partitioningBy(task -> task.deletes().isEmpty()))
-                        .values()
-                        .stream()
-                        .filter(part -> !part.isEmpty())
-                        .map(query::select)
-                        .collect(Collectors.joining(" UNION ALL "));
-        return tasks.isEmpty() ? shape(scan.table().schema(), scan.withPlaces()) : parts;
+        String parts = tasks.stream()
+                .collect(Collectors.groupingBy(query::kindOf, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .map(query::select)
+                .collect(Collectors.joining(" UNION ALL "));
+        return tasks.isEmpty() ? shape(scan.schema(), scan.withPlaces()) : parts;
+    }
+
+    /** Files of one kind are read together. */
+    private int kindOf(ScanTask task) {
+        int numbers = RowNumbers.areIn(schema) ? task.data().listed().entry().getStoredNumbersValue() : 0;
+        return 2 * numbers + (task.deletes().isEmpty() ? 1 : 0);
     }
 
     private String select(List<ScanTask> tasks) {
@@ -136,7 +145,7 @@ public final class ReadQuery {
                 equalities.computeIfAbsent(kind, _ -> new ArrayList<>()).add(file);
             }
         }
-        List<Types.NestedField> columns = table.schema().columns();
+        List<Types.NestedField> columns = schema.columns();
         Map<Integer, Type> keyTypes = keyTypes(equalities);
         FileQuery rows =
                 new FileQuery(id -> keyTypes.getOrDefault(id, table.schema().findType(id)), allowance);
@@ -146,8 +155,15 @@ public final class ReadQuery {
         List<String> selected = new ArrayList<>();
         for (Types.NestedField column : columns) {
             boolean isWanted = wanted.test(selected.size());
-            if (isWanted) {
-                rows.column("column" + column.fieldId(), from -> from.field(column));
+            if (isWanted && column.fieldId() == RowNumbers.FIELD_ID) {
+                rows.rowNumbers(
+                        "column" + column.fieldId(),
+                        column,
+                        data.getFirst().listed().entry().getStoredNumbers());
+            } else if (isWanted) {
+                rows.column(
+                        "column" + column.fieldId(),
+                        from -> hidesConstants ? from.varyingField(column) : from.field(column));
             }
             selected.add(
                     isWanted

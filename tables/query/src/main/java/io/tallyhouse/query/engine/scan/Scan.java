@@ -1,6 +1,23 @@
 package io.tallyhouse.query.engine.scan;
 
+import com.google.common.collect.Streams;
+import io.tallyhouse.client.ListedFile;
+import io.tallyhouse.data.pruning.Filter;
+import io.tallyhouse.data.pruning.PartitionFilter;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.Partitions;
+import io.tallyhouse.model.catalog.RowNumbers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 
@@ -9,20 +26,32 @@ public final class Scan {
     private final int id;
     private final String view;
     private final PinnedTable table;
+    private final Schema schema;
     private final boolean withPlaces;
     private volatile Iterable<ScanTask> tasks;
     private volatile Expression filter = Expressions.alwaysTrue();
+    private volatile Expression dropped = Expressions.alwaysTrue();
+    private volatile long rowsAfter;
+    private volatile boolean hidesConstants;
+    private volatile long sparableWeight;
+    private volatile List<ScanTask> spared = List.of();
 
-    Scan(int id, String view, PinnedTable table, boolean withPlaces) {
+    Scan(int id, String view, PinnedTable table, boolean withPlaces, boolean withNumbers) {
+        this.schema = withNumbers ? RowNumbers.appendedTo(table.schema()) : table.schema();
         this.id = id;
         this.view = view;
         this.table = table;
         this.withPlaces = withPlaces;
-        this.tasks = () -> new TaskListing(table.files(filter));
+        this.tasks = () -> new TaskListing(table.files(filter, rowsAfter));
     }
 
     public PinnedTable table() {
         return table;
+    }
+
+    /** The table's columns, and then its {@link RowNumbers} if the view has those. */
+    public Schema schema() {
+        return schema;
     }
 
     /** Each iteration may list them anew. */
@@ -42,6 +71,40 @@ public final class Scan {
         return OptionalLong.of(rows);
     }
 
+    /** The filter of its files, if those have more than this weight, and the statement's query passes every row of each. */
+    public Optional<Filter> wholePartitionsOver(long weight) {
+        if (dropped.op() == Expression.Operation.TRUE || tasks instanceof List) {
+            return Optional.empty();
+        }
+        Filter wanted = Filter.of(table.schema(), filter);
+        Filter unwanted = Filter.of(table.schema(), dropped);
+        Map<Integer, Predicate<StructLike>> bySpec = new HashMap<>();
+        long found = 0;
+        for (ScanTask task : tasks) {
+            ListedFile file = task.data().listed();
+            Predicate<StructLike> isWhole = bySpec.computeIfAbsent(file.spec().specId(), _ -> {
+                PartitionFilter all = wanted.partitions(file.spec());
+                PartitionFilter none = unwanted.partitions(file.spec());
+                return partition -> all.allMatch(partition) && !none.mayMatch(partition);
+            });
+            if (!isWhole.test(Partitions.values(file.spec(), file.entry().getPartition()))) {
+                return Optional.empty();
+            }
+            found += task.data().weight();
+        }
+        return found > weight ? Optional.of(wanted) : Optional.empty();
+    }
+
+    /** Leaves out of its view the files of which the statement's query would pass every row, unless it has more files than this. */
+    public void spareWholeFilesUpTo(long weight) {
+        sparableWeight = weight;
+    }
+
+    /** They are not among its tasks. */
+    public List<ScanTask> spared() {
+        return spared;
+    }
+
     int id() {
         return id;
     }
@@ -54,6 +117,15 @@ public final class Scan {
         return withPlaces;
     }
 
+    /** From now on, DuckDB is not told that a column which some files lack is a constant in those. */
+    void hideConstants() {
+        hidesConstants = true;
+    }
+
+    boolean hidesConstants() {
+        return hidesConstants;
+    }
+
     void narrowTo(Iterable<ScanTask> needed) {
         tasks = needed;
     }
@@ -61,6 +133,37 @@ public final class Scan {
     /** Call it before the files are listed. */
     void narrowTo(Expression needed) {
         filter = needed;
+    }
+
+    void narrowTo(Demands.Demand demand) {
+        NumberFilter wanted = NumberFilter.of(demand.filter(), schema);
+        filter = wanted.columns();
+        rowsAfter = wanted.after();
+        dropped = NumberFilter.of(demand.dropped(), schema).columns();
+        if (sparableWeight > 0 && dropped.op() != Expression.Operation.TRUE) {
+            spareWholeFiles();
+        }
+    }
+
+    /** Only a file's own statistics count as proof, since a writer may have put it in the wrong partition. */
+    private void spareWholeFiles() {
+        List<ScanTask> all = new ArrayList<>();
+        long weight = 0;
+        for (ScanTask task : tasks) {
+            weight += task.data().weight();
+            if (weight > sparableWeight) {
+                return;
+            }
+            all.add(task);
+        }
+        Predicate<FileEntry> mayKeepARow = Filter.of(table.schema(), dropped).files();
+        Set<String> whole = Streams.stream(table.measuredFiles(filter))
+                .filter(file -> file.entry().getRecordCount() > 0 && !mayKeepARow.test(file.entry()))
+                .map(file -> file.file().location())
+                .collect(Collectors.toSet());
+        Predicate<ScanTask> isWhole = task -> whole.contains(task.data().location());
+        spared = all.stream().filter(isWhole).toList();
+        tasks = all.stream().filter(isWhole.negate()).toList();
     }
 
     /** No other rows can affect the statement. */

@@ -1,24 +1,30 @@
 package io.tallyhouse.query.engine.scan;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
+import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.query.engine.child.ScanFunction;
 import io.tallyhouse.query.engine.child.Stream;
 import io.tallyhouse.query.engine.sandbox.Audience;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.syntax.RefusedForms;
 import io.tallyhouse.query.engine.syntax.Sql;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Type;
@@ -26,8 +32,8 @@ import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
 /**
- * Gives one statement its tables. Each starts as a stream of all its files, which is enough to plan with and always
- * right. The plan then narrows it, and one whose footers and small files fit the cache becomes a plain reading of local files.
+ * Gives one statement its tables. Each starts as a {@link StandIn}, which is only for planning. The plan then narrows it. One whose
+ * footers and small files fit the cache becomes a plain reading of local files, and any other a stream.
  */
 public final class Scans implements AutoCloseable {
     /** What is listed stays on the node's heap, so one table has a limit, and all of them together another. */
@@ -45,6 +51,28 @@ public final class Scans implements AutoCloseable {
         "in_clause", "projection_pullup", "join_order", "build_side_probe_side", "common_subplan"
     };
 
+    private static final Set<String> JOINING =
+            Set.of("JOIN", "SUBQUERY", "COMPARE_IN", "COMPARE_NOT_IN", "SET_OPERATION_NODE");
+
+    /** What a query needs of one of its tables, whatever snapshot that has. */
+    public static final class Need {
+        private final TableIdentifier table;
+        private final String view;
+        private final boolean withNumbers;
+        private final boolean hidesConstants;
+        private final Optional<Demands.Demand> demand;
+
+        private Need(Scan scan, Optional<Demands.Demand> demand) {
+            this.table = scan.table().name();
+            this.view = scan.view();
+            this.withNumbers = RowNumbers.areIn(scan.schema());
+            this.hidesConstants = scan.hidesConstants();
+            this.demand = demand;
+        }
+    }
+
+    private record Planned(String query, Optional<JsonNode> plan) {}
+
     /** @param isWhole whether there are no more tasks than these */
     private record Listed(Scan scan, List<ScanTask> tasks, boolean isWhole, Demands.Demand demand) {
         long eagerBytes() {
@@ -58,12 +86,19 @@ public final class Scans implements AutoCloseable {
     private final MissingRanges ranges;
     private final FaultyTypes faults;
     private final TypedForms forms;
+    private final UnfoldedConstants constants;
     private final NumericScale numerics;
     private final QuotedFractions fractions;
+    private final RoundingCasts casts;
     private final ListedFiles listedFiles = new ListedFiles();
     private final boolean prunes;
     private final List<Scan> scans = new CopyOnWriteArrayList<>();
     private final AtomicInteger listableFiles = new AtomicInteger(3 * MAX_HELD_FILES);
+    private Optional<Planned> planned = Optional.empty();
+    private List<Need> needs = List.of();
+
+    /** Otherwise the passes that are not for pruning have nothing to do, and setting them aside takes as long as the plan. */
+    private boolean mayJoin;
 
     public Scans(Sandbox sandbox, FileCache cache, Audience audience, boolean prunes, BooleanSupplier isCheapToRerun) {
         this.sandbox = sandbox;
@@ -71,31 +106,30 @@ public final class Scans implements AutoCloseable {
         this.streams = new StreamedScans(sandbox, inputs, listedFiles, scans::get, cache.capacityBytes() / 8);
         this.faults = new FaultyTypes(sandbox);
         this.forms = new TypedForms(sandbox);
+        this.constants = new UnfoldedConstants(sandbox);
         this.numerics = new NumericScale(sandbox);
         this.fractions = new QuotedFractions(sandbox::run, this::planAsBound);
+        this.casts = new RoundingCasts(sandbox::run, this::planAsBound, this::readsJson, this::isNeverText);
         this.prunes = prunes;
         this.ranges = new MissingRanges(sandbox, inputs);
     }
 
     /** @param withPlaces whether the view also has {@link ReadQuery#FILE} and {@link ReadQuery#ROW} */
-    public Scan declare(String view, PinnedTable table, boolean withPlaces) {
+    public Scan declare(String view, PinnedTable table, boolean withPlaces, boolean withNumbers) {
         ReadQuery.requireDistinctNames(table.schema());
-        Scan scan = new Scan(scans.size(), view, table, withPlaces);
-        scans.add(scan);
-        sandbox.declare(Stream.newBuilder()
-                .setId(scan.id())
-                .setShapeSql(ReadQuery.shape(table.schema(), withPlaces))
-                .setMaxThreads(1)
-                .build());
-        defineAsStream(scan);
+        Scan scan = add(view, table, withPlaces, withNumbers);
+        sandbox.post(definition(scan, StandIn.query(scan)));
         return scan;
     }
 
     /** Takes the syntax tree of each query and view of the statement. */
     public void notice(JsonNode tree) {
+        mayJoin |= tree.findValuesAsText("type").stream().anyMatch(JOINING::contains);
         forms.notice(tree);
+        constants.notice(tree);
         numerics.notice(tree);
         fractions.notice(tree);
+        casts.notice(tree);
     }
 
     /**
@@ -105,7 +139,7 @@ public final class Scans implements AutoCloseable {
      */
     public String withFittedNumbers(String query, int mostDecimals, Function<String, Optional<String>> exact) {
         Optional<String> fitted = numerics.whileTyping(() -> {
-            String mended = withWholeFractions(query);
+            String mended = fractions.mended(casts.mended(query));
             numerics.settle(
                     mostDecimals, this::readsDecimals, () -> exact.apply(mended).flatMap(this::planAsBound));
             return exact.apply(mended);
@@ -116,9 +150,9 @@ public final class Scans implements AutoCloseable {
         return fitted.orElseThrow();
     }
 
-    /** The query in a form that rounds none of its strings. */
+    /** A view's query in a form that rounds no value to its neighbour's type. */
     public String withWholeFractions(String query) {
-        return fractions.mended(query);
+        return numerics.whileTyping(() -> fractions.mended(casts.mended(query)));
     }
 
     public boolean readsDecimals(Predicate<Types.DecimalType> test) {
@@ -127,34 +161,93 @@ public final class Scans implements AutoCloseable {
 
     /** The plan before it is optimized. Empty if the query has a mistake, or its plan has no form in JSON. */
     public Optional<JsonNode> planAsBound(String query) {
-        scans.forEach(scan -> define(scan, StandIn.query(scan)));
-        Optional<JsonNode> asBound = plan(query, false);
-        scans.forEach(this::defineAsStream);
-        return asBound;
+        return plan(query, false);
+    }
+
+    /** The plan that {@link #load} will prune with, if it needs one. Nothing else may be done between the two. */
+    public Optional<JsonNode> planForLoading(String query) {
+        if (scans.isEmpty()) {
+            return Optional.empty();
+        }
+        planned = Optional.of(new Planned(query, plan(query, true)));
+        return planned.get().plan();
     }
 
     /** Readies the files that this query needs. Call it once, for the only query that reads the views so far. */
     public void load(String query) {
-        if (scans.isEmpty() && !forms.needsPlan()) {
+        if (scans.isEmpty() && !forms.needsPlan() && !forms.mayFilterKeys()) {
             return;
         }
-        List<Listed> listings = ParallelSteps.map(List.copyOf(demands(query).entrySet()), LISTINGS_AT_ONCE, demand -> {
-            Scan scan = scans.get(demand.getKey());
-            if (prunes) {
-                scan.narrowTo(demand.getValue().filter());
-            }
-            return list(scan, demand.getValue());
-        });
-        load(listings);
+        Map<Integer, Demands.Demand> demands = demands(query);
+        needs = scans.stream()
+                .map(scan -> new Need(scan, Optional.ofNullable(demands.get(scan.id()))))
+                .toList();
+        loadNeeded();
     }
 
-    /** Declares a view of just these files. */
-    public void declareLoaded(String view, PinnedTable table, List<ScanTask> tasks) {
-        Scan scan = declare(view, table, true);
+    /** Those that {@link #load} has found. */
+    public List<Need> needs() {
+        return needs;
+    }
+
+    /** In place of all else, for a query that was planned before on tables with the same definitions. */
+    public void load(List<Need> known, Function<TableIdentifier, PinnedTable> tables) {
+        for (Need need : known) {
+            Scan scan = add(need.view, tables.apply(need.table), false, need.withNumbers);
+            if (need.hidesConstants) {
+                scan.hideConstants();
+            }
+        }
+        needs = known;
+        loadNeeded();
+    }
+
+    private void loadNeeded() {
+        Map<Boolean, List<Scan>> byIsPlanned = scans.stream()
+                .collect(Collectors.partitioningBy(
+                        scan -> needs.get(scan.id()).demand.isPresent()));
+        // With other passes of the optimizer, the query may read a table that the plan lacks. A stream of all its files
+        // is always right.
+        byIsPlanned.getOrDefault(false, List.of()).forEach(scan -> defineAsStream(scan, 0, 1));
+        DataFilters filters = new DataFilters(id -> scans.get(id).table(), this::plannedFilter, this::probe);
+        Map<Scan, Demands.Demand> demands = Maps.toMap(
+                byIsPlanned.getOrDefault(true, List.of()),
+                scan -> prunes ? filters.narrowed(scan.id(), plannedDemand(scan.id())) : plannedDemand(scan.id()));
+        load(ParallelSteps.map(List.copyOf(demands.keySet()), LISTINGS_AT_ONCE, scan -> {
+            Demands.Demand demand = Objects.requireNonNull(demands.get(scan));
+            if (prunes) {
+                scan.narrowTo(demand);
+            }
+            return list(scan, demand);
+        }));
+    }
+
+    private Demands.Demand plannedDemand(int scanId) {
+        return needs.get(scanId).demand.orElseThrow();
+    }
+
+    /** On the table's own columns. */
+    private Expression plannedFilter(int scanId) {
+        return NumberFilter.of(plannedDemand(scanId).filter(), scans.get(scanId).schema())
+                .columns();
+    }
+
+    private String probe(PinnedTable table, int position, Expression filter, String aggregate) {
+        Scan scan = add(Sql.hidden("probe" + scans.size()), table, false, false);
+        Demands.Demand demand = Demands.Demand.of(filter, position);
+        scan.narrowTo(demand);
+        load(List.of(list(scan, demand)));
+        return sandbox.run("SELECT %s FROM %s".formatted(aggregate, scan.view()));
+    }
+
+    /** Declares a view of just these files, with all that a copy of their rows must keep. */
+    public Scan declareLoaded(String view, PinnedTable table, List<ScanTask> tasks) {
+        Scan scan = declare(view, table, true, table.numbersRows() && !tasks.isEmpty());
         scan.narrowTo(tasks);
         // They come from another scan, whose filter says which of their rows matter.
         scan.narrowTo(Expressions.alwaysFalse());
         load(List.of(list(scan, Demands.Demand.EVERYTHING)));
+        return scan;
     }
 
     public boolean reads(PinnedTable table) {
@@ -193,28 +286,76 @@ public final class Scans implements AutoCloseable {
         inputs.close();
     }
 
-    private void defineAsStream(Scan scan) {
+    private Scan add(String view, PinnedTable table, boolean withPlaces, boolean withNumbers) {
+        Scan scan = new Scan(scans.size(), view, table, withPlaces, withNumbers);
+        scans.add(scan);
+        return scan;
+    }
+
+    private void defineAsStream(Scan scan, long estimatedRows, int maxThreads) {
+        sandbox.declare(Stream.newBuilder()
+                .setId(scan.id())
+                .setShapeSql(ReadQuery.shape(scan.schema(), scan.withPlaces()))
+                .setEstimatedRows(estimatedRows)
+                .setMaxThreads(maxThreads)
+                .build());
         define(scan, "FROM %s(%d)".formatted(ScanFunction.NAME, scan.id()));
     }
 
     private void define(Scan scan, String rows) {
-        sandbox.post("CREATE OR REPLACE VIEW %s AS %s".formatted(scan.view(), rows));
+        sandbox.defineOverFiles(definition(scan, rows));
+    }
+
+    private static String definition(Scan scan, String rows) {
+        return "CREATE OR REPLACE VIEW %s AS %s".formatted(scan.view(), rows);
     }
 
     private Map<Integer, Demands.Demand> demands(String query) {
-        scans.forEach(scan -> define(scan, StandIn.query(scan)));
         Optional<JsonNode> asBound = forms.needsPlan() ? plan(query, false) : Optional.empty();
-        Optional<JsonNode> tree = plan(query, true);
-        scans.forEach(this::defineAsStream);
+        Optional<JsonNode> tree = planned.filter(known -> known.query().equals(query))
+                .map(Planned::plan)
+                .orElseGet(() -> plan(query, true));
+        planned = Optional.empty();
         asBound.ifPresentOrElse(
                 forms::avoid, () -> forms.avoidWithNoPlan(() -> readsType(Types.FloatType.get()::equals)));
         if (tree.isPresent()) {
             faults.avoid(tree.get());
-            return Demands.of(tree.get(), id -> scans.get(id).table().schema(), sandbox.isInUtc());
+            if (asBound.or(() -> tree.filter(EqualKeys::mayBeFiltered).flatMap(_ -> planAsBound(query)))
+                    .filter(EqualKeys::areFiltered)
+                    .isPresent()) {
+                sandbox.leaveOut("filter_pushdown");
+            }
+            constants.avoid(tree.get(), () -> plan(query, true));
+            if (UnfoldedConstants.mayArise(tree.get())) {
+                scans.forEach(Scan::hideConstants);
+            }
+            return Demands.of(
+                    tree.get(),
+                    id -> scans.get(id).schema(),
+                    sandbox.isInUtc(),
+                    id -> scans.get(id).withPlaces());
         }
         // A mistake in the query shows here, before any file is fetched. Otherwise the plan has no form in JSON.
         sandbox.run("SELECT count(*) FROM (DESCRIBE %s)".formatted(query));
+        constants.avoidWithNoPlan();
         return scans.stream().collect(Collectors.toMap(Scan::id, _ -> Demands.Demand.EVERYTHING));
+    }
+
+    private boolean readsJson() {
+        return scans.stream()
+                .flatMap(scan -> scan.table().schema().columns().stream())
+                .anyMatch(column -> SqlTypes.readName(column).contains("JSON"));
+    }
+
+    /** Whether a table has a column of this name, and none has one that could hold text. */
+    private boolean isNeverText(String column) {
+        List<Type> types = scans.stream()
+                .map(scan -> scan.table().schema().asStruct().caseInsensitiveField(column))
+                .filter(Objects::nonNull)
+                .map(Types.NestedField::type)
+                .toList();
+        return !types.isEmpty()
+                && types.stream().allMatch(type -> type.isPrimitiveType() && !type.equals(Types.StringType.get()));
     }
 
     private boolean readsType(Predicate<Type> test) {
@@ -222,12 +363,24 @@ public final class Scans implements AutoCloseable {
     }
 
     private Optional<JsonNode> plan(String query, boolean isOptimized) {
-        String plan = sandbox.run(
-                sandbox.optimizersWithout(NOT_FOR_PRUNING),
-                "SELECT left(json_serialize_plan(%s, optimize := %b, skip_null := true, skip_empty := true), %d)"
-                        .formatted(Sql.string(query), isOptimized, Sql.MAX_JSON_CHARS + 1));
-        sandbox.post(sandbox.optimizersWithout());
+        String ask = "SELECT left(json_serialize_plan(%s, optimize := %b, skip_null := true, skip_empty := true), %d)"
+                .formatted(Sql.string(query), isOptimized, Sql.MAX_JSON_CHARS + 1);
+        if (!isOptimized || !mayJoin) {
+            Optional<JsonNode> plain = parsed(sandbox.run(ask));
+            if (!isOptimized || plain.filter(Scans::hasNoJoin).isPresent()) {
+                return plain;
+            }
+        }
+        return parsed(sandbox.runWithout(ask, NOT_FOR_PRUNING));
+    }
+
+    private static Optional<JsonNode> parsed(String plan) {
         return Sql.tryJson(plan).filter(json -> json.has("plans"));
+    }
+
+    private static boolean hasNoJoin(JsonNode operator) {
+        JsonNode inputs = operator.path(operator.has("plans") ? "plans" : "children");
+        return inputs.size() < 2 && inputs.valueStream().allMatch(Scans::hasNoJoin);
     }
 
     private Listed list(Scan scan, Demands.Demand demand) {
@@ -281,11 +434,10 @@ public final class Scans implements AutoCloseable {
         // The guess only has to put a table that is too long to list on the probing side of a join.
         int guessedMultiple = listed.isWhole() ? 1 : 100;
         streams.expect((long) files.size() * guessedMultiple);
-        sandbox.declare(Stream.newBuilder()
-                .setId(listed.scan().id())
-                .setEstimatedRows(rows * guessedMultiple)
-                .setMaxThreads(streams.threadsFor(
-                        files.stream().mapToLong(TableFile::eagerBytes).max().orElse(0)))
-                .build());
+        defineAsStream(
+                listed.scan(),
+                rows * guessedMultiple,
+                streams.threadsFor(
+                        files.stream().mapToLong(TableFile::eagerBytes).max().orElse(0)));
     }
 }

@@ -17,7 +17,7 @@ final class StandIn {
     private StandIn() {}
 
     static String query(Scan scan) {
-        Map<String, String> types = ReadQuery.typesByName(scan.table().schema(), scan.withPlaces());
+        Map<String, String> types = ReadQuery.typesByName(scan.schema(), scan.withPlaces());
         return "FROM %s(%s, num_rows = %d) AS stand_in(%s)"
                 .formatted(
                         FUNCTION,

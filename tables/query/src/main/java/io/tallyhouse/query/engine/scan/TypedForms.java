@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.syntax.CutCollations;
 import io.tallyhouse.query.engine.syntax.SyntaxTree;
 import io.tallyhouse.query.engine.syntax.TextCasts;
 import java.util.Collections;
@@ -43,6 +44,9 @@ final class TypedForms {
     private boolean hasFloats;
     private boolean unnestsAValue;
     private boolean isSuspect;
+    private boolean cutsTexts;
+    private boolean matchesKeys;
+    private boolean filters;
     private boolean comparesByValue;
     private int asofJoins;
 
@@ -74,6 +78,14 @@ final class TypedForms {
                     && !node.at("/arguments/0/expression").has("column_names")
                     && !SyntaxTree.function(node.at("/arguments/0/expression")).matches("list|array_agg");
             isSuspect |= isSuspect(node);
+            cutsTexts |= CutCollations.cuts(node);
+            matchesKeys |= node.has("group_expressions")
+                    || node.has("partitions")
+                    || node.path("aggregate_handling").asText().equals("FORCE_AGGREGATES");
+            filters |=
+                    Stream.of("where_clause", "having", "qualify", "condition").anyMatch(node::has);
+            // Even a statement with no table then needs a plan.
+            isSuspect |= node.path("setop_type").asText().matches("EXCEPT|INTERSECT");
             hasBignums |= node.at("/type_expr/type_name").asText().matches("(?i)bignum|varint");
             hasFloats |= node.at("/type_expr/type_name").asText().matches("(?i)float4?|real");
             if (SyntaxTree.function(node).matches("least|greatest")) {
@@ -86,8 +98,19 @@ final class TypedForms {
         }
     }
 
+    /** Whether even a statement with no table needs the plan that {@link EqualKeys} reads. */
+    boolean mayFilterKeys() {
+        return matchesKeys && filters;
+    }
+
     boolean needsPlan() {
-        return isSuspect || hasBignums || quantifiesAnOrder || unnestsAValue || asofJoins > 0 || !wrongPaths.isEmpty();
+        return isSuspect
+                || cutsTexts
+                || hasBignums
+                || quantifiesAnOrder
+                || unnestsAValue
+                || asofJoins > 0
+                || !wrongPaths.isEmpty();
     }
 
     /** A plan that has a BIGNUM constant has no form in JSON, so nothing shows which values meet. */
@@ -111,6 +134,9 @@ final class TypedForms {
         for (JsonNode node : Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(plan)) {
             if (node.has("return_type")) {
                 checkCall(node);
+            }
+            if (cutsTexts) {
+                CutCollations.refuseUnguarded(node);
             }
             JsonNode below = node.at("/children/0/children");
             refuseIf(
@@ -232,6 +258,9 @@ final class TypedForms {
         }
         if (result.contains("TIMESTAMP WITH TIME ZONE")) {
             TextCasts.ZONE.refuse(constant);
+        }
+        if (result.stream().anyMatch(TextCasts::isPlainTimestamp)) {
+            TextCasts.HALF_DAY.refuse(constant);
         }
         refuseIf(
                 result.contains("TIMESTAMP_S") && typesIn(value).contains("TIMESTAMP_NS"),

@@ -1,5 +1,6 @@
 package io.tallyhouse.query.engine.statement;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import java.util.ArrayList;
@@ -21,10 +22,43 @@ public final class ArrowForms {
     /** Arrow's intervals hold 292 years of nanoseconds. */
     private static final long MAX_HOURS = 2_562_047;
 
+    private static final Set<String> PLAIN = Set.of(
+            "ANY",
+            "INVALID",
+            "NULL",
+            "BOOLEAN",
+            "TINYINT",
+            "SMALLINT",
+            "INTEGER",
+            "BIGINT",
+            "HUGEINT",
+            "FLOAT",
+            "DOUBLE",
+            "DECIMAL",
+            "VARCHAR",
+            "BLOB",
+            "UUID",
+            "DATE",
+            "TIME",
+            "TIMESTAMP",
+            "TIMESTAMP WITH TIME ZONE",
+            "LIST",
+            "STRUCT",
+            "MAP");
+
+    /** So few are within the limits on a type's size and depth. */
+    private static final int MAX_UNDESCRIBED_TYPES = 500;
+
     private static final String AS_TEXT = "::VARCHAR";
     private static final String ELEMENT = Sql.hidden("element");
 
     private ArrowForms() {}
+
+    /** Whether Arrow takes every type in a plan as it is. That saves describing the query. */
+    static boolean areNeedless(JsonNode plan) {
+        List<String> types = plan.findValuesAsText("id");
+        return types.size() <= MAX_UNDESCRIBED_TYPES && PLAIN.containsAll(types);
+    }
 
     /** An expression for the column, which is the column itself if Arrow takes it as it is. */
     public static String of(String column, String described) {

@@ -10,14 +10,22 @@ import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
 import io.tallyhouse.query.engine.statement.Sources.Found;
 import io.tallyhouse.query.engine.syntax.FaultyForms;
+import io.tallyhouse.query.engine.syntax.JsonArrows;
 import io.tallyhouse.query.engine.syntax.ListTests;
 import io.tallyhouse.query.engine.syntax.NestedWith;
+import io.tallyhouse.query.engine.syntax.NumberedTables;
+import io.tallyhouse.query.engine.syntax.Numerics;
+import io.tallyhouse.query.engine.syntax.OffsetDays;
+import io.tallyhouse.query.engine.syntax.PostgresConstants;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.References.Reference;
 import io.tallyhouse.query.engine.syntax.ShortForms;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SystemNames;
+import io.tallyhouse.query.engine.syntax.TextBytes;
+import io.tallyhouse.query.engine.syntax.TimeFormats;
+import io.tallyhouse.query.engine.syntax.VaryingForms;
 import io.tallyhouse.query.engine.system.SystemCatalog;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -42,13 +50,15 @@ final class Binder {
     /** The present means the head, even if the clock that dated it is ahead of this machine's. */
     private static final String TIME_IN_MS = """
             SELECT to_json(epoch_ms(CASE WHEN #1 >= now() THEN TIMESTAMPTZ '9999-01-01 00:00:00Z' ELSE #1 END))
-            FROM (SELECT CAST((%s) AS TIMESTAMPTZ))""";
+            FROM (SELECT CAST(tallyhouse_midnight((%s)) AS TIMESTAMPTZ))""";
 
     private static final Map<String, Long> PRESENT =
             Map.of("timestamp-ms", Instant.parse("9999-01-01T00:00:00Z").toEpochMilli());
 
     private static final int MAX_RELATIONS = 256;
     private static final int LOOK_UPS_AT_ONCE = 8;
+
+    private record Reading(Found found, boolean withNumbers) {}
 
     private final Sandbox sandbox;
     private final Scans scans;
@@ -57,10 +67,12 @@ final class Binder {
     private final SystemCatalog system;
     private final FaultyPlans plans;
     private final WideDecimals decimals;
-    private final Map<Found, String> views = new HashMap<>();
+    private final Map<Reading, String> views = new HashMap<>();
     private final Set<String> takenInLowerCase = new HashSet<>();
     private final Set<String> namespaces = new HashSet<>();
     private final Deque<TableIdentifier> viewsBeingRead = new ArrayDeque<>();
+    private boolean makesColumns;
+    private boolean varies;
 
     Binder(Sandbox sandbox, Scans scans, Sources sources, NamespaceResolver names, SystemCatalog system) {
         this.system = system;
@@ -77,13 +89,16 @@ final class Binder {
      * @param mostDecimals of a bare numeric
      */
     String bind(String query, Namespace home, int mostDecimals) {
-        return scans.withFittedNumbers(bind(query, home, names), mostDecimals, decimals::mended);
+        makesColumns = mostDecimals == Numerics.COLUMN_DECIMALS;
+        String bound = OffsetDays.mended(bind(query, home, names), sandbox::run, scans::planAsBound);
+        return scans.withFittedNumbers(TextBytes.mended(bound, scans::planAsBound), mostDecimals, decimals::mended);
     }
 
     private String bind(String query, Namespace home, NamespaceResolver resolver) {
-        SqlTokens tokens = withoutShortForms(NestedWith.separated(
-                SystemNames.resolved(SqlTokens.of(SqlTokens.of(query).text()))));
-        tokens = ListTests.mended(tokens);
+        SqlTokens tokens =
+                withoutShortForms(NestedWith.separated(SystemNames.resolved(PostgresConstants.withWholeNumerics(
+                        SqlTokens.of(SqlTokens.of(query).text()), makesColumns))));
+        tokens = ListTests.mended(JsonArrows.bound(TimeFormats.spelledOut(tokens)));
         JsonNode tree = tree(tokens);
         String text = FaultyForms.respelled(tokens, tree, sandbox::run);
         if (!text.equals(tokens.source())) {
@@ -107,16 +122,32 @@ final class Binder {
                 .values());
         requireFewRelations(views.size() + distinct.size());
         List<Found> found = ParallelSteps.map(distinct, LOOK_UPS_AT_ONCE, reference -> find(reference, home, resolver));
-        Map<List<?>, String> viewsByMeaning = new HashMap<>();
+        Map<List<?>, Found> byMeaning = new HashMap<>();
         for (int index = 0; index < distinct.size(); index++) {
-            viewsByMeaning.put(meaning.apply(distinct.get(index)), declare(found.get(index), distinct.get(index)));
+            byMeaning.put(meaning.apply(distinct.get(index)), found.get(index));
         }
+        NumberedTables numbered = new NumberedTables(
+                tokens,
+                tree,
+                references,
+                each -> Optional.ofNullable(byMeaning.get(meaning.apply(each)))
+                        .map(Found::table)
+                        .filter(PinnedTable::hidesRowNumbers)
+                        .isPresent());
         return References.replaced(
                 text,
                 references,
                 each -> system.has(each.name())
                         ? systemView(each)
-                        : Objects.requireNonNull(viewsByMeaning.get(meaning.apply(each))));
+                        : declare(
+                                new Reading(
+                                        Objects.requireNonNull(byMeaning.get(meaning.apply(each))), numbered.has(each)),
+                                each),
+                numbered.exclusions());
+    }
+
+    boolean isRepeatable() {
+        return !varies && !system.isUsed();
     }
 
     static void requireFewRelations(int count) {
@@ -157,6 +188,7 @@ final class Binder {
     private JsonNode tree(SqlTokens query) {
         JsonNode tree = References.parseTree(query.source(), sandbox.run(References.treeOf(query.source())));
         plans.avoid(tree);
+        varies |= VaryingForms.areIn(tree);
         return tree;
     }
 
@@ -197,14 +229,17 @@ final class Binder {
         return Map.of(isTime ? "timestamp-ms" : "snapshot-id", value.asLong());
     }
 
-    private String declare(Found found, Reference reference) {
+    private String declare(Reading reading, Reference reference) {
+        Found found = reading.found();
         if (viewsBeingRead.contains(found.name()) && found.table() == null) {
             throw Failure.INVALID.because("the view %s reads itself".formatted(found.name()));
         }
-        if (views.containsKey(found)) {
-            return Objects.requireNonNull(views.get(found));
+        if (views.containsKey(reading)) {
+            return Objects.requireNonNull(views.get(reading));
         }
-        String namespace = schema(found.name().namespace());
+        String namespace = reading.withNumbers()
+                ? "memory." + Sql.name(found.name().namespace() + "..numbered")
+                : schema(found.name().namespace());
         String view = namespace + "."
                 + Sql.name(found.name().name()
                         + (reference.unit().isEmpty() || sources.lasting().containsValue(found.table())
@@ -215,13 +250,13 @@ final class Binder {
                     "one statement cannot read %s and a name that differs from it only in case"
                             .formatted(found.name()));
         }
-        views.put(found, view);
+        views.put(reading, view);
         if (namespaces.add(namespace)) {
             sandbox.post("CREATE SCHEMA IF NOT EXISTS " + namespace);
         }
         PinnedTable table = found.table();
         if (table != null) {
-            scans.declare(view, table, false);
+            scans.declare(view, table, false, reading.withNumbers());
         } else if (reference.unit().isEmpty()) {
             declareView(view, found.name(), found.source().getView());
         } else {

@@ -102,7 +102,9 @@ final class ColumnToText {
                     && converted.stream().allMatch(lot -> fits(lot.form(), wanted))) {
                 List<DataFile> files =
                         converted.stream().flatMap(lot -> lot.files().stream()).toList();
-                return replacement.commit(files, true, session.statement().id()).build();
+                return replacement
+                        .commit(files, true, session.statement().id(), Map.of())
+                        .build();
             }
         }
         throw Failure.CONFLICT.because(name + " kept changing while its column was being rewritten");
@@ -131,8 +133,7 @@ final class ColumnToText {
             String view = Sql.hidden("pass" + passes);
             session.scans().declareLoaded(view, head, List.copyOf(tasks.values()));
             // The writer casts each column to its destination's type.
-            String rows =
-                    "SELECT %s FROM %s".formatted(Sql.list(schema.columns(), each -> Sql.name(each.name())), view);
+            String rows = "SELECT %s FROM %s".formatted(Sql.list(schema.columns(), this::selected), view);
             converted.add(new Converted(
                     Set.copyOf(tasks.keySet()), form, session.writer().write(rows, form)));
         }
@@ -140,11 +141,26 @@ final class ColumnToText {
         return head;
     }
 
+    /**
+     * A cast would pad 17 to {@code 17.0} in the types that events choose for numbers, and a later post stores {@code 17}.
+     * Like JavaScript, this writes a double in full below 1e21, with its shortest digits.
+     */
+    private String selected(NestedField each) {
+        String spelling = switch (column.type()) {
+            case Types.FloatType _, Types.DoubleType _ ->
+                "CASE WHEN %1$s = trunc(%1$s) AND abs(%1$s) < 1e21 THEN %1$s::VARCHAR::DECIMAL(38, 0)::VARCHAR ELSE %1$s::VARCHAR END";
+            case Types.DecimalType wide
+            when wide.equals(Types.DecimalType.of(38, 18)) -> "rtrim(rtrim(%1$s::VARCHAR, '0'), '.')";
+            default -> "%1$s";
+        };
+        return (each.fieldId() == column.fieldId() ? spelling + " AS %1$s" : "%1$s").formatted(Sql.name(each.name()));
+    }
+
     private Map<Set<UUID>, ScanTask> tasksOf(PinnedTable head) {
         Map<Set<UUID>, ScanTask> tasks = new LinkedHashMap<>();
         long weight = 0;
         for (ScanTask task : session.scans()
-                .declare(Sql.hidden("head" + passes), head, false)
+                .declare(Sql.hidden("head" + passes), head, false, false)
                 .tasks()) {
             weight += task.data().weight() + task.deletes().size();
             TableWriter.requireRemovable(weight);

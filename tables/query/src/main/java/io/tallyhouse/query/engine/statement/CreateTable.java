@@ -40,6 +40,7 @@ final class CreateTable {
     private CreateTable() {}
 
     static StatementPlan plan(StatementContext session, SqlTokens tokens, boolean replaces) {
+        session.transaction().origins().replaceTarget();
         boolean mayExist = !replaces && tokens.accept("IF NOT EXISTS");
         Name name = tokens.name();
         List<Types.NestedField> columns = tokens.peek("(") ? columns(session, tokens.parenthesized()) : List.of();
@@ -57,6 +58,7 @@ final class CreateTable {
             query = Optional.of(session.bind(tokens.text(), Numerics.COLUMN_DECIMALS));
             columns = session.columns(query.get()).stream().map(session::field).toList();
             SchemaLimits.check(columns);
+            columns = UntypedColumns.marked(session, query.get(), columns);
             if (replaced.isPresent() && session.scans().reads(replaced.get())) {
                 Types.StructType former = replaced.get().schema().asStruct();
                 columns = columns.stream()
@@ -93,12 +95,15 @@ final class CreateTable {
         return StatementPlan.Write.of(mayExist ? StatementCommits.tolerating(change, Failure.ALREADY_EXISTS) : change);
     }
 
-    private static Change.Builder create(
-            StatementContext session, TableIdentifier name, NewTable wanted, String query) {
+    static Change.Builder create(StatementContext session, TableIdentifier name, NewTable wanted, String query) {
         Redefinition staged = Redefinition.stage(session.tenant(), name, wanted);
         session.load(query);
         TableWriter writer = session.writer();
-        return staged.commit(writer.write(query, staged.destination()), false, writer.queryId());
+        return staged.commit(
+                writer.write(query, staged.destination()),
+                false,
+                writer.queryId(),
+                session.transaction().origins().summaryOver(""));
     }
 
     private static StatementPlan replace(

@@ -44,6 +44,7 @@ final class DdlStatements {
         boolean mayBeAbsent = tokens.accept("IF EXISTS");
         Name name = tokens.name();
         boolean cascades = cascades(tokens);
+        boolean purges = isTable && tokens.accept("PURGE");
         tokens.expectEnd();
         Tenant tenant = session.tenant();
         if (!isView && !isTable) {
@@ -60,7 +61,7 @@ final class DdlStatements {
         TableIdentifier spelled = session.spelling(name, isView);
         RoutePath route = isView ? ViewStatements.route(tenant, spelled) : tenant.route(spelled);
         StatementPlan.Write drop = new StatementPlan.Write(() -> {
-            RoutePath bound = session.bound(route, spelled, isView);
+            RoutePath bound = session.bound(purges ? route.with("purgeRequested", true) : route, spelled, isView);
             return StatementCommits.delete(
                             session.dropping(bound, spelled, session.binding().uuid()))
                     .build();

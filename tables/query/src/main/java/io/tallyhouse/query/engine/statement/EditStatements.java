@@ -1,9 +1,8 @@
 package io.tallyhouse.query.engine.statement;
 
 import io.tallyhouse.query.engine.syntax.SqlTokens;
-import io.tallyhouse.query.engine.write.TableWriter;
-import java.util.Optional;
 import java.util.OptionalLong;
+import org.apache.iceberg.TableProperties;
 
 /** UPDATE and DELETE. */
 final class EditStatements {
@@ -12,18 +11,17 @@ final class EditStatements {
     static StatementPlan update(StatementContext session, String with, SqlTokens tokens) {
         TargetTable target = TargetTable.read(session, tokens);
         tokens.expect("SET");
-        NewRow row = NewRow.assigned(target.table(), tokens.until("FROM", "WHERE"));
+        NewRow row = NewRow.assigned(session, target.table(), tokens.until("FROM", "WHERE"));
         return target.apply(
                 with,
                 target.selectEdit(TargetTable.edit(row.struct(target::oldValue))) + matches(target, "FROM", tokens),
-                true);
+                TableProperties.UPDATE_MODE);
     }
 
     static StatementPlan delete(StatementContext session, String with, SqlTokens tokens) {
         TargetTable target = TargetTable.read(session, tokens);
         if (!tokens.isEmpty()) {
-            return target.apply(
-                    with, target.selectEdit(TargetTable.edit("NULL")) + matches(target, "USING", tokens), false);
+            return target.delete(with, target.selectEdit(TargetTable.edit("NULL")) + matches(target, "USING", tokens));
         }
         // A table must be possible to empty even if its files cannot be read.
         OptionalLong stated = target.scan().statedRows();
@@ -31,8 +29,7 @@ final class EditStatements {
                 stated.isPresent() ? "SELECT " + stated.getAsLong() : "SELECT count(*) FROM " + target.relation();
         session.load(count);
         long rows = Long.parseLong(session.sandbox().run(count));
-        return new StatementPlan.Write(
-                session.writer().rewrite(target.table(), Optional.empty(), TableWriter.allFiles(target.table()), rows));
+        return new StatementPlan.Write(session.writer().empty(target.table(), rows));
     }
 
     private static String matches(TargetTable target, String joinWord, SqlTokens tokens) {

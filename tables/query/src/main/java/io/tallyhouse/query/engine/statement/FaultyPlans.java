@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
+import io.tallyhouse.query.engine.syntax.JoinBarriers;
 import io.tallyhouse.query.engine.syntax.SyntaxTree;
 import java.util.Set;
 
@@ -35,6 +36,11 @@ final class FaultyPlans {
             }
             if (node.path("join_type").asText().matches("SEMI|ANTI")) {
                 avoidRangeJoin(node);
+            }
+            if (JoinBarriers.isOne(node)) {
+                sandbox.need(
+                        "filter_pushdown",
+                        "a subquery in an outer join's ON, with another join after it, in this statement; move that subquery into FROM");
             }
             quantifiesAnOrder |= node.path("comparison_type").asText().contains("THAN");
             countsValues |= BLIND_TO_COLLATIONS.contains(SyntaxTree.function(node));

@@ -1,9 +1,13 @@
 package io.tallyhouse.query.engine.statement;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.syntax.JsonTexts;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
+import io.tallyhouse.query.engine.syntax.SqlTypes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,15 +28,24 @@ final class Insert {
         List<String> columns = NewRow.columnNames(table, tokens);
         String rows = typedValues(table, columns, tokens.copy()).orElse(tokens.text());
         String source = session.bind(with.isEmpty() ? rows : "%s FROM (%s)".formatted(with, rows));
-        List<String> given = session.columns(source).stream()
-                .map(StatementContext.Column::name)
-                .toList();
+        List<StatementContext.Column> given = session.columns(source);
+        List<String> targets = byName ? Lists.transform(given, StatementContext.Column::name) : columns;
         NewRow row = NewRow.of(
+                session,
                 table,
-                byName ? given : columns,
-                IntStream.rangeClosed(1, given.size())
-                        .mapToObj(position -> "#" + position)
+                targets,
+                IntStream.range(0, given.size())
+                        .mapToObj(at -> forColumn(
+                                table,
+                                at < targets.size() ? targets.get(at) : "",
+                                "#" + (at + 1),
+                                given.get(at).type()))
                         .toList());
+        return append(session, table, row, source);
+    }
+
+    /** @param source a bound query, over which the row's expressions are */
+    static StatementPlan append(StatementContext session, PinnedTable table, NewRow row, String source) {
         String query = "SELECT %s FROM (%s)".formatted(row.selectList(_ -> "NULL"), source);
         session.load(query);
         return new StatementPlan.Write(session.writer().append(table, query));
@@ -75,5 +88,12 @@ final class Insert {
             Sql.requireShort(chars);
         }
         return Optional.of("VALUES " + String.join(", ", rows) + modifiers);
+    }
+
+    /** A value of this type, before it is cast for the column. */
+    static String forColumn(PinnedTable table, String name, String value, String type) {
+        Types.NestedField column = table.schema().asStruct().caseInsensitiveField(name);
+        boolean isText = column != null && SqlTypes.readName(column).equals("VARCHAR");
+        return isText && type.equals(DeclaredTypes.JSON) ? JsonTexts.textOf(value) : value;
     }
 }

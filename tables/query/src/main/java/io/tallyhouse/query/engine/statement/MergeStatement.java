@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.TableProperties;
 
 /** MERGE. Its three kinds of row are three joins, so that each clause sees only the columns that SQL gives it. */
 final class MergeStatement {
@@ -51,7 +52,7 @@ final class MergeStatement {
             merge.addClause(tokens.until("WHEN"));
         }
         tokens.expectEnd();
-        return merge.target.apply(with, merge.edits(condition), true);
+        return merge.target.apply(with, merge.edits(condition), TableProperties.MERGE_MODE);
     }
 
     private static String aliasOf(JsonNode from) {
@@ -102,18 +103,25 @@ final class MergeStatement {
                     switch (rows) {
                         case MATCHED -> "%s FROM %s".formatted(target.selectEdit(edit), matches(sourceRows, condition));
                         case ONLY_IN_SOURCE ->
-                            "%s FROM %s ANTI JOIN %s %s"
+                            "%s FROM %s"
                                     .formatted(
                                             TargetTable.selectInsertion(edit),
-                                            sourceRows,
-                                            target.relation(),
-                                            condition);
+                                            unmatched(sourceRows, target.relation(), condition));
                         case ONLY_IN_TARGET ->
-                            "%s FROM %s ANTI JOIN %s %s"
-                                    .formatted(target.selectEdit(edit), target.relation(), sourceRows, condition);
+                            "%s FROM %s"
+                                    .formatted(
+                                            target.selectEdit(edit),
+                                            unmatched(target.relation(), sourceRows, condition));
                     });
         });
         return "WITH %s AS MATERIALIZED (%s) %s".formatted(SOURCE, source, String.join(" UNION ALL ", parts));
+    }
+
+    /** dbt merges ON FALSE for a model with no key, and DuckDB would try that for every pair of rows. */
+    private static String unmatched(String rows, String others, String condition) {
+        return condition.matches("(?i)ON[\\s(]*FALSE[\\s)]*")
+                ? rows
+                : "%s ANTI JOIN %s %s".formatted(rows, others, condition);
     }
 
     /**
@@ -161,7 +169,7 @@ final class MergeStatement {
         clause.expect("UPDATE");
         NewRow row = !clause.accept("SET") || clause.accept("*")
                 ? wholeSourceRow(clause)
-                : NewRow.assigned(target.table(), clause);
+                : NewRow.assigned(target.session(), target.table(), clause);
         return TargetTable.edit(row.struct(target::oldValue));
     }
 
@@ -172,6 +180,7 @@ final class MergeStatement {
         List<String> columns = NewRow.columnNames(target.table(), clause);
         clause.expect("VALUES");
         return NewRow.of(
+                target.session(),
                 target.table(),
                 columns,
                 clause.parenthesized().list().stream().map(SqlTokens::text).toList());
@@ -187,6 +196,7 @@ final class MergeStatement {
                 .map(StatementContext.Column::name)
                 .toList();
         return NewRow.of(
+                target.session(),
                 target.table(),
                 byName ? names : NewRow.columnNames(target.table(), clause),
                 names.stream().map(name -> alias + "." + Sql.name(name)).toList());

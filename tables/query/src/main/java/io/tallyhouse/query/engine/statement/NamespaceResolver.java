@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 
@@ -21,14 +22,16 @@ final class NamespaceResolver {
     private final Tenant tenant;
     private final Grants grants;
     private final String tenantName;
+    private final AtomicBoolean hasAsked;
     private final Map<List<String>, Namespace> meanings = new ConcurrentHashMap<>();
     private final Map<Namespace, Boolean> existing = new ConcurrentHashMap<>();
 
     NamespaceResolver(Tenant tenant, Grants grants) {
-        this(tenant, grants, tenant.name());
+        this(tenant, grants, tenant.name(), new AtomicBoolean());
     }
 
-    private NamespaceResolver(Tenant tenant, Grants grants, String tenantName) {
+    private NamespaceResolver(Tenant tenant, Grants grants, String tenantName, AtomicBoolean hasAsked) {
+        this.hasAsked = hasAsked;
         this.grants = grants;
         this.tenant = tenant;
         this.tenantName = tenantName;
@@ -36,7 +39,12 @@ final class NamespaceResolver {
 
     /** For a text that was written while the tenant had this name. Empty means its present one. */
     NamespaceResolver whenCalled(String name) {
-        return name.isEmpty() || name.equals(tenantName) ? this : new NamespaceResolver(tenant, grants, name);
+        return name.isEmpty() || name.equals(tenantName) ? this : new NamespaceResolver(tenant, grants, name, hasAsked);
+    }
+
+    /** Whether a name's meaning has depended on what exists. */
+    boolean hasAsked() {
+        return hasAsked.get();
     }
 
     /** As written if that exists, and otherwise in lower case. The answer holds for the whole attempt. */
@@ -107,6 +115,7 @@ final class NamespaceResolver {
     }
 
     private boolean exists(RoutePath route) {
+        hasAsked.set(true);
         try {
             tenant.rest().send("HEAD", route, null, Resend.FREELY);
             return true;

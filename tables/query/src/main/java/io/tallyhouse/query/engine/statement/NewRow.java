@@ -5,9 +5,12 @@ import io.tallyhouse.data.columns.DeclaredTypes;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.query.engine.child.StrayFields;
 import io.tallyhouse.query.engine.scan.PinnedTable;
+import io.tallyhouse.query.engine.syntax.JsonTexts;
+import io.tallyhouse.query.engine.syntax.OffsetDays;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
+import io.tallyhouse.query.engine.syntax.TextBytes;
 import io.tallyhouse.query.engine.syntax.TextCasts;
 import java.util.HashMap;
 import java.util.List;
@@ -22,8 +25,12 @@ final class NewRow {
     private final PinnedTable table;
     private final Map<Integer, String> values = new HashMap<>();
 
-    NewRow(PinnedTable table) {
+    /** Whether the statement has a parameter of bytes, which may reach a column of text through any expression. */
+    private final boolean hasBytes;
+
+    private NewRow(StatementContext session, PinnedTable table) {
         this.table = table;
+        this.hasBytes = TextBytes.areIn(session.statement().sql());
     }
 
     /** Takes a list of column names if one comes next, and otherwise gives all the table's. */
@@ -37,8 +44,8 @@ final class NewRow {
     }
 
     /** Reads {@code a = 1, b = 2}. */
-    static NewRow assigned(PinnedTable table, SqlTokens assignments) {
-        NewRow row = new NewRow(table);
+    static NewRow assigned(StatementContext session, PinnedTable table, SqlTokens assignments) {
+        NewRow row = new NewRow(session, table);
         for (SqlTokens assignment : assignments.list()) {
             String column = assignment.identifier();
             assignment.expect("=");
@@ -47,12 +54,29 @@ final class NewRow {
         return row;
     }
 
-    static NewRow of(PinnedTable table, List<String> columns, List<String> expressions) {
-        if (columns.size() != expressions.size()) {
+    static void requireOneForEach(List<String> columns, List<?> values) {
+        if (columns.size() != values.size()) {
             throw Failure.INVALID.because(
-                    "%d values were given for %d columns".formatted(expressions.size(), columns.size()));
+                    "%d values were given for %d columns".formatted(values.size(), columns.size()));
         }
-        NewRow row = new NewRow(table);
+    }
+
+    static Types.NestedField column(PinnedTable table, String name) {
+        Types.NestedField column = table.schema().asStruct().caseInsensitiveField(name);
+        if (column == null) {
+            throw Failure.INVALID.because("%s has no column %s".formatted(table.name(), name));
+        }
+        return column;
+    }
+
+    /** The same as {@link #typed}, for a value that is not known until the statement runs. */
+    static String converted(String given, Types.NestedField column) {
+        return cast(TextCasts.checked(asJsonIfDeclared(given, column), column.type()), column);
+    }
+
+    static NewRow of(StatementContext session, PinnedTable table, List<String> columns, List<String> expressions) {
+        requireOneForEach(columns, expressions);
+        NewRow row = new NewRow(session, table);
         for (int index = 0; index < columns.size(); index++) {
             row.set(columns.get(index), expressions.get(index));
         }
@@ -73,7 +97,12 @@ final class NewRow {
     }
 
     /** The value in the column's type, with nothing of it lost in silence. */
-    static String typed(String value, Types.NestedField column) {
+    static String typed(String given, Types.NestedField column) {
+        return cast(parameterFor(column, given, TextBytes.areIn(given)), column);
+    }
+
+    private static String cast(String given, Types.NestedField column) {
+        String value = UntypedColumns.guarded(asTextIfDeclared(given, column), column);
         return SqlTypes.asDeclared(
                 TypeUtil.find(column.type(), Type::isStructType) == null
                         ? value
@@ -81,22 +110,31 @@ final class NewRow {
                 column);
     }
 
+    /** A client that states no type sends a date as text, and may send text as bytes. */
+    private static String parameterFor(Types.NestedField column, String value, boolean mayBeBytes) {
+        return mayBeBytes && column.type() instanceof Types.StringType
+                ? TextBytes.decoded(value, asTextIfDeclared(asJsonIfDeclared(value, column), column))
+                : OffsetDays.constantFor(column.type(), value);
+    }
+
+    private static String asJsonIfDeclared(String value, Types.NestedField column) {
+        return DeclaredTypes.isJson(column) ? "tallyhouse_as_json((%s))".formatted(value) : value;
+    }
+
+    private static String asTextIfDeclared(String value, Types.NestedField column) {
+        return SqlTypes.readName(column).equals("VARCHAR") ? JsonTexts.forColumn(value) : value;
+    }
+
     private String value(Types.NestedField column, Function<Types.NestedField, String> otherwise) {
         String given = values.get(column.fieldId());
-        if (given != null && DeclaredTypes.isJson(column)) {
-            given = "tallyhouse_as_json((%s))".formatted(given);
-        }
-        return Sql.cast(
-                given == null ? otherwise.apply(column) : typed(TextCasts.checked(given, column.type()), column),
-                column.type());
+        return Sql.cast(given == null ? otherwise.apply(column) : converted(given, column), column.type());
     }
 
     private void set(String name, String expression) {
-        Types.NestedField column = table.schema().asStruct().caseInsensitiveField(name);
-        if (column == null) {
-            throw Failure.INVALID.because("%s has no column %s".formatted(table.name(), name));
-        }
-        if (values.put(column.fieldId(), Ascii.equalsIgnoreCase(expression, "DEFAULT") ? "NULL" : expression) != null) {
+        Types.NestedField column = column(table, name);
+        String value =
+                Ascii.equalsIgnoreCase(expression, "DEFAULT") ? "NULL" : parameterFor(column, expression, hasBytes);
+        if (values.put(column.fieldId(), value) != null) {
             throw Failure.INVALID.because("column %s is given twice".formatted(name));
         }
     }

@@ -36,6 +36,26 @@ public final class Sources implements AutoCloseable {
     record Found(
             TableIdentifier name, Source source, @Nullable PinnedTable table) {}
 
+    /** Each fails as the catalog does if there is no such thing. */
+    public interface Finder {
+        /** @param terms as for {@link PinnedTable#take} */
+        PinnedTable table(TableIdentifier name, Map<String, ?> terms);
+
+        ViewText view(TableIdentifier name);
+    }
+
+    public record Pinning(Tenant tenant) implements Finder {
+        @Override
+        public PinnedTable table(TableIdentifier name, Map<String, ?> terms) {
+            return PinnedTable.take(tenant, name, terms);
+        }
+
+        @Override
+        public ViewText view(TableIdentifier name) {
+            return ViewStatements.text(tenant, name);
+        }
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
 
     /** The moment of a pin that is never read, and only keeps compaction off a transaction's target. */
@@ -44,6 +64,7 @@ public final class Sources implements AutoCloseable {
     private static final long MAX_DEFINITION_CHARS = 8 << 20;
 
     private final Tenant tenant;
+    private final Finder finder;
     private final SqlTransaction transaction;
     private final Consumer<Map<String, Source>> store;
     private final Map<String, Found> found = new ConcurrentHashMap<>();
@@ -57,8 +78,13 @@ public final class Sources implements AutoCloseable {
     private volatile List<String> offeredPinIds;
 
     public Sources(
-            Tenant tenant, SqlTransaction transaction, Map<String, Source> saved, Consumer<Map<String, Source>> store) {
+            Tenant tenant,
+            Finder finder,
+            SqlTransaction transaction,
+            Map<String, Source> saved,
+            Consumer<Map<String, Source>> store) {
         this.tenant = tenant;
+        this.finder = finder;
         this.transaction = transaction;
         this.saved = saved;
         this.store = store;
@@ -205,8 +231,8 @@ public final class Sources implements AutoCloseable {
     }
 
     private Optional<Found> lookUp(TableIdentifier name, Map<String, ?> terms) {
-        return ifPresent(() -> pinned(PinnedTable.take(tenant, name, terms)))
-                .or(() -> ifPresent(() -> view(name, ViewStatements.text(tenant, name))));
+        return ifPresent(() -> pinned(finder.table(name, terms)))
+                .or(() -> ifPresent(() -> view(name, finder.view(name))));
     }
 
     private Found resume(TableIdentifier name, Source source) {

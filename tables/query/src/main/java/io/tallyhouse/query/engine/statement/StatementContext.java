@@ -10,8 +10,10 @@ import io.tallyhouse.query.engine.Statement;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
+import io.tallyhouse.query.engine.syntax.ConsumedCalls;
 import io.tallyhouse.query.engine.syntax.Name;
 import io.tallyhouse.query.engine.syntax.Numerics;
+import io.tallyhouse.query.engine.syntax.PostgresConstants;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.syntax.SqlTypes;
@@ -41,6 +43,7 @@ public final class StatementContext {
     private final TargetBinding binding;
     private final NamespaceResolver namespaces;
     private final Binder binder;
+    private final Consumption consumption;
     private final SqlTypes types = new SqlTypes();
     private final Map<String, String> describedTypes = new HashMap<>();
 
@@ -52,9 +55,15 @@ public final class StatementContext {
         this.scans = scans;
         this.sources = sources;
         this.binding = binding;
+        this.consumption = new Consumption(sources);
         this.namespaces = new NamespaceResolver(
                 tenant, Grants.parse(List.copyOf(statement.audience().grants())));
         this.binder = new Binder(sandbox, scans, sources, namespaces, new SystemCatalog(tenant, sandbox, this::home));
+    }
+
+    /** Whether the definitions and snapshots of the names that it has looked up decide its answer. */
+    public boolean isRepeatable() {
+        return binder.isRepeatable() && !namespaces.hasAsked();
     }
 
     Statement statement() {
@@ -75,6 +84,10 @@ public final class StatementContext {
 
     TargetBinding binding() {
         return binding;
+    }
+
+    Consumption consumption() {
+        return consumption;
     }
 
     SqlTransaction transaction() {
@@ -117,11 +130,14 @@ public final class StatementContext {
 
     /** @param mostDecimals of a bare numeric */
     String bind(String query, int mostDecimals) {
-        return binder.bind(query, home(), mostDecimals);
+        String withOffsets = ConsumedCalls.replaced(
+                query, call -> consumption.offset(spellings(call.source(), home()), call.start()));
+        return binder.bind(withOffsets, home(), mostDecimals);
     }
 
     /** Settles the statement's snapshots, and readies their files for this bound query. */
     void load(String bound) {
+        consumption.requireRead(scans);
         sources.save();
         scans.load(bound);
     }
@@ -149,7 +165,7 @@ public final class StatementContext {
     /** A type as DuckDB's DESCRIBE spells it. */
     String described(SqlTokens type) {
         return describedTypes.computeIfAbsent(
-                type.text(),
+                PostgresConstants.columnType(type),
                 text -> columns(bind("SELECT CAST(NULL AS %s) AS c".formatted(text)))
                         .getFirst()
                         .type());
@@ -167,6 +183,7 @@ public final class StatementContext {
                         .orElseThrow(() -> Failure.INVALID.because(found.name() + " is a view, not a table")));
         binding.require(spellings.getFirst(), target.map(table -> table.uuid().toString()), Failure.NO_SUCH_TABLE);
         target.ifPresent(sources.transaction()::requireOnlyTarget);
+        target.ifPresent(consumption::into);
         target.filter(_ -> rewrites).ifPresent(table -> sources.reserveIfInherited(table.name()));
         return target;
     }
@@ -183,6 +200,11 @@ public final class StatementContext {
         binding.require(name, head.map(table -> table.uuid().toString()), Failure.NO_SUCH_TABLE);
         sources.save();
         return head.orElseThrow(() -> Failure.NO_SUCH_TABLE.because("there is no table " + name));
+    }
+
+    /** @param moment as for {@link Sources#find} */
+    Optional<PinnedTable> findTable(Name name, String moment, Map<String, ?> terms) {
+        return sources.find(spellings(name, home()), moment, () -> terms).map(Sources.Found::table);
     }
 
     private Optional<PinnedTable> pinHead(TableIdentifier name, Map<String, ?> terms) {

@@ -6,6 +6,7 @@ import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.SettingChange;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
+import io.tallyhouse.query.engine.syntax.SystemNames;
 import io.tallyhouse.query.engine.syntax.TimeZones;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ public final class Statements {
     private static final String[] QUERIES = {"SELECT", "FROM", "VALUES", "TABLE", "WITH", "PIVOT", "UNPIVOT", "("};
     private static final String[] ROW_CHANGES = {"INSERT INTO", "INSERT OR", "UPDATE", "DELETE FROM", "MERGE INTO"};
     private static final String[] OTHER_WRITES = {
-        "CREATE", "DROP", "ALTER", "TRUNCATE", "COMMENT ON", "COMMIT", "ROLLBACK"
+        "CREATE", "DROP", "UNDROP", "ALTER", "TRUNCATE", "COMMENT ON", "COMMIT", "ROLLBACK", StagedInsert.VERB
     };
 
     private Statements() {}
@@ -42,7 +43,13 @@ public final class Statements {
         if (tokens.peek(ROW_CHANGES)) {
             References.checkSyntax(
                     References.parseTree(tokens.source(), session.sandbox().run(References.treeOf(tokens.source()))));
-            return changeRows(session, with, tokens);
+            StatementPlan plan = changeRows(session, with, tokens);
+            return session.consumption()
+                    .moved()
+                    .filter(_ -> plan.equals(StatementPlan.NOTHING))
+                    .<StatementPlan>map(
+                            target -> new StatementPlan.Write(session.writer().moveOffsets(target)))
+                    .orElse(plan);
         }
         return write(session, tokens);
     }
@@ -54,6 +61,23 @@ public final class Statements {
         } catch (RequestException malformed) {
             return true;
         }
+    }
+
+    /** Whether it is a query over tables and views. One over the system's catalog can list the whole tenant. */
+    public static boolean isPlainQuery(String sql) {
+        SqlTokens tokens = SqlTokens.of(sql);
+        return isQuery(tokens)
+                && SystemNames.words(tokens)
+                        .noneMatch(word -> word.startsWith("pg_") || word.equals("information_schema"))
+                && !writes(tokens);
+    }
+
+    public static boolean onlyRemoves(String sql) {
+        if (onlyReads(sql)) {
+            return false;
+        }
+        SqlTokens tokens = SqlTokens.of(sql);
+        return writes(tokens) && tokens.peek("DELETE FROM", "TRUNCATE", "DROP", "COMMIT", "ROLLBACK");
     }
 
     /** COMMIT or ROLLBACK, if that is the whole statement. */
@@ -124,6 +148,13 @@ public final class Statements {
     }
 
     private static String withExportableTypes(StatementContext session, String bound) {
+        if (!session.statement().describeOnly()
+                && session.scans()
+                        .planForLoading(bound)
+                        .filter(ArrowForms::areNeedless)
+                        .isPresent()) {
+            return bound;
+        }
         List<StatementContext.Column> columns = session.columns(bound);
         if (columns.stream().allMatch(column -> ArrowForms.of("", column.type()).isEmpty())) {
             return bound;
@@ -161,6 +192,9 @@ public final class Statements {
     }
 
     private static StatementPlan write(StatementContext session, SqlTokens tokens) {
+        if (tokens.accept(StagedInsert.VERB)) {
+            return StagedInsert.plan(session, tokens);
+        }
         if (tokens.accept("TRUNCATE TABLE") || tokens.accept("TRUNCATE")) {
             return EditStatements.delete(session, "", tokens);
         }
@@ -169,6 +203,9 @@ public final class Statements {
         }
         if (tokens.accept("DROP")) {
             return DdlStatements.drop(session, tokens);
+        }
+        if (tokens.accept("UNDROP")) {
+            return Undrop.plan(session, tokens);
         }
         if (tokens.accept("ALTER")) {
             return Alter.plan(session, tokens);

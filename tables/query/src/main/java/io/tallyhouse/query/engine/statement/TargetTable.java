@@ -3,37 +3,43 @@ package io.tallyhouse.query.engine.statement;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.graph.Traverser;
+import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.ReadQuery;
 import io.tallyhouse.query.engine.scan.Scan;
 import io.tallyhouse.query.engine.scan.ScanTask;
 import io.tallyhouse.query.engine.syntax.Name;
+import io.tallyhouse.query.engine.syntax.NumberedTables;
 import io.tallyhouse.query.engine.syntax.References;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
 import io.tallyhouse.query.engine.write.TableWriter;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Types;
 
 /**
  * The table whose rows an UPDATE, DELETE or MERGE changes. Each of them becomes one query for its edits, which is run
- * once; the files that it touches are then written anew, so that a deleted row is in no file of the new snapshot.
+ * once. The old rows then leave the {@link TouchedFiles}, and the new ones go into new files.
  */
 record TargetTable(StatementContext session, PinnedTable table, String alias, Scan scan) {
     private static final String EDITS = Sql.hidden("edits");
     private static final String TOUCHED = Sql.hidden("touched");
+    private static final String SPARED = Sql.hidden("spared");
 
     static TargetTable read(StatementContext session, SqlTokens tokens) {
         Name name = tokens.name();
         boolean hasAlias = tokens.accept("AS") || !(tokens.isEmpty() || tokens.peek("SET", "USING", "WHERE"));
         String alias = Sql.name(hasAlias ? tokens.identifier() : name.last());
         PinnedTable table = session.target(name, true);
-        return new TargetTable(session, table, alias, session.scans().declare(Binder.TARGET, table, true));
+        boolean withNumbers = NumberedTables.mayBeIn(tokens.source()) && table.hidesRowNumbers();
+        return new TargetTable(session, table, alias, session.scans().declare(Binder.TARGET, table, true, withNumbers));
     }
 
     /** The same table, which the statement's expressions then cannot name. */
@@ -64,11 +70,36 @@ record TargetTable(StatementContext session, PinnedTable table, String alias, Sc
         return "struct_pack(new_row := %s)".formatted(newRow);
     }
 
-    /** @param writesRows false if every new row is NULL, so that it does not matter how often a row is matched */
-    StatementPlan apply(String with, String edits, boolean writesRows) {
+    /** @param modeProperty the table's property that may say how this kind of statement removes rows */
+    StatementPlan apply(String with, String edits, String modeProperty) {
+        return rewrite(load(with, edits), true, modeProperty);
+    }
+
+    /** Files whose rows all go are removed unread, and so are whole partitions with too many files to name. */
+    StatementPlan delete(String with, String edits) {
+        scan.spareWholeFilesUpTo(TableWriter.MAX_REMOVED_FILES);
+        String bound = load(with, edits);
+        Optional<Filter> whole = session.writer().transaction().isOpen()
+                ? Optional.empty()
+                : scan.wholePartitionsOver(TableWriter.MAX_REMOVED_FILES);
+        if (whole.isEmpty()) {
+            return rewrite(bound, false, TableProperties.DELETE_MODE);
+        }
+        long rows = scan.statedRows()
+                .orElseGet(() -> Long.parseLong(session.sandbox().run("SELECT count(*) FROM (%s)".formatted(bound))));
+        return new StatementPlan.Write(
+                session.writer().removePartitions(table, whole.get().toJson(), rows));
+    }
+
+    private String load(String with, String edits) {
         String bound = session.bind("%s FROM (%s) AS edits(file_id, place, edit)".formatted(with, edits));
         refuseWholeRows(Sql.json(session.sandbox().run(References.treeOf(edits))));
         session.load(bound);
+        return bound;
+    }
+
+    /** @param writesRows false if every new row is NULL, so that it does not matter how often a row is matched */
+    private StatementPlan rewrite(String bound, boolean writesRows, String modeProperty) {
         // Unnesting NULL drops the row. A filter would be pushed down, to rows that the statement leaves out.
         String changes = "SELECT *, unnest(CASE WHEN edit IS NOT NULL THEN [true] END) AS changes";
         session.sandbox().run("CREATE TEMP TABLE %s AS %s FROM (%s)".formatted(EDITS, changes, bound));
@@ -77,27 +108,35 @@ record TargetTable(StatementContext session, PinnedTable table, String alias, Sc
             throw Failure.INVALID.because(
                     "a row of %s would be changed by more than one row of the source".formatted(table.name()));
         }
-        long rows = places + count("count(*) - count(file_id)");
+        long rows = places + count("count(*) - count(file_id)") + sparedRows();
         if (rows == 0) {
             return StatementPlan.NOTHING;
         }
-        List<ScanTask> touched = touched();
-        session.scans().declareLoaded(TOUCHED, table, touched);
+        TouchedFiles files = new TouchedFiles(session, scan, EDITS, modeProperty);
+        List<ScanTask> touched = files.toRewrite();
+        List<DeleteFile> deletes = files.uploadDeletes();
+        List<String> removed = Stream.concat(touched.stream(), scan.spared().stream())
+                .map(task -> task.data().location())
+                .toList();
+        if (touched.isEmpty() && !writesRows) {
+            return new StatementPlan.Write(
+                    session.writer().edit(table, Optional.empty(), table.schema(), deletes, removed, rows));
+        }
+        Schema columns = session.scans().declareLoaded(TOUCHED, table, touched).schema();
         String kept =
                 "SELECT %s FROM %s AS old ANTI JOIN %s AS edits ON edits.file_id = old.%s AND edits.place = old.%s"
                         .formatted(
                                 Sql.list(
-                                        table.schema().columns(),
+                                        columns.columns(),
                                         column -> Sql.cast("old." + Sql.name(column.name()), column.type())),
                                 TOUCHED,
                                 EDITS,
                                 ReadQuery.FILE,
                                 ReadQuery.ROW);
-        String fresh = " UNION ALL SELECT unnest(edit.new_row) FROM %s WHERE edit.new_row IS NOT NULL".formatted(EDITS);
-        List<String> removed =
-                touched.stream().map(task -> task.data().location()).toList();
-        return new StatementPlan.Write(
-                session.writer().rewrite(table, Optional.of(kept + (writesRows ? fresh : "")), removed, rows));
+        String fresh = " UNION ALL SELECT unnest(edit.new_row)%s FROM %s WHERE edit.new_row IS NOT NULL"
+                .formatted(RowNumbers.areIn(columns) ? ", NULL" : "", EDITS);
+        return new StatementPlan.Write(session.writer()
+                .edit(table, Optional.of(kept + (writesRows ? fresh : "")), columns, deletes, removed, rows));
     }
 
     /** They would take in the two columns that say where a row is. */
@@ -122,25 +161,19 @@ record TargetTable(StatementContext session, PinnedTable table, String alias, Sc
         }
     }
 
-    private List<ScanTask> touched() {
-        TableWriter.requireRemovable(count("count(DISTINCT file_id)"));
-        Set<String> ids = new HashSet<>();
-        Sql.json(session.sandbox()
-                        .run("SELECT to_json(list(DISTINCT file_id) FILTER (file_id IS NOT NULL)) FROM " + EDITS))
-                .forEach(id -> ids.add(id.asText()));
-        List<ScanTask> touched = new ArrayList<>();
-        long weight = 0;
-        for (ScanTask task : scan.tasks()) {
-            if (ids.remove(task.data().id().toString())) {
-                touched.add(task);
-                weight += task.data().weight();
-                TableWriter.requireRemovable(weight);
-            }
+    /** Only the files that have deletes are opened, and only to count what those leave. */
+    private long sparedRows() {
+        List<ScanTask> withDeletes =
+                scan.spared().stream().filter(task -> !task.deletes().isEmpty()).toList();
+        long stated = scan.spared().stream()
+                .filter(task -> task.deletes().isEmpty())
+                .mapToLong(task -> task.data().listed().file().recordCount())
+                .sum();
+        if (withDeletes.isEmpty()) {
+            return stated;
         }
-        if (!ids.isEmpty()) {
-            throw new IllegalStateException("the snapshot no longer lists a file that was read from it");
-        }
-        return touched;
+        session.scans().declareLoaded(SPARED, table, withDeletes);
+        return stated + Long.parseLong(session.sandbox().run("SELECT count(*) FROM " + SPARED));
     }
 
     private long count(String aggregate) {

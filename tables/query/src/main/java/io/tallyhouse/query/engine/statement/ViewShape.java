@@ -3,11 +3,16 @@ package io.tallyhouse.query.engine.statement;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.query.engine.ViewText;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.ReadQuery;
 import io.tallyhouse.query.engine.syntax.NestedWith;
+import io.tallyhouse.query.engine.syntax.NumberedTables;
+import io.tallyhouse.query.engine.syntax.Numerics;
+import io.tallyhouse.query.engine.syntax.PostgresConstants;
 import io.tallyhouse.query.engine.syntax.References;
+import io.tallyhouse.query.engine.syntax.References.Reference;
 import io.tallyhouse.query.engine.syntax.ShortForms;
 import io.tallyhouse.query.engine.syntax.Sql;
 import io.tallyhouse.query.engine.syntax.SqlTokens;
@@ -19,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 
@@ -29,6 +35,8 @@ import org.apache.iceberg.catalog.TableIdentifier;
 final class ViewShape {
     private static final Set<Failure> UNREADABLE =
             Set.of(Failure.INVALID, Failure.UNSUPPORTED, Failure.FORBIDDEN, Failure.TOO_LARGE, Failure.NO_SUCH_TABLE);
+
+    private static final Pattern BARE_NUMERIC = Pattern.compile("pg_catalog\\.numeric\\b(?!\\s*\\()");
 
     private final TenantContents contents;
     private final Sandbox sandbox;
@@ -64,6 +72,16 @@ final class ViewShape {
         }
     }
 
+    /** The same table with its row numbers. */
+    private String declareNumbered(TableIdentifier name) {
+        String schema = "memory." + Sql.hidden("numbered_" + name.namespace());
+        String view = schema + "." + Sql.name(name.name());
+        add("CREATE SCHEMA IF NOT EXISTS " + schema);
+        add("CREATE VIEW %s AS SELECT *, NULL::BIGINT AS %s FROM %s"
+                .formatted(view, RowNumbers.NAME, declare(name).orElseThrow()));
+        return view;
+    }
+
     private Optional<String> declare(TableIdentifier name) {
         String schema = schemas.apply(name.namespace());
         String view = schema + "." + Sql.name(name.name());
@@ -85,19 +103,36 @@ final class ViewShape {
     }
 
     private String bind(ViewText view) {
-        String sql = ShortForms.spelledOut(
-                NestedWith.separated(SqlTokens.of(SqlTokens.of(view.getSql()).text())));
+        SqlTokens query = PostgresConstants.withWholeNumerics(SqlTokens.of(view.getSql()), false);
+        String typed = BARE_NUMERIC
+                .matcher(query.text())
+                .replaceAll("DECIMAL(%d, %d)".formatted(Numerics.DIGITS, Numerics.MOST_DECIMALS));
+        String sql = ShortForms.spelledOut(NestedWith.separated(SqlTokens.of(typed)));
         JsonNode tree = References.parseTree(sql, sandbox.runAside(References.treeOf(sql)));
         Namespace home = Namespace.of(view.getNamespaceList().toArray(String[]::new));
-        return References.replaced(
-                sql,
-                References.in(SqlTokens.of(sql), tree),
+        Function<Reference, TableIdentifier> meaning =
                 reference -> reference.name().spellings(home, names.whenCalled(view.getTenant())::spelled).stream()
-                        .filter(_ -> reference.unit().isEmpty())
-                        .flatMap(name -> declare(name).stream())
+                        .filter(name ->
+                                reference.unit().isEmpty() && declare(name).isPresent())
                         .findFirst()
                         .orElseThrow(
-                                () -> Failure.NO_SUCH_TABLE.because("there is no present table " + reference.name())));
+                                () -> Failure.NO_SUCH_TABLE.because("there is no present table " + reference.name()));
+        SqlTokens tokens = SqlTokens.of(sql);
+        List<Reference> references = References.in(tokens, tree);
+        NumberedTables numbered = new NumberedTables(
+                tokens,
+                tree,
+                references,
+                each -> contents.tableSchema(meaning.apply(each))
+                        .filter(columns -> columns.asStruct().caseInsensitiveField(RowNumbers.NAME) == null)
+                        .isPresent());
+        return References.replaced(
+                sql,
+                references,
+                each -> numbered.has(each)
+                        ? declareNumbered(meaning.apply(each))
+                        : declare(meaning.apply(each)).orElseThrow(),
+                numbered.exclusions());
     }
 
     private void add(String statement) {

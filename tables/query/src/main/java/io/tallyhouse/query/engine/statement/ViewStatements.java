@@ -27,7 +27,7 @@ import org.apache.iceberg.view.ViewMetadataParser;
 import org.apache.iceberg.view.ViewVersion;
 
 /** Views, which are Iceberg's, with their SQL in DuckDB's dialect. */
-final class ViewStatements {
+public final class ViewStatements {
     private static final String DIALECT = "duckdb";
 
     /** Another engine's text may parse and yet mean something else: to Spark, "a" is a string. */
@@ -43,7 +43,20 @@ final class ViewStatements {
     }
 
     static ViewText text(Tenant tenant, TableIdentifier name) {
-        ViewVersion version = load(tenant, name).currentVersion();
+        return text(name, load(tenant, name));
+    }
+
+    /** It is a conflict if another view has taken the name. */
+    public static ViewText text(Tenant tenant, TableIdentifier name, String uuid) {
+        ViewMetadata view = load(tenant, name);
+        if (!view.uuid().equals(uuid)) {
+            throw Failure.CONFLICT.because("another view has taken the name " + name);
+        }
+        return text(name, view);
+    }
+
+    private static ViewText text(TableIdentifier name, ViewMetadata view) {
+        ViewVersion version = view.currentVersion();
         String sql = READABLE_DIALECTS.stream()
                 .flatMap(dialect -> version.representations().stream()
                         .filter(SQLViewRepresentation.class::isInstance)

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Where two decimals need over 38 digits between them, DuckDB rounds one, so that {@code coalesce(0.5, total)} can be 1. The
@@ -73,7 +74,15 @@ final class WideDecimals {
         if (hasMendedViews) {
             views.forEach(this::define);
         }
-        if (!isSuspect || losses(query).orElse(List.of()).isEmpty()) {
+        if (!isSuspect) {
+            return Optional.of(query);
+        }
+        return withViewsMended(SharedTypes.withDescribedMended(
+                query, described -> withViewsMended(described).orElse(described)));
+    }
+
+    private Optional<String> withViewsMended(String query) {
+        if (losses(query).orElse(List.of()).isEmpty()) {
             return Optional.of(query);
         }
         sandbox.post("CREATE MACRO cast_to_type(value, other) AS system.main.cast_to_type(value::VARCHAR, other)");
@@ -112,22 +121,34 @@ final class WideDecimals {
     private SharedTypes withSetsMended(SharedTypes query) {
         SharedTypes mended = query;
         for (int set = query.unpairedSets().size() - 1; set >= 0; set--) {
-            String probe = mended.withoutOwnRounding();
-            List<JsonNode> losses = losses(probe).orElse(List.of());
-            Map<String, Integer> scales = new HashMap<>();
-            losses.stream()
-                    .filter(loss -> loss.has("alias"))
-                    .forEach(loss ->
-                            scales.merge(Ascii.toLowerCase(loss.path("alias").asText()), lostScale(loss), Math::max));
-            if (!scales.isEmpty()
-                    && losses(parsed(probe).withDecimalsByName(set, scales))
-                                    .orElse(losses)
-                                    .size()
-                            < losses.size()) {
-                mended = parsed(mended.withDecimalsByName(set, scales));
-            }
+            mended = withSetMended(mended, set);
         }
         return mended;
+    }
+
+    /** A lost value may have no name, or another than the column that it meets. That one is then found by trial. */
+    private SharedTypes withSetMended(SharedTypes query, int set) {
+        SharedTypes probe = parsed(query.withoutOwnRounding());
+        List<JsonNode> losses = losses(query.withoutOwnRounding()).orElse(List.of());
+        Map<String, Integer> named = new HashMap<>();
+        losses.stream()
+                .filter(loss -> loss.has("alias"))
+                .forEach(loss ->
+                        named.merge(Ascii.toLowerCase(loss.path("alias").asText()), lostScale(loss), Math::max));
+        Stream<Map<String, Integer>> trials = losses.stream()
+                .map(WideDecimals::lostScale)
+                .distinct()
+                .sorted()
+                .flatMap(scale -> query.itemNames().stream().map(name -> Map.of(name, scale)));
+        return Stream.concat(Stream.of(named).filter(scales -> !scales.isEmpty()), trials)
+                .limit(MAX_TRIALS)
+                .filter(scales -> losses(probe.withDecimalsByName(set, scales))
+                                .orElse(losses)
+                                .size()
+                        < losses.size())
+                .findFirst()
+                .map(scales -> parsed(query.withDecimalsByName(set, scales)))
+                .orElse(query);
     }
 
     /** The groups that need more decimals than they were given. Some casts have no place in the text, so theirs is found by trial. */

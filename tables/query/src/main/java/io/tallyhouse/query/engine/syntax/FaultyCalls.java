@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 
 /** Respells the calls that DuckDB gets wrong, and that no macro can stand in for, since a macro takes no FILTER. */
 public final class FaultyCalls {
-    /** Each passes a value on: unless its type matches the pattern, or unless it is a quantile that a double has spoilt. */
+    /** Each passes a value on: unless its type matches the pattern, a double has spoilt it as a quantile, or it is -infinity. */
     public static final List<String> MACROS = List.of("""
             CREATE MACRO tallyhouse_unless(pattern, value) AS [value][CASE WHEN typeof(value) SIMILAR TO pattern THEN error(
                 'DuckDB gives wrong rows if a struct is unnested beside DISTINCT, or under such an order; '
@@ -18,7 +18,13 @@ public final class FaultyCalls {
                 WHEN typeof(value) NOT SIMILAR TO 'DECIMAL[(]1[678],.*' THEN value
                 WHEN replace(value::VARCHAR, '.', '') SIMILAR TO '.*([1-9][0-9]|[4-9])[0-9]{15}.*' THEN tallyhouse_fail(value,
                     'DuckDB gives wrong last digits for a quantile of such long decimals; cast them to DECIMAL(38, n) first')
-                ELSE value END""");
+                ELSE value END""", """
+            CREATE MACRO tallyhouse_bounded(value) AS CASE WHEN typeof(value) NOT SIMILAR TO '(DATE|TIMESTAMP).*' THEN value
+                WHEN isinf(TRY_CAST(value AS DATE)) IS NOT FALSE AND value::VARCHAR LIKE '%-infinity%' THEN tallyhouse_fail(value,
+                    'DuckDB gives a wrong quantile of times that include -infinity; use quantile_disc')
+                ELSE value END""", """
+            CREATE MACRO tallyhouse_bounded_once(value) AS
+                list_transform([value], lambda tallyhouse_one: tallyhouse_bounded(tallyhouse_one))[1]""");
 
     private final Respelling text;
     /** Each aggregate of a PIVOT must stay one call. */
@@ -34,9 +40,9 @@ public final class FaultyCalls {
     void respell(JsonNode call) {
         switch (call.path("export_state").asBoolean() ? "" : SyntaxTree.function(call)) {
             case "approx_quantile" -> capQuantile(call);
+            case "reservoir_quantile" -> takeExactQuantile(call);
             case "count_if", "countif" -> countNoneAsZero(call);
-            case "median", "quantile_cont", "percentile_cont", "mad", "list_median", "list_mad" ->
-                text.replace(call, "tallyhouse_exact(%s)".formatted(text.operand(call)));
+            case "median", "quantile_cont", "percentile_cont", "mad", "list_median", "list_mad" -> guardQuantile(call);
             case "json_merge_patch" -> patchAnObject(call);
             case "date_diff", "datediff" -> countQuarters(call);
             case "strptime", "try_strptime" -> requireRealDay(call);
@@ -74,6 +80,24 @@ public final class FaultyCalls {
                 || (SyntaxTree.type(modifier).equals("DISTINCT_MODIFIER") && !modifier.has("distinct_on_targets"));
     }
 
+    /** Halfway between the two infinities DuckDB finds 1970, which only the values can tell from a true result. */
+    private void guardQuantile(JsonNode call) {
+        String function = SyntaxTree.function(call);
+        List<JsonNode> arguments = SyntaxTree.arguments(call);
+        boolean isFirstArgument = arguments.size() > (function.endsWith("_cont") ? 1 : 0);
+        JsonNode values = isFirstArgument ? arguments.getFirst() : call.at("/order_bys/orders/0/expression");
+        boolean isChained = !isFirstArgument && call.has("schema");
+        if (!isChained && !values.isMissingNode() && !values.has("literal")) {
+            // A macro runs a subquery anew wherever it names its operand.
+            String guard = values.findValue("subquery") == null ? "tallyhouse_bounded" : "tallyhouse_bounded_once";
+            text.replace(values, "%s(%s)".formatted(guard, text.operand(values)));
+        }
+        String guarded = isChained
+                ? text.operand(call).replaceFirst("(?i)\\.\\s*" + function + "\\b", ".tallyhouse_bounded()$0")
+                : text.operand(call);
+        text.replace(call, "tallyhouse_exact(%s)".formatted(guarded));
+    }
+
     /** DuckDB's digest starts with a maximum just above zero, and draws the top quantiles of negative values to it. */
     private void capQuantile(JsonNode call) {
         if (!call.has("arguments") || SyntaxTree.draws(call)) {
@@ -88,6 +112,13 @@ public final class FaultyCalls {
         String capped =
                 isList ? "list_transform(%s, lambda tallyhouse_each: least(tallyhouse_each, %s))" : "least(%s, %s)";
         text.replace(call, capped.formatted(text.operand(call), text.callOf(call, "max", 1)));
+    }
+
+    /** DuckDB gives each thread's sample the same weight, however few rows it stands for. */
+    private void takeExactQuantile(JsonNode call) {
+        boolean isChained = !call.path("schema").asText("main").equalsIgnoreCase("main");
+        boolean hasSampleSize = call.path("arguments").size() == (isChained ? 2 : 3);
+        text.replace(call, text.callOf(call, "quantile_disc", hasSampleSize ? 1 : 0));
     }
 
     /** If any part of an interval is negative, DuckDB adds its hours to a TIMESTAMPTZ before its months. */

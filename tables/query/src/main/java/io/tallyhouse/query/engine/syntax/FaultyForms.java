@@ -24,6 +24,8 @@ public final class FaultyForms {
     private final RowComparisons rows;
     private final Numerics numerics;
     private final FaultyCalls calls;
+    private final CutCollations collations;
+    private final Samples samples;
     private final Set<String> aliases;
     private final Set<String> keys;
     private final UnaryOperator<String> duckDb;
@@ -33,6 +35,8 @@ public final class FaultyForms {
         this.rows = new RowComparisons(text);
         this.numerics = new Numerics(text, tree);
         this.calls = new FaultyCalls(text, tree);
+        this.collations = new CutCollations(text, tree);
+        this.samples = new Samples(text, query);
         this.aliases =
                 tree.findValuesAsText("alias").stream().map(Ascii::toLowerCase).collect(Collectors.toSet());
         this.keys = Streams.stream(Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(tree))
@@ -51,10 +55,9 @@ public final class FaultyForms {
         FaultyForms forms = new FaultyForms(query, tree, duckDb);
         Traverser.<JsonNode>forTree(parent -> parent).depthFirstPostOrder(tree).forEach(forms::respell);
         String respelled = forms.text.text();
-        int groups = respelled.equals(query.source()) ? 0 : GroupSpellings.count(tree);
-        RefusedForms.refuseIf(
-                groups > 0 && groups != GroupSpellings.count(Sql.json(duckDb.apply(References.treeOf(respelled)))),
-                "grouping sets that write one group in two ways; use its alias");
+        if (!respelled.equals(query.source())) {
+            GroupSpellings.requireSameGroups(tree, respelled, duckDb);
+        }
         return respelled;
     }
 
@@ -66,25 +69,24 @@ public final class FaultyForms {
         if (node.has("group_sets")) {
             GroupSpellings.respell(node, text);
         }
+        JoinBarriers.respell(node, text);
+        samples.respell(node);
         calls.guardUnnests(node);
         calls.addPartsInOrder(node);
         if (node.has("select_list")) {
             Stream.of("where_clause", "having", "qualify").map(node::path).forEach(this::hideTestsOfDraws);
-            node.path("select_list")
-                    .forEach(item -> formerName(item, text, duckDb).ifPresent(name -> text.alias(item, name)));
         }
-        if (node.path("aggregates").size() > 1) {
-            node.path("aggregates")
-                    .forEach(each -> formerName(each, text, duckDb)
-                            .ifPresent(name -> text.replace(each, text.operand(each) + " AS " + name)));
-        }
+        collations.guardSortKeys(node);
+        keepNames(node, text, duckDb);
         if (text.isAsWritten(node)) {
+            collations.guard(node);
             rows.respell(node);
             heedNullsInList(node);
             hideTestOfInfiniteDate(node);
             drawOperandOnce(node);
             ZoneMinutes.respell(node, text);
             calls.respell(node);
+            JsonTexts.respellChain(node, text);
             numerics.respell(node);
             TextCasts.respell(node, text);
             mendCast(node);
@@ -120,6 +122,17 @@ public final class FaultyForms {
                 .filter(literal -> SyntaxTree.type(node).equals("ARRAY_EXTRACT")
                         && literal.path("kind").asText().equals(kind))
                 .map(literal -> literal.path("text").asText());
+    }
+
+    /** Gives the changed columns of a SELECT or a PIVOT the names that they had. */
+    static void keepNames(JsonNode node, Respelling text, UnaryOperator<String> duckDb) {
+        node.path("select_list")
+                .forEach(item -> formerName(item, text, duckDb).ifPresent(name -> text.alias(item, name)));
+        if (node.path("aggregates").size() > 1) {
+            node.path("aggregates")
+                    .forEach(each -> formerName(each, text, duckDb)
+                            .ifPresent(name -> text.replace(each, text.operand(each) + " AS " + name)));
+        }
     }
 
     /** A column with no alias is named after its expression, and a view or a program may read it by that name. */

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -23,10 +24,7 @@ final class GroupSpellings {
     static void respell(JsonNode select, Respelling text) {
         if (select.path("group_sets").size() > 1) {
             refuseTwoSpellings(select);
-            select.path("group_expressions")
-                    .valueStream()
-                    .filter(text::hasChanged)
-                    .forEach(text::replaceRepeats);
+            keepRepeatsEqual(select, text);
         } else {
             putAliasesFirst(select, text);
         }
@@ -37,8 +35,25 @@ final class GroupSpellings {
         }
     }
 
+    static void keepRepeatsEqual(JsonNode select, Respelling text) {
+        if (select.path("group_sets").size() > 1) {
+            select.path("group_expressions")
+                    .valueStream()
+                    .filter(text::hasChanged)
+                    .forEach(text::replaceRepeats);
+        }
+    }
+
+    /** Refuses a respelled query in which a group has become two. */
+    static void requireSameGroups(JsonNode tree, String respelled, UnaryOperator<String> duckDb) {
+        int groups = count(tree);
+        RefusedForms.refuseIf(
+                groups > 0 && groups != count(Sql.json(duckDb.apply(References.treeOf(respelled)))),
+                "grouping sets that write one group in two ways; use its alias");
+    }
+
     /** How many groups the statement's grouping sets have. */
-    static int count(JsonNode tree) {
+    private static int count(JsonNode tree) {
         return Streams.stream(Traverser.<JsonNode>forTree(parent -> parent).depthFirstPreOrder(tree))
                 .filter(select -> select.path("group_sets").size() > 1)
                 .mapToInt(select -> select.path("group_expressions").size())
@@ -93,11 +108,7 @@ final class GroupSpellings {
                 .toList();
         List<JsonNode> groups = select.path("group_expressions").valueStream().toList();
         boolean hasOnlyPositions = groups.stream().allMatch(group -> position(group) > 0);
-        List<String> tables = Stream.of("alias", "table_name", "function_name")
-                .flatMap(field -> select.path("from_table").findParents(field).stream()
-                        .filter(named -> !named.has("class") || !field.equals("alias"))
-                        .map(named -> Ascii.toLowerCase(named.path(field).asText())))
-                .toList();
+        List<String> tables = tablesIn(select.path("from_table"));
         List<JsonNode> meanings = new ArrayList<>();
         for (JsonNode group : groups) {
             boolean isBehindStar = position(group) > placed.size()
@@ -116,7 +127,17 @@ final class GroupSpellings {
         }
     }
 
-    private static boolean mayBeSame(JsonNode one, JsonNode other, List<String> tables) {
+    /** The names by which columns can be qualified, in lower case. */
+    static List<String> tablesIn(JsonNode tree) {
+        return Stream.of("alias", "table_name", "function_name")
+                .flatMap(field -> tree.findParents(field).stream()
+                        .filter(named -> !named.has("class") || !field.equals("alias"))
+                        .map(named -> Ascii.toLowerCase(named.path(field).asText())))
+                .toList();
+    }
+
+    /** Whether two expressions differ only in that one leaves out a column's table. */
+    static boolean mayBeSame(JsonNode one, JsonNode other, List<String> tables) {
         if (one.has("column_names") && other.has("column_names")) {
             return Streams.zip(namesFromLast(one).stream(), namesFromLast(other).stream(), Ascii::equalsIgnoreCase)
                             .allMatch(isSame -> isSame)

@@ -14,6 +14,8 @@ public final class Numerics {
 
     public static final String CAST = "tallyhouse_numeric";
 
+    static final String GIVE_A_SCALE = "give this numeric a precision and scale, as in NUMERIC(38, 9)";
+
     /** It leaves room for any BIGINT. */
     public static final int MOST_DECIMALS = 18;
 
@@ -128,6 +130,24 @@ public final class Numerics {
             compareWithLongFraction(node);
         } else if (isRounding(node) && isCast(node.at("/arguments/0/expression"))) {
             dropUnusedDigits(node);
+        } else if (node.at("/type_expr/type_name").asText().equalsIgnoreCase("DECIMAL")) {
+            keepDigitsOfConstant(node.path("child"));
+        }
+    }
+
+    /** DuckDB scales a double by multiplying it, which gives a large one noise. Its text has only the digits that were written. */
+    private void keepDigitsOfConstant(JsonNode value) {
+        JsonNode inner = SyntaxTree.withoutCasts(value);
+        if (SyntaxTree.function(inner).equals("-") && inner.path("arguments").size() == 1) {
+            inner = SyntaxTree.withoutCasts(SyntaxTree.arguments(inner).getFirst());
+        }
+        String digits = inner.at("/literal/text").asText();
+        boolean isDouble = digits.matches(".*[eE].*")
+                || value.findValuesAsText("type_name").stream().anyMatch(type -> type.matches("(?i)double|float8"));
+        if (isDouble
+                && PostgresConstants.NUMBER.matcher(digits).matches()
+                && Math.abs(Double.parseDouble(digits)) >= 1e9) {
+            text.replace(value, "(%s::VARCHAR)".formatted(text.operand(value)));
         }
     }
 
@@ -149,7 +169,7 @@ public final class Numerics {
     private void keepDigits(JsonNode cast) {
         boolean isList = !isNumeric(cast.path("type_expr"));
         if (isList && !isNumeric(cast.at("/type_expr/children/0"))) {
-            throw Failure.UNSUPPORTED.because("give this numeric a precision and scale, as in NUMERIC(38, 9)");
+            throw Failure.UNSUPPORTED.because(GIVE_A_SCALE);
         }
         text.replace(
                 cast,

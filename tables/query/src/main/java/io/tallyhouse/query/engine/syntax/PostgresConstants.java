@@ -10,6 +10,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Keeps the value of a constant or parameter that is cast to {@code bytea} or {@code numeric}, as PostgreSQL does. */
 public final class PostgresConstants {
@@ -22,6 +24,7 @@ public final class PostgresConstants {
     private static final Pattern OTHER_STRING = Pattern.compile("(?s)[eE]'(.*)'|(\\$[^$]*\\$)(.*)\\2");
 
     private static final int MAX_DIGITS = 38;
+    private static final String COLUMN_DIGITS = "(%d, %d)".formatted(MAX_DIGITS, Numerics.COLUMN_DECIMALS);
 
     /** DuckDB's numeric has this many digits before its point, and this many after. */
     private static final int USUAL_WHOLE = 15;
@@ -29,6 +32,8 @@ public final class PostgresConstants {
     private static final int USUAL_SCALE = 3;
 
     private static final List<String> NUMERICS = List.of("NUMERIC", "DECIMAL", "DEC");
+
+    private static final List<String> NESTED_TYPES = List.of("STRUCT", "ROW", "TUPLE", "MAP", "UNION");
 
     private static final Pattern BEFORE_A_VALUE = Pattern.compile(
             "(?i)SELECT|DISTINCT|FROM|WHERE|ON|BY|HAVING|QUALIFY|AND|OR|NOT|BETWEEN|CASE|WHEN|THEN|ELSE|I?LIKE");
@@ -45,25 +50,65 @@ public final class PostgresConstants {
 
     private int lists;
 
-    private PostgresConstants(String sql) {
+    private final boolean readsHex;
+
+    /** Whether its values may become a new table's columns, whose later rows need more decimals than a constant has. */
+    private final boolean makesColumns;
+
+    private PostgresConstants(String sql, boolean readsHex, boolean makesColumns) {
+        this.makesColumns = makesColumns;
         this.sql = sql;
+        this.readsHex = readsHex;
         this.tokens = SqlTokens.of(sql).rest();
     }
 
     /** @param parameters the text of each, or of its elements */
     public static String respelled(String sql, List<List<String>> parameters) {
-        PostgresConstants constants = new PostgresConstants(sql);
-        constants.findAll(parameters);
-        constants.markOtherNumerics();
-        StringBuilder text = new StringBuilder(sql);
-        constants
-                .insertions
-                .descendingMap()
-                .forEach((at, words) -> text.replace(at, constants.marked.getOrDefault(at, at), words));
+        return new PostgresConstants(sql, true, SqlTokens.of(sql).peek("CREATE")).respelled(parameters);
+    }
+
+    /** A query from any route, in which a cast to a bare numeric keeps its value. DuckDB's would keep three decimals. */
+    public static SqlTokens withWholeNumerics(SqlTokens query, boolean makesColumns) {
+        List<Token> tokens = query.rest();
+        boolean hasBare = IntStream.range(0, tokens.size())
+                .anyMatch(at -> isNumeric(tokens.get(at))
+                        && !(at + 1 < tokens.size() && tokens.get(at + 1).is("(")));
+        return hasBare
+                ? SqlTokens.of(new PostgresConstants(query.source(), false, makesColumns).respelled(List.of()))
+                : query;
+    }
+
+    /** A column's type, in which a bare numeric has the decimals that CREATE TABLE AS would give it. */
+    public static String columnType(SqlTokens type) {
+        List<Token> tokens = type.rest();
+        StringBuilder text = new StringBuilder(type.text());
+        for (int at = tokens.size() - 1; at >= 0; at--) {
+            if (isBareNumeric(tokens, at)) {
+                text.insert(tokens.get(at).end() - tokens.getFirst().start(), COLUMN_DIGITS);
+            }
+        }
         return text.toString();
     }
 
-    /** The precision and scale that hold all these numbers, as in {@code (20, 5)}. Empty if the usual ones do. */
+    /** A struct's field can have such a name too, and then its type follows. */
+    private static boolean isBareNumeric(List<Token> type, int at) {
+        return isNumeric(type.get(at))
+                && (at + 1 == type.size() || Stream.of(",", ")", "[", "ARRAY").anyMatch(type.get(at + 1)::is));
+    }
+
+    private static boolean isNumeric(Token word) {
+        return NUMERICS.stream().anyMatch(word::is);
+    }
+
+    private String respelled(List<List<String>> parameters) {
+        findAll(parameters);
+        markOtherNumerics();
+        StringBuilder text = new StringBuilder(sql);
+        insertions.descendingMap().forEach((at, words) -> text.replace(at, marked.getOrDefault(at, at), words));
+        return text.toString();
+    }
+
+    /** The precision and scale that hold all these numbers, as in {@code (20, 5)}. */
     public static String digitsFor(List<String> values) {
         int whole = 0;
         int scale = 0;
@@ -78,9 +123,18 @@ public final class PostgresConstants {
             throw Failure.INVALID.because("a numeric has at most 38 digits, and those in an array share one scale");
         }
         scale = Math.max(scale, Math.min(USUAL_SCALE, MAX_DIGITS - whole));
-        return whole <= USUAL_WHOLE && scale <= USUAL_SCALE
-                ? ""
-                : "(%d, %d)".formatted(Math.min(MAX_DIGITS, Math.max(whole, USUAL_WHOLE) + scale), scale);
+        return "(%d, %d)".formatted(Math.min(MAX_DIGITS, Math.max(whole, USUAL_WHOLE) + scale), scale);
+    }
+
+    /** If so, they are cast as any other value is. */
+    private boolean fitsAColumn(List<String> values) {
+        return makesColumns
+                && values.stream()
+                        .map(String::strip)
+                        .filter(NUMBER.asMatchPredicate())
+                        .map(value -> new BigDecimal(value).stripTrailingZeros())
+                        .allMatch(number -> number.scale() <= Numerics.COLUMN_DECIMALS
+                                && number.precision() - number.scale() <= MAX_DIGITS - Numerics.MOST_DECIMALS);
     }
 
     /** Such text is other bytes in each dialect, so it is stored only with a cast that says which is meant. */
@@ -139,7 +193,7 @@ public final class PostgresConstants {
         int before = is(first - 1, "-") ? first - 2 : first - 1;
         boolean isCast = is(before, "BLOB");
         if (tokens.get(first).kind() == Token.Kind.STRING && NUMERICS.stream().anyMatch(name -> is(first - 1, name))) {
-            insertions.put(tokens.get(first - 1).end(), digitsFor(values));
+            insertions.put(tokens.get(first - 1).end(), fitsAColumn(values) ? COLUMN_DIGITS : digitsFor(values));
         }
         while (true) {
             boolean isInCast = is(before, "(") && (is(before - 1, "CAST") || is(before - 1, "TRY_CAST"));
@@ -153,11 +207,12 @@ public final class PostgresConstants {
             isCast = true;
             rest.accept("pg_catalog .");
             String type = rest.accept("DOUBLE PRECISION") ? "DOUBLE" : Ascii.toUpperCase(rest.value());
-            if (type.equals("BYTEA")) {
+            if (type.equals("BYTEA") && readsHex) {
                 decodeIfHex(first, after, values);
             } else if (NUMERICS.contains(type) && !rest.peek("(")) {
-                if (values.stream()
-                        .allMatch(value -> NUMBER.matcher(value.strip()).matches())) {
+                if (!fitsAColumn(values)
+                        && values.stream()
+                                .allMatch(value -> NUMBER.matcher(value.strip()).matches())) {
                     insertions.put(rest.offset(), digitsFor(values));
                 }
             } else if (!type.matches("TEXT|VARCHAR|DOUBLE")) {
@@ -167,7 +222,7 @@ public final class PostgresConstants {
             }
         }
         boolean meetsAColumn = isInValues && lists == 0 && !is(first - 1, "BYTEA");
-        if (!isCast && !meetsAColumn && values.stream().anyMatch(HEX_BYTES.asMatchPredicate())) {
+        if (readsHex && !isCast && !meetsAColumn && values.stream().anyMatch(HEX_BYTES.asMatchPredicate())) {
             throw Failure.INVALID.because(
                     "a text could be a BLOB in the hex format; cast it to bytea if so, or else to text");
         }
@@ -187,13 +242,26 @@ public final class PostgresConstants {
     private void markOtherNumerics() {
         for (int at = 2; at < tokens.size(); at++) {
             Token type = tokens.get(at);
-            if (NUMERICS.stream().anyMatch(type::is)
+            if (isNumeric(type)
                     && !is(at + 1, "(")
                     && !insertions.containsKey(type.end())
                     && PostgresTypeNames.isCasts(tokens, at)) {
                 marked.put(type.start(), type.end());
                 insertions.put(type.start(), "pg_catalog.numeric");
+            } else if (NESTED_TYPES.stream().anyMatch(type::is)
+                    && is(at + 1, "(")
+                    && PostgresTypeNames.isCasts(tokens, at)) {
+                refuseBareNumerics(new SqlTokens(sql, tokens.subList(at + 1, tokens.size()))
+                        .parenthesized()
+                        .rest());
             }
+        }
+    }
+
+    /** No scale suits every such field: a small one rounds decimals, and a large one keeps a double's noise. */
+    private static void refuseBareNumerics(List<Token> fields) {
+        if (IntStream.range(0, fields.size()).anyMatch(at -> isBareNumeric(fields, at))) {
+            throw Failure.UNSUPPORTED.because(Numerics.GIVE_A_SCALE);
         }
     }
 

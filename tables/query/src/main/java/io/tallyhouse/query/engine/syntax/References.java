@@ -11,6 +11,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.graph.Traverser;
 import io.tallyhouse.model.Failure;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,8 +28,12 @@ public final class References {
      * @param alias as written, with its column names, or empty
      * @param unit VERSION, TIMESTAMP or empty
      * @param moment the AT clause's expression
+     * @param location that of its node in the syntax tree
      */
-    public record Reference(Name name, String alias, String unit, String moment, int start, int end) {}
+    public record Reference(Name name, String alias, String unit, String moment, int start, int end, long location) {}
+
+    /** Text that takes the place of some of a query. */
+    public record Splice(int start, int end, String text) {}
 
     /** The others read files, change settings, or run SQL that this check would not see. */
     private static final Set<String> TABLE_FUNCTIONS =
@@ -107,12 +112,21 @@ public final class References {
 
     /** The query with another name in place of each reference. */
     public static String replaced(String query, List<Reference> references, Function<Reference, String> names) {
+        return replaced(query, references, names, List.of());
+    }
+
+    /** With other changes too. */
+    public static String replaced(
+            String query, List<Reference> references, Function<Reference, String> names, List<Splice> others) {
+        List<Splice> all = new ArrayList<>(others);
+        references.forEach(
+                each -> all.add(new Splice(each.start(), each.end(), " " + names.apply(each) + " " + each.alias())));
+        all.sort(Comparator.comparingInt(Splice::start));
         StringBuilder bound = new StringBuilder();
         int copied = 0;
-        for (Reference reference : references) {
-            bound.append(query, copied, reference.start()).append(' ').append(names.apply(reference));
-            bound.append(' ').append(reference.alias());
-            copied = reference.end();
+        for (Splice splice : all) {
+            bound.append(query, copied, splice.start()).append(splice.text());
+            copied = splice.end();
         }
         return bound.append(query, copied, query.length()).toString();
     }
@@ -128,7 +142,14 @@ public final class References {
         }
         if (!table.has("at_clause")) {
             // Any alias stays where it is.
-            return new Reference(name, "", "", "", start, tokens.offset());
+            return new Reference(
+                    name,
+                    "",
+                    "",
+                    "",
+                    start,
+                    tokens.offset(),
+                    table.path("query_location").asLong());
         }
         String alias = tokens.until("AT (").text();
         tokens.expect("AT");
@@ -141,7 +162,8 @@ public final class References {
                 table.at("/at_clause/unit").asText(),
                 clause.text(),
                 start,
-                tokens.offset());
+                tokens.offset(),
+                table.path("query_location").asLong());
     }
 
     private void walk(JsonNode node) {

@@ -4,10 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import io.tallyhouse.model.Failure;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Rare forms that the pinned DuckDB answers wrongly. Each is refused with the way round it. */
 public final class RefusedForms {
+    /** A key or a field can have that name too. */
+    private static final Pattern BARE_NUMERIC =
+            Pattern.compile("(?i)\\b(numeric|decimal|dec)(\\s*[\\[,)]|\\s+array\\b|\\s*\"\\s*([,}\\]]|$))");
+
     private RefusedForms() {}
 
     static void check(JsonNode node, Respelling text) {
@@ -44,6 +49,16 @@ public final class RefusedForms {
         refuseIf(
                 SyntaxTree.type(node).equals("RECURSIVE_CTE_NODE") && limitsAUnion(node.path("right")),
                 "a LIMIT or OFFSET beside a UNION in the recursive part of a WITH query; use QUALIFY with row_number");
+        refuseIf(
+                SyntaxTree.type(node).equals("RECURSIVE_CTE_NODE") && definesARecurringQuery(node.path("right")),
+                "a query that reads recurring, inside the recursive part of another; define it before that one");
+        refuseIf(
+                SyntaxTree.type(node).startsWith("COMPARE_")
+                        && SyntaxTree.strings(node).anyMatch(constant -> constant.matches("[1-3]\\d{38}"))
+                        && Stream.of("left", "right", "input")
+                                .anyMatch(side ->
+                                        SyntaxTree.function(node.path(side)).matches("[-+*]")),
+                "arithmetic that is compared with an integer of 39 digits; compare the column itself with the constant");
     }
 
     private static void checkCall(JsonNode call) {
@@ -54,8 +69,15 @@ public final class RefusedForms {
                         "lag or lead with both its own ORDER BY and IGNORE NULLS; put the ORDER BY inside OVER");
             case "rank", "percent_rank" ->
                 refuseIf(
-                        call.has("arg_orders") && !call.path("start").asText().equals("UNBOUNDED_PRECEDING"),
-                        "a rank with its own ORDER BY in a frame whose start moves; count the lesser rows with a join");
+                        call.has("arg_orders")
+                                && (!call.path("start").asText().equals("UNBOUNDED_PRECEDING")
+                                        || call.path("end").asText().contains("PRECEDING")),
+                        "a rank with its own ORDER BY in a frame whose start moves, or that ends before its row; count the lesser rows with a join");
+            case "json_group_array", "json_group_object", "variant_group_array" ->
+                refuseIf(
+                        call.has("arg_orders"),
+                        SyntaxTree.function(call)
+                                + " with its own ORDER BY over a window; put the ORDER BY inside OVER, or use to_json of a list");
             case "regexp_extract" ->
                 refuseIf(
                         call.at("/arguments/3/expression/literal/text").asText().contains("k")
@@ -63,6 +85,12 @@ public final class RefusedForms {
                                         .findValuesAsText("kind")
                                         .contains("STRING"),
                         "regexp_extract with both names and the option k; extract each group by its number");
+            case "from_json", "from_json_strict", "json_transform", "json_transform_strict" ->
+                refuseIf(
+                        call.has("arguments")
+                                && SyntaxTree.strings(SyntaxTree.arguments(call).getLast())
+                                        .anyMatch(BARE_NUMERIC.asPredicate()),
+                        "a bare numeric in a structure of JSON; " + Numerics.GIVE_A_SCALE);
             case "arg_min_nulls_last", "arg_max_nulls_last" ->
                 refuseIf(true, SyntaxTree.function(call) + "; use first(value ORDER BY key NULLS LAST)");
             case "quantile", "quantile_cont", "quantile_disc" -> {
@@ -159,6 +187,13 @@ public final class RefusedForms {
     private static boolean isMisgrouped(JsonNode bitwise, Respelling text) {
         return SyntaxTree.function(bitwise.at("/arguments/0/expression")).equals("~")
                 && Stream.of("+", "-", "*", "/", "%").anyMatch(sign -> text.follows(bitwise, sign));
+    }
+
+    private static boolean definesARecurringQuery(JsonNode query) {
+        List<String> defined = query.findValuesAsText("key");
+        return query.findParents("schema_name").stream()
+                .anyMatch(table -> table.path("schema_name").asText().equalsIgnoreCase("recurring")
+                        && defined.stream().anyMatch(table.path("table_name").asText()::equalsIgnoreCase));
     }
 
     private static boolean limitsAUnion(JsonNode query) {

@@ -80,6 +80,34 @@ final class Respelling {
         return new Span(from + least, to + depth - least);
     }
 
+    /** What stands in the first parentheses after this expression. */
+    Span bracketedAfter(JsonNode expression) {
+        int open = span(expression).to();
+        while (!is(open, "(")) {
+            open++;
+        }
+        return untilClosed(open + 1);
+    }
+
+    /** The last query of a UNION that stands in parentheses. The tree gives a query no place of its own. */
+    Span afterUnion(JsonNode query) {
+        IntSummaryStatistics bytes = new IntSummaryStatistics();
+        addPlaces(query, bytes);
+        int union = tokenAt(bytes.getMin());
+        while (!is(union, "UNION")) {
+            union--;
+        }
+        return untilClosed(union + (is(union + 1, "ALL") || is(union + 1, "DISTINCT") ? 2 : 1));
+    }
+
+    private Span untilClosed(int from) {
+        int to = from;
+        for (int depth = 0; depth + tokens.get(to).nesting() >= 0; to++) {
+            depth += tokens.get(to).nesting();
+        }
+        return new Span(from, to);
+    }
+
     /** With the replacements so far, in parentheses. */
     String operand(JsonNode expression) {
         return "(" + text(span(expression)) + ")";

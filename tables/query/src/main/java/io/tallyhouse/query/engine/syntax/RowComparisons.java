@@ -97,7 +97,7 @@ final class RowComparisons {
         return tests.collect(Collectors.joining(" " + word + " ", "(", ")"));
     }
 
-    private static boolean isRowLike(JsonNode first, JsonNode row) {
+    static boolean isRowLike(JsonNode first, JsonNode row) {
         List<JsonNode> fields = SyntaxTree.arguments(row);
         return SyntaxTree.function(row).equals("row")
                 && !fields.isEmpty()

@@ -17,9 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,10 +31,13 @@ public final class SharedTypes {
     /** Inner ones come first. */
     private final List<JsonNode> nodes;
 
+    private final List<String> tables;
+    private final IdentityHashMap<JsonNode, JsonNode> scopes = new IdentityHashMap<>();
     private final List<List<JsonNode>> groups = new ArrayList<>();
     private final Set<List<JsonNode>> columns = Sets.newIdentityHashSet();
 
-    /** After so many groups, each item of a select list is one by itself, since a star may carry it into another. */
+    /** After so many groups, each item of a select list is one by itself, since a star may carry it into another.
+     * An item from which a part of a UNION computes another must keep its type. */
     private final int shared;
 
     /** @param duckDb gives the value of a query */
@@ -43,6 +46,8 @@ public final class SharedTypes {
         this.duckDb = duckDb;
         this.nodes = ImmutableList.copyOf(Traverser.<JsonNode>forTree(parent -> parent)
                 .depthFirstPostOrder(References.parseTree(query, duckDb.apply(References.treeOf(query)))));
+        this.tables = GroupSpellings.tablesIn(nodes.getLast());
+        findScopes(nodes.getLast(), nodes.getLast());
         for (JsonNode node : nodes) {
             add(operands(node).stream());
             List<List<JsonNode>> rows = rows(node);
@@ -51,7 +56,17 @@ public final class SharedTypes {
                             add(rows.stream().filter(row -> at < row.size()).map(row -> row.get(at)))));
         }
         this.shared = groups.size();
-        nodes.forEach(node -> node.path("select_list").forEach(item -> columns.add(add(Stream.of(item)))));
+        Set<String> inputs = nodes.stream()
+                .filter(node -> node.has("setop_type"))
+                .flatMap(SharedTypes::selectLists)
+                .flatMap(List::stream)
+                .filter(item -> item.has("alias") || !item.has("column_names"))
+                .flatMap(item -> SyntaxTree.parts(item)
+                        .filter(part -> part.has("column_names"))
+                        .map(SharedTypes::lastName)
+                        .filter(name -> !name.equals(nameOf(item))))
+                .collect(Collectors.toSet());
+        items().filter(item -> !inputs.contains(nameOf(item))).forEach(item -> columns.add(add(Stream.of(item))));
     }
 
     /** A plan does not have the queries that are only described. */
@@ -99,10 +114,9 @@ public final class SharedTypes {
 
     /** Gives each of these groups at least so many decimals. Unlike a cast, adding a zero can change no value. */
     public String withDecimals(Map<Integer, Integer> scales) {
-        Respelling text = new Respelling(query);
         IdentityHashMap<JsonNode, String> forms = new IdentityHashMap<>();
         scales.forEach((index, scale) -> groups.stream()
-                .filter(group -> areAlike(group, groups.get(index), text))
+                .filter(group -> areAlike(group, groups.get(index)))
                 .flatMap(List::stream)
                 .forEach(value -> forms.put(value, raised("%s", scale))));
         return respelled(forms);
@@ -123,10 +137,7 @@ public final class SharedTypes {
         selectLists(unpairedSets().get(set)).forEach(items -> {
             Map<String, Integer> others = new HashMap<>(scales);
             for (JsonNode item : items) {
-                JsonNode names = item.path("column_names");
-                String name =
-                        item.path("alias").asText(names.path(names.size() - 1).asText());
-                Optional.ofNullable(others.remove(Ascii.toLowerCase(name)))
+                Optional.ofNullable(others.remove(nameOf(item)))
                         .filter(_ -> !item.has("literal") && !isReused(item, items))
                         .ifPresent(scale -> forms.put(item, raised("%s", scale)));
             }
@@ -141,7 +152,28 @@ public final class SharedTypes {
         return respelled(forms);
     }
 
-    private static String raised(String value, int scale) {
+    /** Those of all select lists, in lower case. */
+    public List<String> itemNames() {
+        return items().map(SharedTypes::nameOf)
+                .filter(name -> !name.isEmpty())
+                .distinct()
+                .toList();
+    }
+
+    private Stream<JsonNode> items() {
+        return nodes.stream().flatMap(node -> node.path("select_list").valueStream());
+    }
+
+    static String nameOf(JsonNode item) {
+        return item.has("alias") ? Ascii.toLowerCase(item.path("alias").asText()) : lastName(item);
+    }
+
+    private static String lastName(JsonNode column) {
+        JsonNode names = column.path("column_names");
+        return Ascii.toLowerCase(names.path(names.size() - 1).asText());
+    }
+
+    static String raised(String value, int scale) {
         return "(" + value + " + 0::DECIMAL(38, " + scale + "))";
     }
 
@@ -152,23 +184,21 @@ public final class SharedTypes {
      * @param withCopies whether equal expressions are changed too, as GROUP BY needs
      */
     public String unquoted(Map<Integer, Integer> scales, boolean withCopies) {
-        Respelling text = new Respelling(query);
         IdentityHashMap<JsonNode, JsonNode> parents = new IdentityHashMap<>();
         findQuotedNumbers(nodes.getLast(), nodes.getLast(), parents);
-        IdentityHashMap<JsonNode, String> spellings = new IdentityHashMap<>();
-        Function<JsonNode, Object> key = string -> withCopies
-                ? List.of(
-                        string.path("literal"),
-                        spellings.computeIfAbsent(parents.get(string), parent -> spelling(List.of(parent), text)))
-                : string.path(Respelling.START);
-        Map<Object, String> numbers = new HashMap<>();
+        IdentityHashMap<JsonNode, String> rounded = new IdentityHashMap<>();
         parents.forEach((string, parent) -> Optional.ofNullable(
                         scales.get(string.path(Respelling.START).asInt()))
-                .ifPresent(scale -> numbers.put(key.apply(string), number(string, parent, scale))));
-        IdentityHashMap<JsonNode, String> forms = new IdentityHashMap<>();
-        parents.keySet()
-                .forEach(string -> Optional.ofNullable(numbers.get(key.apply(string)))
-                        .ifPresent(number -> forms.put(string, number)));
+                .ifPresent(scale -> rounded.put(string, number(string, parent, scale))));
+        IdentityHashMap<JsonNode, String> forms = new IdentityHashMap<>(rounded);
+        if (withCopies) {
+            rounded.forEach((string, number) -> parents.forEach((other, parent) -> {
+                if (other.path("literal").equals(string.path("literal"))
+                        && isCopy(parent, parents.getOrDefault(string, string))) {
+                    forms.putIfAbsent(other, number);
+                }
+            }));
+        }
         return respelled(forms);
     }
 
@@ -192,14 +222,27 @@ public final class SharedTypes {
     }
 
     /** An expression must stay equal to its copy in GROUP BY. */
-    private boolean areAlike(List<JsonNode> one, List<JsonNode> other, Respelling text) {
+    private boolean areAlike(List<JsonNode> one, List<JsonNode> other) {
         return (columns.contains(one) || columns.contains(other))
                 ? one.equals(other)
-                : spelling(one, text).equals(spelling(other, text));
+                : one.size() == other.size()
+                        && Streams.zip(one.stream(), other.stream(), this::isCopy)
+                                .allMatch(isCopy -> isCopy);
     }
 
-    private static String spelling(List<JsonNode> group, Respelling text) {
-        return Ascii.toLowerCase(Sql.list(group, text::operand)).replaceAll("\\s|\"|\\b[a-z_]\\w*\"?[.]", "");
+    /** In another SELECT, the same names mean other columns. The ORDER BY of a UNION may repeat an item of any. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isCopy(JsonNode one, JsonNode other) {
+        JsonNode scope = scopes.getOrDefault(one, one);
+        JsonNode otherScope = scopes.getOrDefault(other, other);
+        return (scope == otherScope || scope.has("setop_type") || otherScope.has("setop_type"))
+                && GroupSpellings.mayBeSame(one, other, tables);
+    }
+
+    private void findScopes(JsonNode node, JsonNode outer) {
+        JsonNode scope = node.has("select_list") || node.has("setop_type") ? node : outer;
+        scopes.put(node, scope);
+        node.forEach(part -> findScopes(part, scope));
     }
 
     private String respelled(IdentityHashMap<JsonNode, String> forms) {
@@ -299,11 +342,11 @@ public final class SharedTypes {
         return query.path("setop_type").asText().endsWith("BY_NAME");
     }
 
-    private static boolean isStar(JsonNode item) {
+    static boolean isStar(JsonNode item) {
         return SyntaxTree.type(item).equals("STAR");
     }
 
-    private static Stream<List<JsonNode>> selectLists(JsonNode query) {
+    static Stream<List<JsonNode>> selectLists(JsonNode query) {
         return query.has("setop_type")
                 ? query.path("children").valueStream().flatMap(SharedTypes::selectLists)
                 : Stream.of(ImmutableList.copyOf(query.path("select_list")));

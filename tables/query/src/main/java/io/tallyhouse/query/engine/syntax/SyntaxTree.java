@@ -20,7 +20,7 @@ public final class SyntaxTree {
         return Ascii.toLowerCase(node.path("function_name").asText());
     }
 
-    static List<JsonNode> arguments(JsonNode call) {
+    public static List<JsonNode> arguments(JsonNode call) {
         return Streams.stream(call.path("arguments"))
                 .map(argument -> argument.path("expression"))
                 .toList();

@@ -2,14 +2,23 @@ package io.tallyhouse.query.engine.syntax;
 
 import com.google.common.base.Ascii;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * PostgreSQL's tools put {@code pg_catalog} before built-in functions, types, operators and collations, and DuckDB finds
- * those only by their plain names. It also lacks one function and one setting that SQLAlchemy names, which no macro can supply.
+ * those only by their plain names. It also lacks one function and a few settings that tools name, which no macro can supply.
  */
 public final class SystemNames {
+    private static final Map<String, String> SETTINGS = Map.of(
+            "default_table_access_method",
+            "('heap')",
+            "search_path",
+            "pg_search_path()",
+            "server_version_num",
+            "('150000')");
+
     private SystemNames() {}
 
     /** The query with those plain names. A table keeps its schema. */
@@ -59,10 +68,25 @@ public final class SystemNames {
         if (token.is("json_build_object") && rest.accept("(")) {
             return Optional.of("json_object(");
         }
-        if (token.is("current_setting")
-                && rest.rest().stream().limit(3).anyMatch(each -> each.text().equals("default_table_access_method"))) {
+        Optional<String> setting = token.is("current_setting")
+                ? rest.rest().stream()
+                        .limit(3)
+                        .map(Token::text)
+                        .filter(SETTINGS::containsKey)
+                        .findFirst()
+                : Optional.empty();
+        if (setting.isPresent()) {
             rest.parenthesized();
-            return Optional.of("('heap')");
+            return setting.map(SETTINGS::get);
+        }
+        // Grafana calls this in FROM, where DuckDB takes only functions that give tables.
+        if (token.is("string_to_array") && rest.peek("( current_setting")) {
+            SqlTokens after = rest.copy();
+            if (after.parenthesized().text().equals("current_setting('search_path'),','") && after.accept("s )")) {
+                rest.parenthesized();
+                rest.expect("s");
+                return Optional.of("(SELECT [pg_search_path()] AS s)");
+            }
         }
         if (token.is("COLLATE") && rest.accept("pg_catalog . default")) {
             return Optional.of("");

@@ -16,7 +16,11 @@ public enum TextCasts {
             "a decimal such as 0.00123e3; cast the text to DOUBLE first"),
     ZONE(
             ":[0-9.]+ UTC[+-][0-9]{1,2}:?[1-5][05]",
-            "a zone such as UTC+05:30 that is cast implicitly, or inside a list or struct; write +05:30");
+            "a zone such as UTC+05:30 that is cast implicitly, or inside a list or struct; write +05:30"),
+    /** DuckDB takes AM and PM for zones, which a plain timestamp ignores. These are the hours that they would change. */
+    HALF_DAY(
+            "(?i)[0-9][ T]+(?:(?:0?[1-9]|1[01]):[0-9:.]+ *P|12:[0-9:.]+ *A)[.]?M",
+            "a timestamp with AM or PM; read it with strptime, or write hours up to 23");
 
     /** Moves the zeros that begin a fraction into its exponent. */
     private static final String PLAIN = """
@@ -26,10 +30,21 @@ public enum TextCasts {
                 ELSE digits END""".formatted("\\s*([+-]?)0*[.](0+)([1-9][0-9]*)[eE][+]?0*([0-9]{1,9})\\s*");
 
     /** For a value with no text, DuckDB folds each to the value itself. */
-    public static final List<String> MACROS =
-            List.of(PLAIN, ZONE.macro(""), EXPONENT.macro("""
+    public static final List<String> MACROS = List.of(
+            PLAIN,
+            OffsetDays.MACRO,
+            OffsetDays.LIST_MACRO,
+            ZONE.macro(""),
+            EXPONENT.macro("""
             WHEN typeof(value) = 'VARCHAR' AND value::VARCHAR ILIKE '%.0%e%' THEN cast_to_type(
-                list_transform([value::VARCHAR], lambda tallyhouse_each: tallyhouse_plain(tallyhouse_each))[1], coalesce(value, ''))"""), ZONE.once(), EXPONENT.once());
+                list_transform([value::VARCHAR], lambda tallyhouse_each: tallyhouse_plain(tallyhouse_each))[1], coalesce(value, ''))"""),
+            HALF_DAY.macro(""),
+            ZONE.once(),
+            HALF_DAY.once(),
+            EXPONENT.once());
+
+    private static final Pattern PLAIN_TIMESTAMP =
+            Pattern.compile("(?i)timestamp(_[a-z]+| without time zone)?|datetime");
 
     private final Pattern pattern;
     private final String advice;
@@ -61,7 +76,8 @@ public enum TextCasts {
     }
 
     /** A value that is about to be cast to a column's type. */
-    public static String checked(String value, Type type) {
+    public static String checked(String given, Type type) {
+        String value = OffsetDays.valueFor(type, given);
         if (type.equals(Types.TimestampType.withZone())) {
             return ZoneMinutes.mended(value);
         }
@@ -70,17 +86,24 @@ public enum TextCasts {
                 value,
                 keepsText ? "((%s), NULL::" + SqlTypes.name(type).replace("%", "%%") + ")" : "((%s))",
                 TypeUtil.find(type, Types.DecimalType.class::isInstance) != null,
-                TypeUtil.find(type, Types.TimestampType.withZone()::equals) != null);
+                TypeUtil.find(type, Types.TimestampType.withZone()::equals) != null,
+                TypeUtil.find(type, Types.TimestampType.withoutZone()::equals) != null);
     }
 
     /** @param call what follows the macro's name, with a place for the value */
-    private static String checked(String value, String call, boolean toDecimal, boolean toInstants) {
+    private static String checked(
+            String value, String call, boolean toDecimal, boolean toInstants, boolean toTimestamps) {
         String number = toDecimal ? "tallyhouse_no_" + EXPONENT + call.formatted(value) : value;
-        return toInstants ? "tallyhouse_no_" + ZONE + call.formatted(number) : number;
+        String instant = toInstants ? "tallyhouse_no_" + ZONE + call.formatted(number) : number;
+        return toTimestamps ? "tallyhouse_no_" + HALF_DAY + call.formatted(instant) : instant;
     }
 
     public static boolean mayBeMisread(String text) {
         return Stream.of(values()).anyMatch(fault -> fault.pattern.matcher(text).find());
+    }
+
+    public static boolean isPlainTimestamp(String type) {
+        return PLAIN_TIMESTAMP.matcher(type).matches();
     }
 
     public void refuse(String constant) {
@@ -92,8 +115,9 @@ public enum TextCasts {
         List<String> types = cast.path("type_expr").findValuesAsText("type_name");
         boolean toDecimal = types.stream().anyMatch("DECIMAL"::equalsIgnoreCase);
         boolean toInstants = types.size() > 1 && types.stream().anyMatch(ZoneMinutes.ZONED_TYPE.asMatchPredicate());
+        boolean toTimestamps = types.stream().anyMatch(TextCasts::isPlainTimestamp);
         JsonNode value = cast.path("child");
-        if ((toDecimal || toInstants) && mayHoldSuchText(value)) {
+        if ((toDecimal || toInstants || toTimestamps) && mayHoldSuchText(value)) {
             String operand = text.operand(value);
             String call = suffixFor(value) + "((%s))";
             if (!cast.path("try_cast").asBoolean()
@@ -101,7 +125,7 @@ public enum TextCasts {
                 text.replace(value, "NULL");
                 call = "((%s), " + text.operand(cast).replace("%", "%%") + ")";
             }
-            text.replace(value, checked(operand, call, toDecimal, toInstants));
+            text.replace(value, checked(operand, call, toDecimal, toInstants, toTimestamps));
         }
     }
 

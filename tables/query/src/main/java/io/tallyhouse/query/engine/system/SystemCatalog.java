@@ -5,11 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
-import com.google.common.collect.BiMap;
-import com.google.common.collect.HashBiMap;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
-import com.google.common.hash.Hashing;
+import com.google.common.graph.Traverser;
 import com.google.common.io.Resources;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.RestJson;
@@ -27,16 +28,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
@@ -49,10 +53,31 @@ import org.jspecify.annotations.Nullable;
 public final class SystemCatalog {
     private record Definition(boolean isRelation, String sql, Set<String> words) {}
 
+    private final class Known implements WantedRelations.Definitions {
+        @Override
+        public Optional<String> tableNamed(List<String> path) {
+            return Optional.of(path)
+                    .filter(parts -> !parts.isEmpty() && SystemCatalog.this.has(new Name(parts, parts)))
+                    .map(parts -> Ascii.toLowerCase(parts.getLast()));
+        }
+
+        @Override
+        public boolean has(String name) {
+            return DEFINITIONS.containsKey(name);
+        }
+
+        @Override
+        public boolean isAlwaysEmpty(String name) {
+            return !name.startsWith("listed_")
+                    && Objects.requireNonNull(DEFINITIONS.get(name)).sql().startsWith("CREATE TEMP TABLE");
+        }
+    }
+
     private static final int MAX_NAMES = 100_000;
     private static final int RELATIONS_AT_ONCE = 256;
-    /** Lower ones are PostgreSQL's own. */
-    private static final int FIRST_OID = 16_384;
+
+    /** Asking each namespace for more names costs more than listing it. */
+    private static final int MOST_NAMES_TO_ASK_FOR = 8;
 
     private static final Set<String> INFORMATION_SCHEMA = Set.of(
             "schemata",
@@ -62,6 +87,11 @@ public final class SystemCatalog {
             "table_constraints",
             "key_column_usage",
             "referential_constraints");
+
+    /** These have rows only for the tables and views that the statement can be about. */
+    private static final Set<String> RELATION_TABLES =
+            Set.of("listed_relations", "listed_columns", "listed_comments", "listed_definitions");
+
     private static final Map<String, Definition> DEFINITIONS = definitions();
 
     private final TenantContents contents;
@@ -70,19 +100,27 @@ public final class SystemCatalog {
     private final Supplier<List<Namespace>> namespaces;
     private final Supplier<List<Relation>> relations;
     private final Set<String> created = new HashSet<>();
-    private final BiMap<Object, Integer> oids = HashBiMap.create();
-    private final Set<Relation> described = new HashSet<>();
+    private final RelationOids oids = new RelationOids();
+    private final SetMultimap<String, Relation> loadedByTable = HashMultimap.create();
 
     public SystemCatalog(Tenant tenant, Sandbox sandbox, Supplier<Namespace> home) {
         this.contents = new TenantContents(tenant);
         this.sandbox = sandbox;
         this.home = home;
         this.namespaces = Suppliers.memoize(() -> contents.namespacesBelow(Namespace.empty(), MAX_NAMES));
-        this.relations = Suppliers.memoize(() -> contents.relationsIn(namespaces.get(), MAX_NAMES));
+        this.relations = Suppliers.memoize(() -> {
+            List<Relation> all = contents.relationsIn(namespaces.get(), MAX_NAMES);
+            oids.noteAll(all);
+            return all;
+        });
     }
 
     public TenantContents contents() {
         return contents;
+    }
+
+    public boolean isUsed() {
+        return !created.isEmpty();
     }
 
     /** As in PostgreSQL, the tables of {@code pg_catalog} need no schema. */
@@ -118,15 +156,69 @@ public final class SystemCatalog {
                         DEFINITIONS.containsKey(word) && !DEFINITIONS.get(word).isRelation())
                 .forEach(this::create);
         tables.forEach(table -> create(Ascii.toLowerCase(table.last())));
-        if (created.contains("listed_columns") && (!tables.isEmpty() || created.contains("pg_description"))) {
-            WantedNames wanted = created.contains("pg_description") ? WantedNames.ALL : WantedNames.of(tree);
-            insertEach(
-                    "listed_columns",
-                    relations.get().stream()
-                            .filter(each -> wanted.allows(each.name()) && described.add(each))
-                            .toList(),
-                    each -> columns(each, each.isView() ? views.apply(each.name()) : Optional.empty()));
+        if (RELATION_TABLES.stream().noneMatch(created::contains)) {
+            return;
         }
+        List<WantedRelations.Use> uses = WantedRelations.in(tree, new Known());
+        List<Relation> found = candidates(uses.stream()
+                .filter(use -> RELATION_TABLES.stream().anyMatch(table -> reads(use.definition(), table)))
+                .toList());
+        insert(
+                "listed_relations",
+                missing("listed_relations", found, uses).stream()
+                        .map(each -> row(
+                                oids.of(each),
+                                oids.of(each.name().namespace()),
+                                each.name().namespace().toString(),
+                                each.name().name(),
+                                each.isView()))
+                        .toList());
+        insertEach(
+                "listed_columns",
+                missing("listed_columns", found, uses),
+                each -> columns(each, each.isView() ? views.apply(each.name()) : Optional.empty()));
+        insertEach("listed_comments", missing("listed_comments", found, uses), each -> rowOf(contents.comment(each)));
+        insertEach(
+                "listed_definitions",
+                missing("listed_definitions", found, uses).stream()
+                        .filter(Relation::isView)
+                        .toList(),
+                each -> rowOf(contents.definition(each)));
+    }
+
+    /** At least those that the uses want. They are asked for by name if each use names its own, and otherwise listed. */
+    private List<Relation> candidates(List<WantedRelations.Use> uses) {
+        Set<String> names = new HashSet<>();
+        for (WantedRelations.Use use : uses) {
+            Optional<Set<String>> own = use.conditions().stream()
+                    .flatMap(each -> each instanceof Wanted.Names named ? Stream.of(named.names()) : Stream.empty())
+                    .min(Comparator.comparingInt(Set::size));
+            own.ifPresent(names::addAll);
+            if (own.isEmpty() || names.size() > MOST_NAMES_TO_ASK_FOR) {
+                return relations.get();
+            }
+        }
+        return names.isEmpty()
+                ? List.of()
+                : contents.relationsNamed(namespaces.get(), names).orElseGet(relations);
+    }
+
+    /** Those that some use of this table wants, and that it does not have yet. */
+    private List<Relation> missing(String table, List<Relation> candidates, List<WantedRelations.Use> uses) {
+        List<WantedRelations.Use> readers = uses.stream()
+                .filter(use -> created.contains(table) && reads(use.definition(), table))
+                .toList();
+        return candidates.stream()
+                .filter(each -> readers.stream()
+                        .anyMatch(use -> use.conditions().stream().allMatch(wanted -> wanted.allows(each, oids::has))))
+                .filter(each -> loadedByTable.put(table, each))
+                .toList();
+    }
+
+    private static boolean reads(String definition, String table) {
+        Traverser<String> parts = Traverser.forGraph(
+                name -> DEFINITIONS.containsKey(name) ? DEFINITIONS.get(name).words() : Set.of());
+        return Iterables.contains(parts.breadthFirst(definition), table);
     }
 
     private void create(String name) {
@@ -135,7 +227,12 @@ public final class SystemCatalog {
             return;
         }
         definition.words().forEach(this::create);
-        sandbox.post(definition.sql());
+        sandbox.post(
+                name.equals("pg_search_path")
+                        ? definition
+                                .sql()
+                                .replace("'$home'", Sql.string(home.get().toString()))
+                        : definition.sql());
         switch (name) {
             case "listed_session" ->
                 insert(name, List.of(row(contents.tenant().name(), home.get().toString())));
@@ -143,28 +240,9 @@ public final class SystemCatalog {
                 insert(
                         name,
                         namespaces.get().stream()
-                                .map(each -> row(oid(each), each.toString()))
+                                .map(each -> row(oids.of(each), each.toString()))
                                 .toList());
-            case "listed_relations" ->
-                insert(
-                        name,
-                        relations.get().stream()
-                                .map(each -> row(
-                                        oid(each),
-                                        oid(each.name().namespace()),
-                                        each.name().namespace().toString(),
-                                        each.name().name(),
-                                        each.isView()))
-                                .toList());
-            case "listed_comments" -> {
-                insertEach(name, namespaces.get(), each -> rowOf(contents.comment(each)));
-                insertEach(name, relations.get(), each -> rowOf(contents.comment(each)));
-            }
-            case "listed_definitions" ->
-                insertEach(
-                        name,
-                        relations.get().stream().filter(Relation::isView).toList(),
-                        each -> rowOf(contents.definition(each)));
+            case "listed_comments" -> insertEach(name, namespaces.get(), each -> rowOf(contents.comment(each)));
             default -> {}
         }
     }
@@ -213,7 +291,7 @@ public final class SystemCatalog {
                     Streams.zip(
                                     some.stream(),
                                     fetched.stream(),
-                                    (owner, rows) -> rows.stream().map(row -> oid(owner) + "," + row))
+                                    (owner, rows) -> rows.stream().map(row -> oids.of(owner) + "," + row))
                             .flatMap(rows -> rows)
                             .toList());
         }
@@ -244,24 +322,6 @@ public final class SystemCatalog {
     private static String row(@Nullable Object... values) {
         String array = new String(RestJson.write(Arrays.asList(values)), UTF_8);
         return array.substring(1, array.length() - 1);
-    }
-
-    /** A tool asks for an oid in one query and uses it in the next, so it is a hash of the name, unless that is taken. */
-    private int oid(Object named) {
-        Integer known = oids.get(named);
-        if (known != null) {
-            return known;
-        }
-        int oid = FIRST_OID
-                + (Hashing.murmur3_32_fixed()
-                                .hashString(named.toString(), UTF_8)
-                                .asInt()
-                        >>> 2);
-        while (oids.containsValue(oid)) {
-            oid++;
-        }
-        oids.put(named, oid);
-        return oid;
     }
 
     private static Map<String, Definition> definitions() {

@@ -54,6 +54,31 @@ public record TenantContents(Tenant tenant) {
                 max);
     }
 
+    /** Those that have one of these names in one of these namespaces. Empty if only a listing can tell. */
+    Optional<List<Relation>> relationsNamed(List<Namespace> namespaces, Set<String> names) {
+        List<TableIdentifier> candidates = namespaces.stream()
+                .flatMap(namespace ->
+                        names.stream().filter(name -> !name.isEmpty()).map(name -> TableIdentifier.of(namespace, name)))
+                .toList();
+        try {
+            return Optional.of(ParallelSteps.map(candidates, REQUESTS_AT_ONCE, this::relation).stream()
+                    .flatMap(Optional::stream)
+                    .toList());
+        } catch (RequestException refused) {
+            if (refused.failure() != Failure.INVALID && refused.failure() != Failure.FORBIDDEN) {
+                throw refused;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private Optional<Relation> relation(TableIdentifier name) {
+        Relation view = new Relation(name, true);
+        return tableSchema(name)
+                .map(_ -> new Relation(name, false))
+                .or(() -> unlessDropped(() -> view(view)).map(_ -> view));
+    }
+
     public RoutePath route(Relation relation) {
         return tenant.route(relation.name().namespace())
                 .to(relation.isView() ? "views" : "tables", relation.name().name());

@@ -7,9 +7,12 @@ import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.ContentFiles;
+import io.tallyhouse.model.catalog.FileEntries;
 import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
 import io.tallyhouse.model.catalog.FileMetrics;
 import io.tallyhouse.model.catalog.Partitions;
+import io.tallyhouse.model.catalog.StoredNumbers;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.query.engine.scan.PinnedTable;
@@ -17,7 +20,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.util.UUIDUtil;
@@ -57,13 +61,20 @@ public record PendingWrites(PinnedTable table, PendingFiles files) {
                 .build();
     }
 
-    /** With one more statement's change. A file that the transaction both adds and removes is in no commit. */
-    PendingWrites then(List<DataFile> added, List<String> removed) {
+    /** They take at most half of the limit, since writing a few large files anew would take less of it. */
+    int roomForDeleteFiles() {
+        return Math.max(0, MAX_ADDED_FILES / 2 - files.getAddedCount());
+    }
+
+    /** With one more statement's change. A file that the transaction both adds and removes is in no commit, and nor are deletes of a removed one. */
+    PendingWrites then(List<? extends ContentFile<?>> added, List<String> removed) {
         Set<String> gone = new LinkedHashSet<>(removed);
         PendingFiles.Builder next = files.toBuilder().clearAdded();
         TableId id = idOf(table);
         for (FileEntry own : files.getAddedList()) {
-            if (!gone.remove(TablePaths.uri(id, own.getPath()))) {
+            boolean isDangling =
+                    own.getKind() != FileKind.DATA && gone.contains(TablePaths.uri(id, own.getReferencedPath()));
+            if (!gone.remove(TablePaths.uri(id, own.getPath())) && !isDangling) {
                 next.addAdded(own);
             }
         }
@@ -75,10 +86,10 @@ public record PendingWrites(PinnedTable table, PendingFiles files) {
         return new PendingWrites(table, next.build());
     }
 
-    public List<DataFile> added() {
+    public List<ContentFile<?>> added() {
         PartitionSpec spec = table.spec();
         return files.getAddedList().stream()
-                .map(new ContentFiles(idOf(table), _ -> spec)::data)
+                .<ContentFile<?>>map(new ContentFiles(idOf(table), _ -> spec)::of)
                 .toList();
     }
 
@@ -91,31 +102,42 @@ public record PendingWrites(PinnedTable table, PendingFiles files) {
         Set<String> gone = Set.copyOf(removed());
         PartitionSpec spec = table.spec();
         ContentFiles described = new ContentFiles(idOf(table), _ -> spec);
+        List<ListedFile> own = files.getAddedList().stream()
+                .map(entry -> entry.toBuilder()
+                        .clearColumns()
+                        .setStoredNumbers(StoredNumbers.FOR_SOME_ROWS)
+                        .setDataSequenceNumber(table.snapshotId() + 1)
+                        .build())
+                .map(entry -> new ListedFile(described.of(entry), spec, entry))
+                .toList();
         return Iterables.concat(
+                Iterables.filter(own, listed -> listed.entry().getKind() != FileKind.DATA),
                 Iterables.filter(
                         committed, listed -> !gone.contains(listed.file().location())),
-                files.getAddedList().stream()
-                        .map(own -> own.toBuilder()
-                                .clearColumns()
-                                .setDataSequenceNumber(table.snapshotId() + 1)
-                                .build())
-                        .map(own -> new ListedFile(described.data(own), spec, own))
-                        .toList());
+                Iterables.filter(own, listed -> listed.entry().getKind() == FileKind.DATA));
     }
 
-    private List<FileEntry> entries(List<DataFile> added) {
+    private List<FileEntry> entries(List<? extends ContentFile<?>> added) {
         PartitionSpec spec = table.spec();
         Map<Integer, Type> measured = TableLayout.measuredColumns(table.schema());
         return added.stream()
-                .map(file -> FileEntry.newBuilder()
+                .map(file -> contentOf(file, measured)
                         .setPath(TablePaths.committable(idOf(table), file.location()))
                         .setSpecId(spec.specId())
                         .setPartition(Partitions.encode(spec, file.partition()))
                         .setRecordCount(file.recordCount())
                         .setSizeBytes(file.fileSizeInBytes())
-                        .addAllColumns(FileMetrics.of(file, measured))
                         .build())
                 .toList();
+    }
+
+    private FileEntry.Builder contentOf(ContentFile<?> file, Map<Integer, Type> measured) {
+        return file instanceof DeleteFile deletes
+                ? FileEntry.newBuilder()
+                        .setKind(FileKind.POSITION_DELETES)
+                        .setReferencedPath(TablePaths.committable(idOf(table), deletes.referencedDataFile()))
+                        .addAllColumns(FileMetrics.of(file, FileEntries.POSITION_DELETE_COLUMNS))
+                : FileEntry.newBuilder().addAllColumns(FileMetrics.of(file, measured));
     }
 
     private static TableId idOf(PinnedTable table) {

@@ -10,7 +10,11 @@ import io.tallyhouse.data.pruning.Filter;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.Summaries;
 import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.upgrade.Change;
+import io.tallyhouse.model.upgrade.Gate;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
 import java.util.HashSet;
@@ -22,7 +26,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
-import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
@@ -34,7 +38,7 @@ import org.apache.iceberg.expressions.Expressions;
  */
 public final class SqlTransaction {
     /** The key in a snapshot's summary that names the statement which made it. */
-    public static final String QUERY_ID = "tallyhouse.query-id";
+    public static final String QUERY_ID = Summaries.QUERY_ID;
 
     private static final int MAX_PINS = 256;
 
@@ -43,8 +47,10 @@ public final class SqlTransaction {
 
     private static final String ALL_ROWS = "true";
 
+    private final Gate gate;
     private final TransactionState before;
     private final TransactionState.Builder after;
+    private final RowOrigins origins;
     private boolean isOpen;
     private boolean hasFailed;
 
@@ -52,10 +58,21 @@ public final class SqlTransaction {
     private final Set<String> unnamedUuids = new HashSet<>();
 
     /** @param token empty if the statement commits by itself */
-    public SqlTransaction(String token) {
+    public SqlTransaction(String token, Gate gate) {
+        this.gate = gate;
         this.before = TransactionToken.parse(token);
         this.isOpen = !token.isEmpty() && !before.getCommitsByItself();
+        this.origins = new RowOrigins(before);
         this.after = before.toBuilder();
+    }
+
+    /** For a read that belongs to none. */
+    public static SqlTransaction none() {
+        return new SqlTransaction("", Level.FIVE);
+    }
+
+    public RowOrigins origins() {
+        return origins;
     }
 
     public boolean isOpen() {
@@ -137,10 +154,19 @@ public final class SqlTransaction {
         }
     }
 
+    /** A worker of the last level would take a held delete file for data. */
+    public int roomForDeleteFiles(PinnedTable table) {
+        if (!isOpen) {
+            return Integer.MAX_VALUE;
+        }
+        return gate.has(Change.HELD_DELETES) ? writesTo(table).roomForDeleteFiles() : 0;
+    }
+
     /** Keeps a statement's change for COMMIT, and returns all that the transaction has changed. */
-    public PendingWrites hold(PinnedTable table, List<DataFile> added, List<String> removed, Storage storage) {
+    public PendingWrites hold(
+            PinnedTable table, List<? extends ContentFile<?>> added, List<String> removed, Storage storage) {
         PendingWrites writes = writesTo(table).then(added, removed);
-        after.setWritten(writes.store(storage));
+        after.setWritten(origins.keptIn(writes.store(storage), table));
         return writes;
     }
 

@@ -19,6 +19,10 @@ public record Destination(
         return new Destination(table.uuid(), table.location(), table.schema(), table.spec(), table.properties());
     }
 
+    Destination with(Schema columns) {
+        return new Destination(tableUuid, location, columns, spec, properties);
+    }
+
     /** Where a change's body goes if it is too large for the checkpoint. */
     StoredBody.Builder forLargeBody() {
         return StoredBody.newBuilder().setTableUuid(tableUuid).setLocation(location);

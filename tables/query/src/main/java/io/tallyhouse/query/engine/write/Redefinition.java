@@ -132,9 +132,11 @@ public final class Redefinition {
      *
      * @param onlyOverBase whether a commit that lands first makes this one fail. If not, its rows are replaced too
      */
-    public Change.Builder commit(List<DataFile> files, boolean onlyOverBase, UUID queryId) {
+    public Change.Builder commit(
+            List<DataFile> files, boolean onlyOverBase, UUID queryId, Map<String, String> summary) {
         AppendFiles append = draft.table().newFastAppend();
         files.forEach(append::appendFile);
+        summary.forEach(append::set);
         append.set(Summaries.DISCARDS_LATER_ROWS, Boolean.toString(!onlyOverBase))
                 .set(SqlTransaction.QUERY_ID, queryId.toString())
                 .commit();

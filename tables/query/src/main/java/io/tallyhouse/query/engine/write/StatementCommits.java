@@ -1,8 +1,7 @@
 package io.tallyhouse.query.engine.write;
 
 import com.google.protobuf.ByteString;
-import io.tallyhouse.catalog.KeyLifetimes;
-import io.tallyhouse.catalog.commit.RequestKeys;
+import io.tallyhouse.catalog.protocol.KeyLifetimes;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.Renewing;
 import io.tallyhouse.client.http.Resend;
@@ -39,6 +38,11 @@ public final class StatementCommits {
 
     /** A silent request is sent again, here to the same node, which would then parse a large commit twice at once. */
     private static final Duration WORK_PER_MIB = Duration.ofSeconds(5);
+
+    /** Its body does not show how much work it is. */
+    static final String REMOVE_PARTITIONS = "remove-partitions";
+
+    private static final Duration WORK_OF_A_REMOVAL = Duration.ofHours(1);
 
     private StatementCommits() {}
 
@@ -118,7 +122,10 @@ public final class StatementCommits {
                 : change.getBody().toByteArray();
         try {
             tenant.rest()
-                    .allowing(WORK_PER_MIB.multipliedBy(body.length >> 20))
+                    .allowing(
+                            change.getPath().endsWith("/" + REMOVE_PARTITIONS)
+                                    ? WORK_OF_A_REMOVAL
+                                    : WORK_PER_MIB.multipliedBy(body.length >> 20))
                     .send(
                             change.getMethod(),
                             new RoutePath(change.getPath(), ""),
@@ -138,7 +145,7 @@ public final class StatementCommits {
             }
             if (change.getWritesRows()
                     && refused.failure() == Failure.INVALID
-                    && refused.getMessage().endsWith(RequestKeys.REUSED)) {
+                    && refused.getMessage().endsWith(KeyLifetimes.REUSED)) {
                 throw Failure.EXPIRED.because(
                         "a query with this key changed the table before the cluster was rebuilt; check its effect",
                         refused);

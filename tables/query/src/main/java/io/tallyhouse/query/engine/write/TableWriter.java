@@ -1,9 +1,12 @@
 package io.tallyhouse.query.engine.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Streams;
 import io.tallyhouse.client.Commit;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.data.columns.TypeChanges;
 import io.tallyhouse.model.Failure;
@@ -12,12 +15,17 @@ import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
 import io.tallyhouse.query.engine.transaction.SqlTransaction;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -30,23 +38,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Uploads a query's rows as files, and proposes the commit that would add them. A query gives all columns, in order. */
 public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID queryId, SqlTransaction transaction) {
-    private static final int MAX_REMOVED_FILES = 100_000;
+    public static final int MAX_REMOVED_FILES = 100_000;
+
+    private static final int MAX_NEW_DELETE_FILES = 10_000;
+
+    /** Half of what a scan can read. */
+    private static final int MAX_TABLES_DELETE_FILES = 50_000;
 
     public static void requireRemovable(long files) {
         if (files > MAX_REMOVED_FILES) {
             throw Failure.TOO_LARGE.because(
-                    "a statement can replace at most 100,000 files; change fewer rows at a time");
+                    "a statement can replace at most 100,000 files; change fewer rows at a time, or delete whole partitions outside a transaction");
         }
     }
 
     /** Delete files too. */
-    public static List<String> allFiles(PinnedTable table) {
-        List<String> locations = Streams.stream(table.files(Expressions.alwaysTrue()))
+    private static List<String> allFiles(PinnedTable table) {
+        List<String> locations = firstFiles(table);
+        requireRemovable(locations.size());
+        return locations;
+    }
+
+    private static List<String> firstFiles(PinnedTable table) {
+        return Streams.stream(table.files(Expressions.alwaysTrue()))
                 .limit(MAX_REMOVED_FILES + 1)
                 .map(listed -> listed.file().location())
                 .toList();
-        requireRemovable(locations.size());
-        return locations;
     }
 
     static long rowsIn(List<DataFile> files) {
@@ -63,6 +80,11 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
         return commitOrHold(table, scans.rowsRead(table), files, List.of(), rowsIn(files));
     }
 
+    /** For a statement that has consumed rows, and has nothing to write for them. */
+    public Supplier<Change> moveOffsets(PinnedTable table) {
+        return commitOrHold(table, scans.rowsRead(table), List.of(), List.of(), 0);
+    }
+
     /** It replaces every row of the pinned snapshot, as if it had read them. Rows appended blindly since then stay. */
     public Supplier<Change> overwrite(PinnedTable table, Optional<String> query) {
         List<String> removed = allFiles(table);
@@ -70,8 +92,59 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
         return commitOrHold(table, Optional.of(Expressions.alwaysTrue()), files, removed, rowsIn(files));
     }
 
-    public Supplier<Change> rewrite(PinnedTable table, Optional<String> query, List<String> removed, long rowsChanged) {
-        return commitOrHold(table, scans.rowsRead(table), write(query, Destination.of(table)), removed, rowsChanged);
+    public Supplier<Change> empty(PinnedTable table, long rows) {
+        List<String> files = firstFiles(table);
+        if (files.size() > MAX_REMOVED_FILES && !transaction.isOpen()) {
+            return removePartitions(table, "true", rows);
+        }
+        requireRemovable(files.size());
+        return edit(table, Optional.empty(), table.schema(), List.of(), files, rows);
+    }
+
+    /** The catalog finds the files, so there may be any number. */
+    public Supplier<Change> removePartitions(PinnedTable table, String filterJson, long rows) {
+        return () -> {
+            ObjectNode body = RestJson.MAPPER
+                    .createObjectNode()
+                    .put("table-uuid", table.uuid().toString())
+                    .put("read-snapshot-id", table.snapshotId())
+                    .put(
+                            "unedited-since",
+                            table.lastHarmlessEdit(scans.rowsRead(table).orElseThrow()))
+                    .put("filter-schema-id", table.schema().schemaId())
+                    .putRawValue("filter", new RawValue(filterJson));
+            summary(table).forEach(body.putObject("summary")::put);
+            return StatementCommits.post(tenant.route(table.name()).to(StatementCommits.REMOVE_PARTITIONS), body)
+                    .setWritesRows(true)
+                    .setRows(rows)
+                    .build();
+        };
+    }
+
+    /** @param columns the query's, which may end with the rows' numbers */
+    public Supplier<Change> edit(
+            PinnedTable table,
+            Optional<String> query,
+            Schema columns,
+            List<DeleteFile> deletes,
+            List<String> removed,
+            long rowsChanged) {
+        List<ContentFile<?>> added = new ArrayList<>(deletes);
+        added.addAll(write(query, Destination.of(table).with(columns)));
+        return commitOrHold(table, scans.rowsRead(table), added, removed, rowsChanged);
+    }
+
+    /** How many the statement may add. Its other files must be written anew. */
+    public int roomForDeleteFiles(PinnedTable table) {
+        long present = head(table).required("total-delete-files").asLong();
+        return Math.min(
+                Math.clamp(MAX_TABLES_DELETE_FILES - present, 0, MAX_NEW_DELETE_FILES),
+                transaction.roomForDeleteFiles(table));
+    }
+
+    public PositionDeletes positionDeletes(PinnedTable table) {
+        return new PositionDeletes(
+                table, StatementCommits.storage(tenant, table.uuid().toString()));
     }
 
     /**
@@ -91,7 +164,8 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
                     || (readsItself && !now.replaces(table))) {
                 throw Failure.CONFLICT.because(table.name() + " changed while its replacement was being made");
             }
-            return now.commit(files, readsItself, queryId).build();
+            return now.commit(files, readsItself, queryId, transaction.origins().summaryOver(table.offsets()))
+                    .build();
         };
     }
 
@@ -112,8 +186,12 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
     }
 
     private Supplier<Change> commitOrHold(
-            PinnedTable table, Optional<Expression> read, List<DataFile> added, List<String> removed, long rows) {
-        if (!transaction.isOpen() || (added.isEmpty() && removed.isEmpty())) {
+            PinnedTable table,
+            Optional<Expression> read,
+            List<? extends ContentFile<?>> added,
+            List<String> removed,
+            long rows) {
+        if (!transaction.isOpen() || changesNothing(table, added, removed)) {
             return commit(table, read, added, removed, rows);
         }
         Storage storage = StatementCommits.storage(tenant, table.uuid().toString());
@@ -124,16 +202,26 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
 
     /** @param read the table's rows that the change depends on; empty for a blind append */
     private Supplier<Change> commit(
-            PinnedTable table, Optional<Expression> read, List<DataFile> added, List<String> removed, long rows) {
-        if (added.isEmpty() && removed.isEmpty()) {
+            PinnedTable table,
+            Optional<Expression> read,
+            List<? extends ContentFile<?>> added,
+            List<String> removed,
+            long rows) {
+        if (changesNothing(table, added, removed)) {
             return Change::getDefaultInstance;
         }
-        Commit commit = removed.isEmpty()
+        long dataFiles = added.stream()
+                .filter(file -> file.content() == FileContent.DATA)
+                .count();
+        Commit commit = removed.isEmpty() && dataFiles == added.size()
                 ? Commit.append(added)
-                : (added.isEmpty() ? Commit.delete(added, removed) : Commit.overwrite(added, removed))
+                : (dataFiles == 0 ? Commit.delete(added, removed) : Commit.overwrite(added, removed))
                         .readAt(table.snapshotId());
         return () -> {
-            Commit fitting = commit.onSchema(fittingSchemaId(table));
+            Commit fitting = (removed.isEmpty() || !transaction.origins().keepsNumbers(table)
+                            ? commit
+                            : commit.keepingRowNumbers())
+                    .onSchema(fittingSchemaId(table));
             return propose(
                     table,
                     read.map(table::lastHarmlessEdit)
@@ -143,21 +231,34 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
         };
     }
 
+    private boolean changesNothing(PinnedTable table, List<?> added, List<String> removed) {
+        return added.isEmpty() && removed.isEmpty() && !transaction.origins().movesOffsets(table);
+    }
+
+    private Map<String, String> summary(PinnedTable table) {
+        Map<String, String> summary = new HashMap<>(transaction.origins().summary(table));
+        summary.put(SqlTransaction.QUERY_ID, queryId.toString());
+        return summary;
+    }
+
     private Change propose(PinnedTable table, Commit commit, long rows) {
         PartitionSpec spec = table.spec();
         return StatementCommits.post(
                         tenant.route(table.name()).to("commits"),
-                        commit.withSummary(Map.of(SqlTransaction.QUERY_ID, queryId.toString()))
-                                .toJson(table.uuid(), _ -> spec))
+                        commit.withSummary(summary(table)).toJson(table.uuid(), _ -> spec))
                 .setStoredBody(Destination.of(table).forLargeBody())
                 .setWritesRows(true)
                 .setRows(rows)
                 .build();
     }
 
+    private JsonNode head(PinnedTable table) {
+        return tenant.rest().get(tenant.route(table.name()).to("head"));
+    }
+
     /** Ingest adds columns as it goes, and that must not cost a long write its work. Nor need a rename. */
     private int fittingSchemaId(PinnedTable table) {
-        JsonNode head = tenant.rest().get(tenant.route(table.name()).to("head"));
+        JsonNode head = head(table);
         Schema now = SchemaParser.fromJson(head.required("schema"));
         Map<Integer, Types.NestedField> written =
                 TypeUtil.indexById(table.schema().asStruct());

@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** SQL that changes rows. It writes anew, under the present spec, each file that holds one. */
+/** SQL that changes rows. It writes anew, under the present spec, each file that holds one, or a delete file. */
 record SqlSteps(Subject subject, Dice dice, RowDraws rows) {
     void delete() {
         ModelFilter filter = filter();

@@ -1,0 +1,168 @@
+package io.tallyhouse.gateway.auth;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.net.InetAddresses;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JWSKeySelector;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import com.nimbusds.jose.util.ResourceRetriever;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import io.tallyhouse.catalog.client.tenants.Trusts;
+import io.tallyhouse.catalog.protocol.home.ProviderTrust;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.RequestException;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks the tokens of OpenID Connect providers. A node fetches keys only from those that the operator has listed. */
+public final class Providers {
+    public record Verified(Trusts.Person person, Instant until) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Providers.class);
+    private static final int TIMEOUT_MS = 5_000;
+    private static final int MAX_REPLY_BYTES = 256 << 10;
+
+    /** A token with an unknown key has the keys fetched again, at most twice in this time. */
+    private static final long REFETCH_GAP_MS = 5_000;
+
+    private static final Pattern JWT = Pattern.compile("[\\w-]+\\.[\\w-]+\\.[\\w-]*");
+    private static final Pattern PERSON = Pattern.compile("\\P{Cc}{1,190}");
+
+    /** None that rests on a shared secret, for which a public key could be passed off. */
+    private static final Set<JWSAlgorithm> ALGORITHMS =
+            Set.copyOf(Sets.union(JWSAlgorithm.Family.RSA, JWSAlgorithm.Family.EC));
+
+    private final Set<String> listed;
+    private final InstantSource clock;
+    private final ResourceRetriever web = new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_REPLY_BYTES);
+
+    /** A failure is kept for a moment too, so that sign-ins do not queue behind a provider that is down. */
+    private final Map<String, Supplier<Optional<JWSKeySelector<SecurityContext>>>> discoveries;
+
+    private final Map<String, JWSKeySelector<SecurityContext>> keys = new ConcurrentHashMap<>();
+
+    public Providers(Set<String> listed, InstantSource clock) {
+        this.listed = listed;
+        this.clock = clock;
+        this.discoveries = Maps.toMap(
+                listed,
+                issuer -> Suppliers.memoizeWithExpiration(() -> discover(issuer), Duration.ofMillis(REFETCH_GAP_MS)));
+    }
+
+    /** No secret of ours has a dot. */
+    public static boolean isToken(String secret) {
+        return JWT.matcher(secret).matches();
+    }
+
+    public static boolean isProtected(URI url) {
+        String host = String.valueOf(url.getHost());
+        boolean isLoopback = host.equals("localhost")
+                || (InetAddresses.isUriInetAddress(host)
+                        && InetAddresses.forUriString(host).isLoopbackAddress());
+        return url.getHost() != null
+                && ("https".equals(url.getScheme()) || ("http".equals(url.getScheme()) && isLoopback));
+    }
+
+    public void requireListed(String issuer) {
+        if (!listed.contains(issuer)) {
+            throw Failure.INVALID.because(
+                    "the operator has not listed the issuer %s in the setting oidc.issuers".formatted(issuer));
+        }
+    }
+
+    /** Empty unless the trust's provider has signed the token for the trust's audience, and it has not expired. It may block. */
+    public Optional<Verified> verify(ProviderTrust trust, String token) {
+        if (!listed.contains(trust.getIssuer())) {
+            return Optional.empty();
+        }
+        DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+        processor.setJWSTypeVerifier(
+                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+        processor.setJWSKeySelector(keysOf(trust.getIssuer()));
+        processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
+                trust.getAudience(),
+                new JWTClaimsSet.Builder().issuer(trust.getIssuer()).build(),
+                Set.of("sub", "exp")));
+        try {
+            JWTClaimsSet claims = processor.process(token, null);
+            // Anyone may be able to give their account an address that they do not own.
+            boolean hasEmail =
+                    Boolean.TRUE.equals(claims.getClaim("email_verified")) && claims.getStringClaim("email") != null;
+            String name = hasEmail ? claims.getStringClaim("email") : claims.getSubject();
+            List<String> groups = Objects.requireNonNullElse(claims.getStringListClaim("groups"), List.of());
+            return Optional.of(new Verified(
+                            new Trusts.Person(name, new HashSet<>(groups)),
+                            claims.getExpirationTime().toInstant()))
+                    .filter(found -> found.until().isAfter(clock.instant())
+                            && PERSON.matcher(name).matches());
+        } catch (KeySourceException unreachable) {
+            throw unavailable(trust.getIssuer());
+        } catch (ParseException | BadJOSEException | JOSEException invalid) {
+            return Optional.empty();
+        }
+    }
+
+    private JWSKeySelector<SecurityContext> keysOf(String issuer) {
+        if (!keys.containsKey(issuer)) {
+            keys.putIfAbsent(
+                    issuer, requireNonNull(discoveries.get(issuer)).get().orElseThrow(() -> unavailable(issuer)));
+        }
+        return requireNonNull(keys.get(issuer));
+    }
+
+    private Optional<JWSKeySelector<SecurityContext>> discover(String issuer) {
+        try {
+            URI document = new URI(issuer.replaceFirst("/$", "") + "/.well-known/openid-configuration");
+            Map<String, Object> found =
+                    JSONObjectUtils.parse(web.retrieveResource(document.toURL()).getContent());
+            URI keySet = JSONObjectUtils.getURI(found, "jwks_uri");
+            if (!issuer.equals(found.get("issuer")) || keySet == null || !isProtected(keySet)) {
+                throw new IOException("it names another issuer, or no protected jwks_uri");
+            }
+            return Optional.of(new JWSVerificationKeySelector<>(
+                    ALGORITHMS,
+                    JWKSourceBuilder.<SecurityContext>create(keySet.toURL(), web)
+                            .refreshAheadCache(false)
+                            .rateLimited(REFETCH_GAP_MS)
+                            .build()));
+        } catch (IOException | ParseException | URISyntaxException unusable) {
+            LOG.warn("Cannot use the configuration of the issuer {}: {}", issuer, unusable.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private static RequestException unavailable(String issuer) {
+        return Failure.UNAVAILABLE.because("this node cannot fetch the keys of %s for now".formatted(issuer));
+    }
+}

@@ -1,0 +1,78 @@
+package io.tallyhouse.catalog.client.commit;
+
+import io.tallyhouse.catalog.protocol.tables.FileChanges.Removal;
+import io.tallyhouse.data.pruning.Filter;
+import io.tallyhouse.data.pruning.PartitionFilter;
+import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.catalog.DefinitionPart;
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.FileKind;
+import io.tallyhouse.model.catalog.FilePage;
+import io.tallyhouse.model.catalog.FileScan;
+import io.tallyhouse.model.catalog.PartitionRemoval;
+import io.tallyhouse.model.catalog.Partitions;
+import io.tallyhouse.model.catalog.TableLayout;
+import io.tallyhouse.model.catalog.TablePaths;
+import io.tallyhouse.model.catalog.TableRef;
+import io.tallyhouse.model.catalog.Tables;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.StructLike;
+
+/** The files that a {@link PartitionRemoval} means. It holds one page of them at a time. */
+record RemovedPartitions(Tables tables, TableId table, TableLayout layout, PartitionRemoval removal) {
+    private static final int PAGE_FILES = 3_000;
+
+    void addTo(CommitParts parts) {
+        Predicate<FileEntry> goes = removal.filterJson().isEmpty() ? _ -> true : whollyMatched();
+        FileScan.Builder scan = FileScan.newBuilder()
+                .setSnapshotId(removal.withoutFiles().getReadSnapshotId())
+                .setFilterJson(removal.filterJson())
+                .setFilterSchemaId(removal.filterSchemaId())
+                .setWithoutStatistics(true)
+                .setLimit(PAGE_FILES);
+        do {
+            FilePage page = tables.files(TableRef.byId(table), scan.build());
+            page.getFilesList().stream()
+                    .filter(goes)
+                    .forEach(file -> parts.add(
+                            Removal.newBuilder().setPath(file.getPath()).build()));
+            scan.setPageToken(page.getNextPageToken());
+        } while (!scan.getPageToken().isEmpty());
+    }
+
+    /** Delete files stay, since they may reach other partitions. Compaction removes those that are left with no use. */
+    private Predicate<FileEntry> whollyMatched() {
+        Filter filter = Filter.parse(filterSchema(), removal.filterJson());
+        Map<Integer, PartitionFilter> bySpec = new HashMap<>();
+        return file -> {
+            if (file.getKind() != FileKind.DATA) {
+                return false;
+            }
+            PartitionFilter partitions = bySpec.computeIfAbsent(file.getSpecId(), id -> filter.partitions(layout, id));
+            StructLike partition = Partitions.values(layout.spec(file.getSpecId()), file.getPartition());
+            boolean isWhole = partitions.allMatch(partition);
+            if (!isWhole && partitions.mayMatch(partition)) {
+                throw Failure.INVALID.because("the filter may match only some rows of the partition of '%s'"
+                        .formatted(TablePaths.uri(table, file.getPath())));
+            }
+            return isWhole;
+        };
+    }
+
+    private Schema filterSchema() {
+        int id = removal.filterSchemaId();
+        if (id == layout.schema().schemaId()) {
+            return layout.schema();
+        }
+        return tables.parts(table, DefinitionPart.Kind.SCHEMA, List.of(id)).stream()
+                .findAny()
+                .map(part -> SchemaParser.fromJson(part.getJson()))
+                .orElseThrow(() -> Failure.CONFLICT.because("the table has no schema " + id));
+    }
+}

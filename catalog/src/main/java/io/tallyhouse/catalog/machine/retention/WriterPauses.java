@@ -1,0 +1,42 @@
+package io.tallyhouse.catalog.machine.retention;
+
+import io.tallyhouse.catalog.machine.files.TableEdit;
+import io.tallyhouse.catalog.machine.files.TableView;
+import io.tallyhouse.catalog.machine.rows.TryAgain;
+import io.tallyhouse.catalog.protocol.CommandRules;
+import io.tallyhouse.catalog.protocol.tables.CommitHeader;
+import io.tallyhouse.model.catalog.Head;
+
+/**
+ * Holds a busy table's head still for a restore, a replacement or an engine's retry. It only helps that win: it still compares and swaps
+ * the head, so a pause may lapse at any time.
+ */
+public final class WriterPauses {
+    private WriterPauses() {}
+
+    /** Returns the head that stays. */
+    public static Head set(TableEdit table, long durationMs) {
+        if (durationMs == 0) {
+            table.row.clearPausedUntilMs();
+        } else {
+            table.requireNoLanding();
+            table.row.setPausedUntilMs(Math.max(table.row.getPausedUntilMs(), table.now.logTimeMs() + durationMs));
+        }
+        return table.row.getHead();
+    }
+
+    public static void check(TableView table, CommitHeader header) {
+        if (table.now.logTimeMs() < table.row.getPausedUntilMs()
+                && header.getCommit().getSnapshotsCount() > 0
+                && !passes(table, header)) {
+            throw TryAgain.afterPause();
+        }
+    }
+
+    private static boolean passes(TableView table, CommitHeader header) {
+        return header.getRestore()
+                || header.getCommit().getPassesPause()
+                || (table.follows(CommandRules.RELEASE_0_3)
+                        && header.getCommit().getSnapshots(0).getView().getReplacesTable());
+    }
+}

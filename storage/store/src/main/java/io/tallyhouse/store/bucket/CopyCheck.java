@@ -1,0 +1,55 @@
+package io.tallyhouse.store.bucket;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.model.RequestException;
+import io.tallyhouse.store.agreement.Deadline;
+import io.tallyhouse.store.disk.Blocks;
+import io.tallyhouse.store.format.Read;
+import java.time.Duration;
+
+/** Tells a copy that the bucket has lost, damaged or cannot read from an outage of the whole bucket. */
+record CopyCheck(BucketClient bucket, CopyName name, long size) {
+    private static final int LEAST_RETRIES = 2;
+    private static final Duration PAUSE = Duration.ofMillis(100);
+
+    /** Whether the bucket has an object of the right name and size. */
+    boolean exists() {
+        return bucket.find(name)
+                .filter(found -> found.framedSize() == Blocks.framedSize(size))
+                .isPresent();
+    }
+
+    /**
+     * The same, unless a read has met trouble in it that is still there. A failure is the copy's own if it lasts for all
+     * of the patience, while another object can be read before and after each try. Otherwise it is thrown.
+     */
+    boolean isSound(Duration patience) {
+        try {
+            return isSoundNow();
+        } catch (RequestException failure) {
+            String witness = bucket.otherThan(name).stream()
+                    .filter(bucket::canRead)
+                    .findFirst()
+                    .orElseThrow(() -> failure);
+            Deadline deadline = new Deadline(patience);
+            for (int retries = 0; retries < LEAST_RETRIES || deadline.remainingNanos() > 0; retries++) {
+                Uninterruptibles.sleepUninterruptibly(PAUSE);
+                try {
+                    return isSoundNow();
+                } catch (RequestException again) {
+                    if (!bucket.canRead(witness)) {
+                        throw again;
+                    }
+                }
+            }
+            return false;
+        }
+    }
+
+    private boolean isSoundNow() {
+        Read suspect = bucket.damagedRanges().get(name);
+        try (BucketRange range = new BucketRange(bucket, name, size, size)) {
+            return exists() && (suspect == null || range.fetchIfIntact(suspect).isPresent());
+        }
+    }
+}

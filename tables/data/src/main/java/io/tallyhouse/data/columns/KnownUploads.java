@@ -1,0 +1,46 @@
+package io.tallyhouse.data.columns;
+
+import io.tallyhouse.model.catalog.FileEntry;
+import io.tallyhouse.model.catalog.KnownUpload;
+import io.tallyhouse.model.store.Receipt;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Judges whether an upload's receipt tells a commit all that the store and the file's footer would. */
+public final class KnownUploads {
+    private KnownUploads() {}
+
+    /**
+     * Empty if the commit must ask the store, for the file or for its footer.
+     *
+     * @param numbering of the schema that the commit is for
+     */
+    public static Optional<KnownUpload> of(FileEntry entry, Receipt receipt, Supplier<Long> numbering) {
+        boolean numberedRightly = receipt.hasNumbering()
+                && (receipt.getNumbering() == Numbering.NONE || receipt.getNumbering() == numbering.get());
+        boolean isKnown = receipt.getSizeBytes() == entry.getSizeBytes()
+                && (!Footers.hasTableColumns(entry)
+                        || (numberedRightly
+                                && (!receipt.hasSchemaDigest() || StatedMetrics.areConfirmed(entry, receipt))));
+        return isKnown ? Optional.of(upload(entry, receipt)) : Optional.empty();
+    }
+
+    /** Present if the receipt leaves only the file's schema to be checked. */
+    public static Optional<KnownUpload> ofOtherColumns(FileEntry entry, Receipt receipt) {
+        boolean isKnown = receipt.getSizeBytes() == entry.getSizeBytes()
+                && receipt.hasSchemaDigest()
+                && StatedMetrics.areConfirmed(entry, receipt);
+        return isKnown ? Optional.of(upload(entry, receipt)) : Optional.empty();
+    }
+
+    private static KnownUpload upload(FileEntry entry, Receipt receipt) {
+        KnownUpload.Builder upload = KnownUpload.newBuilder()
+                .setPath(entry.getPath())
+                .setWriteId(receipt.getWriteId())
+                .setWrittenAtMs(receipt.getWrittenAtMs());
+        if (receipt.hasSchemaDigest()) {
+            upload.setSchemaDigest(receipt.getSchemaDigest());
+        }
+        return upload.build();
+    }
+}

@@ -1,0 +1,241 @@
+package io.tallyhouse.tests.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tallyhouse.client.Commit;
+import io.tallyhouse.client.FileListing;
+import io.tallyhouse.client.Table;
+import io.tallyhouse.client.storage.Storage;
+import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.Test;
+
+/** The numbers of rows, and the offsets by which statements consume them. */
+class NewRowsIT extends SqlTest {
+    private static final String NUMBERS = "SELECT id, _last_updated_sequence_number FROM t";
+    private static final String LOAD =
+            "INSERT INTO copy SELECT * FROM t WHERE _last_updated_sequence_number > consumed('t')";
+
+    @Test
+    void numbersSurviveEditsAndCompactionAndPruneFiles() {
+        run("CREATE TABLE t (id INTEGER)");
+        run("INSERT INTO t VALUES (1), (2), (3)");
+        run("INSERT INTO t VALUES (4)");
+        run("UPDATE t SET id = 20 WHERE id = 2");
+        run("DELETE FROM t WHERE id = 3");
+        List<String> expected = new ArrayList<>(List.of("1|1", "20|3", "4|2"));
+        assertRows(NUMBERS, expected.toArray(String[]::new));
+
+        Table table = table("t");
+        List<String> before = table.files().paths();
+        long lastInsert = 0;
+        for (int id = 100; id < 230; id++) {
+            lastInsert = table.events().post("{\"id\": %d}".formatted(id)).snapshotId();
+            expected.add(id + "|" + lastInsert);
+        }
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> table.files().paths().stream().noneMatch(before::contains));
+        assertRows(NUMBERS, expected.toArray(String[]::new));
+
+        run("INSERT INTO t VALUES (500)");
+        String newer = "SELECT id FROM t WHERE _last_updated_sequence_number > ";
+        assertRows(newer + lastInsert, "500");
+        assertThat(run(newer + lastInsert).filesRead()).isOne();
+        assertRows(newer + (lastInsert - 1), "229", "500");
+        assertRows(newer + lastInsert + " OR id = 4", "4", "500");
+        run("DELETE FROM t WHERE _last_updated_sequence_number BETWEEN 4 AND " + lastInsert);
+        assertRows("SELECT id FROM t WHERE _last_updated_sequence_number < 4", "1", "20", "4");
+        assertRows("SELECT count(*) FROM t", "4");
+    }
+
+    @Test
+    void theColumnIsInNoStar() {
+        run("CREATE TABLE t AS SELECT 7 AS id, 'é' AS v");
+        run("CREATE TABLE u AS SELECT 7 AS id");
+        run("CREATE VIEW numbered AS SELECT *, _last_updated_sequence_number FROM t");
+        run("INSERT INTO u VALUES (8)");
+        run("CREATE TABLE own AS SELECT *, _last_updated_sequence_number + 40 AS _last_updated_sequence_number FROM u");
+        run("UPDATE own SET id = 9 WHERE id = 8");
+
+        assertCases("""
+                7|é                @ SELECT * FROM t WHERE _last_updated_sequence_number = 1
+                é|7|é|1            @ SELECT 'é', *, _LAST_updated_sequence_number FROM app.t AT (VERSION => 1)
+                7                  @ SELECT * EXCLUDE v FROM t AS x WHERE x._last_updated_sequence_number > 0
+                8                  @ SELECT t.* EXCLUDE (v) REPLACE (id + 1 AS id) FROM t ORDER BY _last_updated_sequence_number
+                7|é                @ SELECT * FROM t JOIN u USING (id) WHERE t._last_updated_sequence_number = u._last_updated_sequence_number
+                7|7|é              @ SELECT u.*, t.* FROM t, u WHERE u._last_updated_sequence_number = 1
+                8|2|7|é            @ SELECT * FROM (SELECT id, _last_updated_sequence_number FROM u) AS n, t WHERE n._last_updated_sequence_number = 2
+                8|7                @ WITH n AS (SELECT * FROM u WHERE _last_updated_sequence_number > 1) FROM n, u WHERE u.id = 7
+                7|é|1              @ FROM numbered
+                3                  @ SELECT count(*) FROM information_schema.columns WHERE table_name = 'numbered'
+                9|42               @ SELECT * FROM own WHERE _last_updated_sequence_number > 41
+                !no SELECT         @ FROM t WHERE _last_updated_sequence_number > 0
+                !NATURAL JOIN      @ SELECT t._last_updated_sequence_number FROM t NATURAL JOIN u
+                !COLUMNS           @ SELECT COLUMNS(*) FROM t WHERE _last_updated_sequence_number > 0
+                !that writes rows  @ SELECT consumed('t')
+                !that writes rows  @ CREATE VIEW bad AS SELECT consumed('t') AS n
+                !is no table       @ CREATE TABLE bad AS SELECT consumed('numbered') AS n FROM numbered
+                !with no AT clause @ CREATE TABLE bad AS SELECT consumed('t') AS n FROM t AT (VERSION => 1)
+                """);
+    }
+
+    @Test
+    void eachRowIsConsumedOnceThroughRacesAndDeaths() {
+        run("CREATE TABLE t AS SELECT 1 AS id");
+        run("CREATE TABLE copy (id INTEGER)");
+        run(LOAD);
+        run(LOAD);
+        assertThat(table("copy").head().snapshotId()).isOne();
+
+        run("INSERT INTO t VALUES (2)");
+        TestEngine.Query overtaken = engine.query(tenant, LOAD);
+        overtaken.beforeCommit = () -> {
+            run(LOAD);
+            run("INSERT INTO t VALUES (3)");
+        };
+        assertThat(overtaken.finish().rows()).isOne();
+
+        run("INSERT INTO t VALUES (4)");
+        TestEngine.Query dying = engine.query(tenant, LOAD);
+        dying.afterSaveBeforeCommit = SqlTest::die;
+        assertFails(Failure.UNAVAILABLE, "died", dying::attempt);
+        run(LOAD);
+        assertThat(dying.finish().rows()).isZero();
+        assertRows("FROM copy", "1", "2", "3", "4");
+
+        run("INSERT INTO t VALUES (5)");
+        run("DELETE FROM copy WHERE id IN (SELECT id FROM t WHERE _last_updated_sequence_number > consumed('t'))");
+        assertThat(run(LOAD).filesRead()).isZero();
+        assertRows("FROM copy", "1", "2", "3", "4");
+    }
+
+    @Test
+    void offsetsGoBackWithTheirTableAndStartAnewWithIt() {
+        run("CREATE TABLE t AS SELECT 1 AS id");
+        String build = LOAD.replace("INSERT INTO copy", "CREATE OR REPLACE TABLE copy AS");
+        run(build);
+        run("INSERT INTO t VALUES (2)");
+        run(LOAD);
+        table("copy").restore(1);
+        run(LOAD);
+        assertRows("FROM copy", "1", "2");
+
+        run("INSERT INTO t VALUES (3)");
+        run(build);
+        run(LOAD);
+        assertRows("FROM copy", "1", "2", "3");
+
+        for (String type : List.of("INTEGER", "BIGINT")) {
+            run("CREATE OR REPLACE TABLE copy AS SELECT 0::%s AS id".formatted(type));
+            assertRefused(Failure.INVALID, "has rows, but no offset", LOAD);
+            run(LOAD.replace("'t'", "'app.t', 2"));
+            run(LOAD);
+            assertRows("FROM copy", "0", "3");
+        }
+    }
+
+    @Test
+    void aDroppedTablesRowsComeBackAsANewTable() {
+        run(
+                "CREATE TABLE t (id INTEGER NOT NULL, gone TEXT, day DATE, tags STRUCT(a TEXT[])) PARTITIONED BY (month(day)) WITH ('dedupe.key' = 'id')");
+        run("INSERT INTO t SELECT range, 'x', DATE '2027-01-01', {a: ['b']} FROM range(1000)");
+        run("ALTER TABLE t DROP COLUMN gone");
+        run("DELETE FROM t WHERE id = 7");
+        Table first = table("t");
+        run("DROP TABLE t");
+        run("CREATE TABLE t AS SELECT 'second' AS id");
+
+        assertRefused(Failure.ALREADY_EXISTS, "already exists", "UNDROP TABLE t");
+        run("UNDROP TABLE t AS back");
+        assertRows("SELECT count(*), sum(id), min(tags.a[1]), min(day)::TEXT FROM back", "999|499493|b|2027-01-01");
+        assertThat(table("back").uuid()).isNotEqualTo(first.uuid());
+        assertThat(table("back").spec().fields().getFirst().transform()).hasToString("month");
+        assertThat(table("back").properties()).containsEntry("dedupe.key", "id");
+
+        run("DROP TABLE t");
+        run("UNDROP TABLE T");
+        assertRows("FROM t", "second");
+        run("UNDROP TABLE t UUID '%s' AS older".formatted(first.uuid()));
+        assertRows("SELECT count(*) FROM older", "999");
+        assertRefused(Failure.NO_SUCH_TABLE, "no dropped table", "UNDROP TABLE u UUID '%s'".formatted(first.uuid()));
+
+        Table older = table("older");
+        run("DROP TABLE older PURGE");
+        assertRefused(Failure.NO_SUCH_TABLE, "no dropped table", "UNDROP TABLE older");
+        assertRefused(
+                Failure.NO_SUCH_TABLE, "no dropped table", "UNDROP TABLE older UUID '%s'".formatted(older.uuid()));
+    }
+
+    @Test
+    void anEarlierTableDoesNotPassForOneThatWasPurged() {
+        run("CREATE TABLE t AS SELECT 'first' AS id");
+        Table first = table("t");
+        run("DROP TABLE t");
+        run("CREATE TABLE t (id TEXT)");
+        run("DROP TABLE t");
+        run("CREATE VIEW t AS SELECT 1 AS id");
+        run("DROP VIEW t");
+        run("UNDROP TABLE t");
+        run("INSERT INTO t VALUES ('second')");
+        run("DROP TABLE t PURGE");
+
+        assertRefused(Failure.NO_SUCH_TABLE, "no dropped table", "UNDROP TABLE t");
+        run("UNDROP TABLE t UUID '%s'".formatted(first.uuid()));
+        assertRows("FROM t", "first");
+    }
+
+    @Test
+    void aRestoreCannotTakeAwayAColumnThatAPropertyNames() {
+        run("CREATE TABLE t AS SELECT 'a' AS k");
+        run(
+                "CREATE OR REPLACE TABLE t WITH ('dedupe.key' = 'id', 'rows.expire.column' = 'day', 'rows.expire.days' = '9')"
+                        + " AS SELECT 1 AS id, current_date AS day");
+
+        assertFails(Failure.INVALID, "dedupe.key must name", () -> table("t").restore(1));
+        run("ALTER TABLE t RESET ('dedupe.key')");
+        assertFails(
+                Failure.INVALID,
+                "rows.expire.column must name",
+                () -> table("t").restore(1));
+        run("ALTER TABLE t RESET ('rows.expire.column', 'rows.expire.days')");
+        table("t").restore(1);
+        assertRows("FROM t", "a");
+    }
+
+    @Test
+    void aConsumerFailsOnceItsSourceCannotTellWhatIsNew() {
+        run("CREATE TABLE t WITH ('compaction.enabled' = 'false') AS SELECT 1 AS id");
+        String build = LOAD.replace("INSERT INTO copy", "CREATE OR REPLACE TABLE copy AS");
+        run(build);
+        run("INSERT INTO t VALUES (2)");
+        run(LOAD);
+        table("t").restore(1);
+        assertRefused(Failure.INVALID, "cannot tell which rows came after snapshot 2, since snapshot 3", LOAD);
+        assertRefused(Failure.INVALID, "cannot tell", NUMBERS + " WHERE _last_updated_sequence_number > 2");
+
+        run(build);
+        FileListing files = table("t").files(Expressions.alwaysTrue());
+        DataFile original = files.dataFiles().getFirst();
+        Storage storage = table("t").storage();
+        String elsewhere = original.location() + ".copy.parquet";
+        storage.put(elsewhere, storage.read(original.location(), 0, (int) original.fileSizeInBytes()));
+        DataFile copy = DataFiles.builder(PartitionSpec.unpartitioned())
+                .copy(original)
+                .withPath(elsewhere)
+                .build();
+        table("t").commit(Commit.replace(List.of(copy), files.paths()).readAt(files.snapshotId()));
+        assertRefused(Failure.INVALID, "cannot tell which rows came after snapshot 3, since snapshot 4", LOAD);
+
+        run("DROP TABLE t");
+        run("CREATE TABLE t AS SELECT 1 AS id");
+        assertRefused(Failure.INVALID, "has rows, but no offset", LOAD);
+        assertRows("FROM copy", "1");
+    }
+}
