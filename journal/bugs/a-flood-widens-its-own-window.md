@@ -1,4 +1,4 @@
-# A flood of commits widens the window that should hold it (partly fixed)
+# A flood of commits widens the window that should hold it
 
 **Found by** the developers' own benchmark, `bench overload`. [An earlier cure](../design/intake.md#a-real-overload-escapes-the-window) was removed for its cost.
 
@@ -31,7 +31,6 @@ and the last 320 to 2,000. The old code refused none, but its median write took 
 
 **Cost.** That throughput, and those refusals on a saturated cluster.
 
-**Left.** The target of 100 ms at p99 is missed. A flood's first wave passes whole, and so does another after a lull.
+**Left then.** The target of 100 ms at p99 was missed, and a flood's first wave passed whole. [A later change](../design/intake.md#taking-the-waves-out-of-the-loop) met it.
 
 **Tests.** `BusyLoopTest#andOneOverThousands` was expected to fail, and now passes. `OverloadTest#aWindowThatGrewInASlowSpellShrinksAgainWhileTheOverloadLasts` is back. `ConnectionAccountTest` covers the hold.
-`BusyLoopTest#alsoInThatFloodsFirstMoments` is expected to fail.

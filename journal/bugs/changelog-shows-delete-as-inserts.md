@@ -16,8 +16,11 @@ does not exist. The reader fails on it, as it would in Iceberg on the collected 
 **The second fix.** That entry's partition was null, so a changelog with no start and a filter on the partition passed over it, and showed the kept rows as inserts. The test below reproduced that.
 There is now also one in each partition to which the snapshot added a file. That costs such a rendering one more listing of its own files.
 
-**What is left.** By reading, a filtered changelog can miss the removals of a partition that got no new file, if the parent expires between its load and the first rendering.
+**The third fix.** A filtered changelog still missed the removals of a partition that got no new file. We had read that the parent must expire just after the load, but the test also showed it for any changelog with no start.
+No stand-in can be in the right partition, since that is what was forgotten, and keeping it would keep deleted values. One under an unpartitioned spec needs that spec in metadata that the engine has already loaded.
+So from level 6 on, the rendering lists one removed delete file instead of the stand-ins beside new files. Iceberg's changelog refuses a snapshot with a manifest of deletes before it looks at a filter, and every reader already meets such manifests after a compaction.
+The price is a message that speaks of delete files, and a refusal even if the filter's partition lost nothing. A rendering that was stored earlier stays as it is until its snapshot expires.
 
 **Cost.** A reader that has consumed exactly the expired parent fails one snapshot sooner than before, if the next one removes rows.
 
-**Test.** `ShownHistoryTest#noChangelogPassesOverRemovalsThatExpiredWithTheirParent`.
+**Test.** `ShownHistoryTest#noChangelogPassesOverRemovalsThatExpiredWithTheirParent`, and `#norDoesOneOfAPartitionThatGotNoNewFile`, whose two cases failed before the third fix.

@@ -11,6 +11,7 @@ We weighed a limit on the backlog itself, but a backfill would then stop a table
 One commit passes every 10 seconds in any case, so that a cluster with no worker is not stopped too. Our first draft counted snapshots by their ids, and `RebuiltShardTest` showed that a rebuild's gap then slowed the table.
 
 **Limits.** A backlog still grows if cleanup cannot match one commit to each table in 10 seconds, or if each commit has over 4,096 small files and they keep coming.
+It also slowed writers [for work that could not be done](backup-slowed-a-busy-table.md).
 
 **Cost.** A table's row has up to four more small fields. Writers that outrun cleanup get 429.
 

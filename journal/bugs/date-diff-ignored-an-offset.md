@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** A new case beside the other `date_diff` in `SqlFaultsIT`. Only the tester's script was seen to fail.
+**Test.** A new case beside the other `date_diff` in `MendedExpressionsIT`. Only the tester's script was seen to fail.

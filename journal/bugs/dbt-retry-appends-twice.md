@@ -6,7 +6,7 @@
 
 **Cause.** dbt records every model that is still running as skipped, whatever it goes on to do. At first we only advised a `unique_key` in the manual, which is no fix.
 
-**Fix.** The adapter notes in the `target` directory which run landed each incremental model's rows. A retry of that run, or of its retries, refuses to append them again. Models that are safe to repeat go on: those with a key, batches or a strategy of their own, those that read their own table, and those whose pre-hook removes rows.
+**Fix.** [A later one](dbt-retry-misjudges-its-rows.md) has replaced this. The adapter notes in the `target` directory which run landed each incremental model's rows. A retry of that run, or of its retries, refuses to append them again. Models that are safe to repeat go on: those with a key, batches or a strategy of their own, those that read their own table, and those whose pre-hook removes rows.
 
 The first form looked for the letters `this` in a hook, and for the table's name anywhere in the SQL. Another tester (a model) showed both wrong, with a hook that is a macro and a source whose name begins with the model's. The retry now counts the rows before and after the hooks. It also reads the notes beside the results that `--state` names, which the same tester found missing.
 

@@ -21,4 +21,4 @@
 **Cost.** Some right statements of those shapes are refused too. Faults that depend on types are found in the plan, so they are missed in a statement that reads
 no table, or whose plan has no form in JSON. A respelled column with no alias costs one more call, which keeps its name. Nothing was timed.
 
-**Test.** `SqlFaultsIT`.
+**Test.** `MendedExpressionsIT`.

@@ -23,4 +23,4 @@ The macros first called `error`, which is volatile. A tester showed that no medi
 
 **Cost.** Some right statements of these shapes are refused. A statement that raises a suspicion is bound once more. Nothing was timed.
 
-**Test.** `SqlFaultsIT`. The eleven were expected failures there before. The cases for the rarer forms and for writes were not run without the fix.
+**Test.** `MendedExpressionsIT`. The eleven were expected failures there before. The cases for the rarer forms and for writes were not run without the fix.

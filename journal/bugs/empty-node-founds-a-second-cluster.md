@@ -42,4 +42,13 @@ Only breaking those scripts would close that case.
 
 **Cost.** A first start needs `new-cluster` if the machine was rebooted after its file was written, or the file was copied with an older date. The node's log says so.
 
-**Tests.** `NewClusterTest#oneFromBeforeTheBootAsksForNoneThoughItHasNoMark`. `#norDoesOneThatIsWrittenAgainOnAWipedMachine` is expected to fail.
+## Only an order founds a cluster
+
+**Problem.** Three rules in turn had guessed whether an empty node was new: a missing directory, the mark `FILE.started`, and the file's date against the boot time. Each left a case open, and the last one cannot be closed, since a first start and a wiped machine show the same bytes.
+
+**Fix.** All three are deleted, and only `new-cluster` founds a cluster. We gave up the scripts that the guesses had been kept for. One that lacks the order now waits and logs what to do, while a wrong guess lost data.
+The order cannot found twice. It lives in the data directory, so it is lost with the disk, and a node that belongs to a cluster deletes it at every start.
+
+**Cost.** A script that starts three new nodes by hand needs one more line. `up` and `deploy/` already gave the order.
+
+**Test.** `WrongDiskIT#nodesWhoseDirectoriesAreAllMissingFoundNothing` now also writes the configurations anew. It replaces the unit tests of the guesses.

@@ -27,3 +27,34 @@ which doubles keys. `MovedRowsIT` covers the first two, and was not run before t
 **Closing most of what was left.** The two writers send the same commit, but not the same keys. Any delete under a former spec is now refused if the search finds a live row in another spec that has its key and belongs to its partition.
 So a Flink job that runs through a change of partitioning stops at the first moved key, where it used to double it. Each of its commits may scan up to 50 million moved rows. If there are more, or they are not Parquet, the commit lands as before,
 since a refusal would stop jobs that do no harm. The expected failure stays for that case. The search now also passes over rows that have been deleted. `MovedRowsIT#alsoIfOtherRowsStayInItsPartition` failed before.
+
+## One rule in place of the guesses
+
+**Problem.** Two cases still lost a delete: files that were unreadable or over 50 million rows, and a move whose snapshot had expired. In both, the code guessed that the delete was harmless. It had five clues by then:
+the delete file's date, the bounds of its own partition, whether its spec was the present one, the partition that a row's values would have, and [the history of moves](moved-rows-judged-by-their-files.md).
+
+**Fix.** Once rows have moved, a commit is refused if a live row with one of its keys would stay in another spec, or if that cannot be read. Only the files of retained appends and streaming writes are passed over, since they hold no copied rows. All five clues are deleted.
+
+| option | why not |
+|---|---|
+| Keep the history of moves, and refuse only where it has a gap | Every table older than its retention has a gap for good, so that code would serve only young tables. |
+| Refuse whether or not rows have moved | It would also stop Flink from doubling a key after a change of spec. But where nothing has moved we can tell that Iceberg's rules give what the writer saw. |
+| Refuse without reading keys | It stopped a job that wrote only new keys, as told above. |
+
+**Cost.** A writer that means to delete only the older of two rows with one key, in two specs, is refused once the newer one's file has been rewritten or its snapshot has expired. It can use SQL or a position delete.
+Until a table's older files are rewritten, each upsert reads those whose bounds include its keys, and is refused if they have over 50 million rows. Afterwards it costs one empty listing, because `FileScan` can leave a spec out. Nothing was timed.
+
+**Tests.** Both expected failures now pass. Five tests had a delete land where we cannot tell, and now expect the refusal. `MovedRowsIT#upsertsGoOnInTheNewSpecUnlessTheyWouldLeaveAKeyInTheOld` and `AncestryTest#aDeleteNeedsNoSearchOfAppendedFilesOrOnceAllHaveBeenRewritten` guard the ordinary uses.
+
+## Three more ways to move a row
+
+A tester (a model) moved one row in nine ways under three changes of spec, and then committed a delete that had been written before. Two ways lost the delete each time, and reading the code showed a third.
+
+| how the row moved | why it was missed | now |
+|---|---|---|
+| A delete and an append in one commit, as PyIceberg overwrites | The new file was of an append. | A snapshot is judged with all that share its time. The oldest retained commit is always searched, since its other half may have expired. |
+| An overwrite with Flink's keys in its summary | The new file was of a streaming write. | Such a write counts if it removes data files. |
+| An equality delete in the old spec, with the row in the new | Only removals and position deletes were noted as moves. | Equality deletes are too, from level 6. |
+
+Snapshots do not say which commit made them, and storing that would not help the existing ones. Two commits in one millisecond pass for one, which can only add a search. A delete and an append in separate commits are still two changes, and the second one's rows are new.
+The three tests in `AncestryTest` failed before.

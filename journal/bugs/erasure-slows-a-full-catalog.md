@@ -1,6 +1,6 @@
 # Erasure slows the commits of a full catalog
 
-**Open.** It is measured, and no fix was tried.
+**Partly fixed.** A purge now [leaves most of its work to the usual compactions](../design/erasing-the-catalog.md#rewriting-less). The run below was not repeated, and its short limit would leave them no time.
 
 **Found by** a reviewer (a model), from the code: every replica rewrites all its rows twice a day, which no short benchmark meets.
 

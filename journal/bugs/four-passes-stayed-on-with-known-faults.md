@@ -12,4 +12,4 @@ A comparison with an infinite date is respelled instead, so that its statement s
 
 **Cost.** Such a statement can be several times slower; see [the passes' worth](../design/duckdb-2.md#what-each-pass-is-worth).
 
-**Test.** `SqlFaultsIT#isAnsweredRightly`.
+**Test.** `MendedExpressionsIT#isAnsweredRightly`.

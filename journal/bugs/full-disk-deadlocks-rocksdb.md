@@ -8,6 +8,6 @@
 
 **Fix.** `RocksWriter` tells RocksDB never to wait, and waits and tries again itself, so the next try meets the error and the replica reopens. The store's index writes through it too. Our first fix turned RocksDB's recovery off in a listener. It passed the test by accident: the Java binding throws on the reason that a flush with no log gives, and the native code reads that as a no.
 
-**Cost.** While RocksDB only wants to slow writes, a write may now wait until the flush or compaction behind that has ended, and up to 32 ms more. We did not measure that.
+**Cost.** While RocksDB only wants to slow writes, a write may now wait until the flush or compaction behind that has ended, and up to 32 ms more. We did not measure that, and it [turned out to be a stop](slowdown-became-a-stop.md).
 
 **Test.** `RocksTuningTest#aWriteStopsWaitingForAFlushThatFindsTheDiskFull`, which hung in the write before. The index has no test of its own for this.

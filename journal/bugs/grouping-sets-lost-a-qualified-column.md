@@ -12,4 +12,4 @@ does not say.
 
 **Cost.** A column `x` beside a struct's field `s.x` is refused too, until the column is written with its table.
 
-**Test.** `SqlFaultsIT#isRefusedWithTheWayRound`.
+**Test.** `MendedExpressionsIT#isRefusedWithTheWayRound`.

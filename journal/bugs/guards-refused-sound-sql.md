@@ -14,4 +14,4 @@
 
 **Cost.** A statement with an `ASOF JOIN`, `least` or `greatest` is bound once more. If its plan has no form in JSON, a lateral `ASOF JOIN` is not noticed.
 
-**Test.** `SqlFaultsIT`, in which eight cases failed before.
+**Test.** `MendedExpressionsIT`, in which eight cases failed before.

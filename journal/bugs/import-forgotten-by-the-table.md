@@ -21,3 +21,5 @@ A job needs `--again` to reload rows that it deleted from among others, or to ad
 
 **Repairs.** The third tester found three regressions from 0.4.0. A resumed import took a missing record for proof that it had not landed, but an engine's overwrite ends the record and keeps the rows; it refuses again when it cannot tell. Content was judged by the last MiB, so a corrected file passed for the old one; the whole file counts now. And a deleted partition could not be loaded again if another had rows within its bounds; partitions are compared now.
 The end of `#anImportFindsItsOwnCommitThoughItsKeyAndSnapshotHaveExpired`, `#aFileThatDiffersOnlyAtItsStartIsNew` and `#aDeletedPartitionOfNullsCanBeLoadedAgain` show them.
+
+[A later fix](import-repeats-after-a-replacement.md) deleted the comparison of bounds, and the tests that relied on it.

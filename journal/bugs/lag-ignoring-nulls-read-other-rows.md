@@ -11,4 +11,4 @@ differ once the window has a frame.
 
 **Cost.** None.
 
-**Test.** `SqlFaultsIT#isRefusedWithTheWayRound`.
+**Test.** `MendedExpressionsIT#isRefusedWithTheWayRound`.

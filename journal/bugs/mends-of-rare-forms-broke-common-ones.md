@@ -17,4 +17,4 @@ Text that is no constant is still rounded to the number that it is compared with
 
 **Cost.** A long `INSERT` is first tried whole.
 
-**Tests.** New cases in `SqlRareFaultsIT`, and `test_a_long_insert_is_one_statement_or_is_refused` and `test_a_parameter_keeps_its_text` in `test_postgres.py`. We did not run them before the fixes; the tester's script failed on the same forms, and passes on them now.
+**Tests.** New cases in `CastsAndDecimalsIT`, and `test_a_long_insert_is_one_statement_or_is_refused` and `test_a_parameter_keeps_its_text` in `test_postgres.py`. We did not run them before the fixes; the tester's script failed on the same forms, and passes on them now.

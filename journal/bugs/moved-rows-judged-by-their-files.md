@@ -15,7 +15,7 @@ A key counts as moved only if one of those commits took a live row with it out o
 
 We weighed accepting any key that still has a live row in its partition. That would miss one of two rows with the same key, so it is used only for a former spec, and for moves whose snapshots have expired.
 
-**What is left.** Once a move has expired, a delete can miss its row if the spec has changed back, or if a second row with the key stayed. Iceberg's rules keep such a row as well.
+**What was left.** Once a move has expired, a delete can miss its row if the spec has changed back, or if a second row with the key stayed. Iceberg's rules keep such a row as well. [One stricter rule](equality-delete-misses-a-moved-row.md#one-rule-in-place-of-the-guesses) has since replaced this fix.
 
 **Cost.** While a table's last move is retained, a commit of a partition's equality deletes lists the changes of each retained rewrite up to it. The files that rows left are read only after a row has been found. Neither was timed.
 

@@ -12,4 +12,4 @@ dated by the machine.
 
 **Cost.** None while the clocks agree.
 
-**Test.** `SqlFaultsIT#thePresentIsTheClustersAndNotTheMachines`.
+**Test.** `MendedExpressionsIT#thePresentIsTheClustersAndNotTheMachines`.

@@ -15,6 +15,6 @@ Files of other writers and of earlier releases stay as they are until something 
 
 **What has no fix.** Spark's misses of `-0.0` and NaN come from the order in which its library compares a filter's constant with partitions and with the footers of its own files. A client that plans for itself sends us no filter.
 
-**Tests.** `SparkIT#sparkFindsEachUuidInOurFiles` failed before, for both writers. `SqlCornersIT#norFromADuckDbThatReadsTheFileByItself` covers the counts.
+**Tests.** `SparkIT#sparkFindsEachUuidInOurFiles` failed before, for both writers. `NamesAndNestedTypesIT#norFromADuckDbThatReadsTheFileByItself` covers the counts.
 
 An independent tester (a model) then showed that erasure's copy in a file's own schema brought the bounds back. Such a copy now has no statistics if it has a UUID, which `ForeignFilesTest` checks.

@@ -11,4 +11,4 @@
 
 **Cost.** The argument is computed twice. This was not timed.
 
-**Test.** `SqlFaultsIT#isAnsweredRightly`.
+**Test.** `MendedExpressionsIT#isAnsweredRightly`.

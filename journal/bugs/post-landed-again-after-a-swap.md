@@ -11,3 +11,7 @@
 **Cost.** The attempt cost three reads for each keyed post in the hour after a swap.
 
 **Test.** `FinalAnswersIT#postsLandInTheTableThatHasTheNameWhateverKeysItsLastTableKnew` asserts the second landing.
+
+**Why no other fix exists.** Take two senders. Each posts the same bytes under the same key, the table is swapped, and each posts them again. One lost its first reply and wants nothing added. The other got it, and is filling the new table. The cluster has seen the same requests from both, since it cannot know whether a reply arrived.
+Landing repeats the first one's rows in another table, and answering 200 without landing [loses the second one's](old-table-answers-for-its-name.md). A refusal loses nothing, but stops every replay whose keys name its batches. A key's own time does not help, since a replay may keep its keys too.
+With landing, each table has the post once, and the sender who minds can say so. `ingest` and `table.events()` already do.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a statement is planned at least once more. It also [broke some forms](mends-of-rare-forms-broke-common-ones.md) at first.
 
-**Test.** `SqlRareFaultsIT#aQuotedFractionIsRoundedOnlyByACastOrAColumn`.
+**Test.** `CastsAndDecimalsIT#aQuotedFractionIsRoundedOnlyByACastOrAColumn`.

@@ -13,4 +13,4 @@ A run of equal levels counts as one against the limit of 500 million. SQL's file
 
 **What remains.** The search still stops at 2 GiB read, 500 million stored levels or a footer of 4 MiB. SQL aims at files of 128 MiB, but a partitioned write has no such aim. No write was tried at those limits.
 
-**Test.** `SqlCornersIT#aReplacedTableTakesALargeInsertIntoARequiredList`, whose first insert failed before. It now also inserts values that compress badly, updates and deletes.
+**Test.** `NamesAndNestedTypesIT#aReplacedTableTakesALargeInsertIntoARequiredList`, whose first insert failed before. It now also inserts values that compress badly, updates and deletes.

@@ -13,4 +13,4 @@ the same. `pg_attribute` maps the other types. `Etc/UTC` and `GMT` now also coun
 
 **Cost.** A respelled statement with grouping sets is parsed once more.
 
-**Test.** `SqlFaultsIT#anUntypedNullCanBeAnInstant`, `#isAnsweredRightly` and `#aViewsColumnsHavePostgresTypes`.
+**Test.** `MendedExpressionsIT#anUntypedNullCanBeAnInstant`, `#isAnsweredRightly` and `#aViewsColumnsHavePostgresTypes`.

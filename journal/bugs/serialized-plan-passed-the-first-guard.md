@@ -11,4 +11,4 @@ of a hidden table were shown to be reachable.
 
 **Cost.** Users have `EXPLAIN` instead.
 
-**Test.** `SqlFaultsIT#isRefusedWithTheWayRound`.
+**Test.** `MendedExpressionsIT#isRefusedWithTheWayRound`.

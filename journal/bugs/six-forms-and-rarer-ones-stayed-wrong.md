@@ -18,11 +18,11 @@
 
 Three needless refusals went too: a write to a struct for what its text field holds, an `ASOF JOIN` in an unused `WITH` query, and `json[0]` beside `map['0']`.
 
-**What stays open.** The guard of quantiles sees only the result, so it misses one between the two infinities.
+**What stayed open** until [a later entry](the-last-listed-forms-stayed-wrong.md). The guard of quantiles sees only the result, so it misses one between the two infinities.
 A filter that tells the zeros apart can be any division or cast, and the only cure that we know is to stop pushing filters down, which stops pruning; we did not try it. No macro can stand in for the collation `NOACCENT`.
-`SqlFaultsIT#isStillAnsweredWrongly` shows those three. A plan with a `BIGNUM` constant cannot be read, so a cast constant is refused in any statement that has a `FLOAT`. A bare integer of over 39 digits is not checked, nor is a window beside such a constant.
+A plan with a `BIGNUM` constant cannot be read, so a cast constant is refused in any statement that has a `FLOAT`. A bare integer of over 39 digits is not checked, nor is a window beside such a constant.
 We did not get to the evenness of reservoir samples, nor to the corners of `recurring`, `UNION`, `VARIANT` and `UHUGEINT`. DuckDB's own tests intend that a cast of nanoseconds to a date rounds.
 
 **Cost.** A text column now needs a cast to be compared with a `TIMESTAMPTZ`, even if it holds no such zone. `strptime` with a zone parses twice.
 
-**Test.** `SqlRareFaultsIT`.
+**Test.** `CastsAndDecimalsIT`.

@@ -11,4 +11,4 @@ check now selects each string of each column's type as a column of its own. The 
 
 **Cost.** The check's query is longer for nested columns, and is skipped for a table with no string.
 
-**Test.** `SqlCornersIT#aCollationInAStructIsNotDroppedInSilence`, for five shapes.
+**Test.** `NamesAndNestedTypesIT#aCollationInAStructIsNotDroppedInSilence`, for five shapes.

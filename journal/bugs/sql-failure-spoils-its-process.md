@@ -18,4 +18,4 @@ Three more changes cover failures that nobody has foreseen.
 
 Ending the process after every failure would be simpler, but each typing mistake would then cost a new process, which takes about a second to start.
 
-**Test.** `SqlGuardsIT#aFailureLeavesNothingBehindForTheNextStatement` and `#answersWithAColumnThatIsNamedByALongExpression`, and `SqlCornersIT#givesATypeAsText`.
+**Test.** `SqlGuardsIT#aFailureLeavesNothingBehindForTheNextStatement` and `#answersWithAColumnThatIsNamedByALongExpression`, and `NamesAndNestedTypesIT#givesATypeAsText`.

@@ -13,6 +13,6 @@ ever pass from a comment into a query.
 
 **Cost.** None measured. A table does not keep an array's length, as before.
 
-A later lead said that a cast to `JSON[]` quotes otherwise than DuckDB. Six kinds of value, each created, inserted, copied and updated, showed no difference: see `SqlCornersIT#aCastToAListOfJsonQuotesAsInDuckDb`.
+A later lead said that a cast to `JSON[]` quotes otherwise than DuckDB. Six kinds of value, each created, inserted, copied and updated, showed no difference: see `NamesAndNestedTypesIT#aCastToAListOfJsonQuotesAsInDuckDb`.
 
-**Test.** `SqlCornersIT#jsonInAMapOrAnArrayIsStoredAsJson`, which also compares deeper shapes with plain DuckDB.
+**Test.** `NamesAndNestedTypesIT#jsonInAMapOrAnArrayIsStoredAsJson`, which also compares deeper shapes with plain DuckDB.

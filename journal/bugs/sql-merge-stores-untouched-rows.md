@@ -13,4 +13,4 @@ bring the earlier bug back, as DuckDB pushes it below the statement's own joins.
 
 **Cost.** One boolean for each changed row. Speed was not measured.
 
-**Test.** `SqlCornersIT#aMergeStoresNothingForTheMatchesThatItLeavesAlone`. `SqlDialectIT#writesWhatDuckDbWrites` guards the earlier fix.
+**Test.** `NamesAndNestedTypesIT#aMergeStoresNothingForTheMatchesThatItLeavesAlone`. `SqlDialectIT#writesWhatDuckDbWrites` guards the earlier fix.

@@ -12,4 +12,4 @@
 
 **Cost.** One more join with the source's keys in such a statement, which was not measured.
 
-**Tests.** `SqlCornersIT#aBareUsingColumnIsTheTargetsInAMergeThatReachesUnmatchedRowsAndInsertsNone` and `#theOtherClausesDecideWhoseItIsButNotWhatAPositionMeans`, against plain DuckDB.
+**Tests.** `NamesAndNestedTypesIT#aBareUsingColumnIsTheTargetsInAMergeThatReachesUnmatchedRowsAndInsertsNone` and `#theOtherClausesDecideWhoseItIsButNotWhatAPositionMeans`, against plain DuckDB.

@@ -14,4 +14,4 @@ the manual already said.
 
 **Cost.** None measured. The optimizer still chooses which side to build.
 
-**Test.** `SqlCornersIT#aBareUsingColumnOfAMergeIsTheSources`, against plain DuckDB.
+**Test.** `NamesAndNestedTypesIT#aBareUsingColumnOfAMergeIsTheSources`, against plain DuckDB.

@@ -14,4 +14,4 @@ separate rule for new names is gone.
 **Cost.** A namespace that is written with unquoted capitals takes one more look-up. It was not measured. An attempt that follows
 the creation of `Sales` chooses anew; by the code, a write that had found `sales.y` then fails, as its table's UUID is bound.
 
-**Test.** `SqlCornersIT#aNameNeverReachesPastTheNamespaceThatExistsAsWritten`.
+**Test.** `NamesAndNestedTypesIT#aNameNeverReachesPastTheNamespaceThatExistsAsWritten`.

@@ -12,4 +12,4 @@ The catalog keeps no counts for fields in lists, and DuckDB makes no use of thos
 
 **Cost.** Such a list is copied when it is read, and a struct around it is read whole. Neither was measured. The stored count is still too high, so a DuckDB that reads the file by itself can be misled.
 
-**Test.** `SqlCornersIT#aNullStructInAListHidesNoOther`.
+**Test.** `NamesAndNestedTypesIT#aNullStructInAListHidesNoOther`.

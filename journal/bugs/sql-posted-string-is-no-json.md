@@ -13,4 +13,4 @@ No release has written such a declaration, so no earlier table changes.
 
 **Cost.** A CSV cell for such a column must be JSON. A whole Parquet file's text is still stored as it is.
 
-**Test.** `SqlCornersIT#aPostedStringInAJsonColumnCanBeCopied`.
+**Test.** `NamesAndNestedTypesIT#aPostedStringInAJsonColumnCanBeCopied`.

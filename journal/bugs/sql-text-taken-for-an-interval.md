@@ -11,4 +11,4 @@ refused a million hours.
 
 **Cost.** None measured.
 
-**Test.** `SqlCornersIT#textBesideANestedIntervalIsNotTakenForOne`, for five shapes, each with a short and a long interval.
+**Test.** `NamesAndNestedTypesIT#textBesideANestedIntervalIsNotTakenForOne`, for five shapes, each with a short and a long interval.

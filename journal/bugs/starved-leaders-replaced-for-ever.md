@@ -28,3 +28,19 @@ Each figure is from one run, on a crowded machine.
 
 **Test.** `StarvedNodesTest#oneNodeThatKeepsStallingIsAlwaysReplacedPromptly`.
 In the tester's case every failover now takes 1.2 s or less. The counts of elections above are from before this change.
+
+## A quicker first election made it worse
+
+**Found by** `StarvedNodesTest#theElectionsDieDown`, whose third seed failed after followers began to stand as soon as a leader's time is up. We then ran 100 seeds of each variant, and counted those with two or more late elections.
+
+| variant | seeds that failed |
+|---|---|
+| before the quicker election | 12 |
+| with it, and an extra draw in the simulation that had shifted every seed | 23 |
+| a replica that stalls itself does not hurry | 15 |
+| the same, with five times the timeout from the third loss | the same 15 |
+| the same, with three times from the second loss | 24 |
+| it does not hurry, and the extra draw is gone | 11 |
+
+The last failed one seed of `SlowVotersTest`, as did the old election without the extra draw. So we took the quicker election out again (it is commit `c1b26211`) and kept the draw. All scripted tests pass with that, but partly by the luck of their seeds.
+**So the test's bound holds for only about nine seeds in ten, and did so before.** The factors are not the cause, and we did not find it.

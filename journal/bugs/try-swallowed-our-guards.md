@@ -13,4 +13,4 @@ Such a text is also mended instead of refused, by moving its leading zeros into 
 
 **Cost.** A text that is cast to a decimal passes through a list; we did not time that.
 
-**Tests.** `SqlFaultsIT#isAnsweredRightly`, `#isRefusedWithTheWayRound` and `#nestedCastsDoNotMultiplyTheirGuards`.
+**Tests.** `MendedExpressionsIT#isAnsweredRightly`, `#isRefusedWithTheWayRound` and `#nestedCastsDoNotMultiplyTheirGuards`.

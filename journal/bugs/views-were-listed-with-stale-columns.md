@@ -11,4 +11,4 @@
 
 **Cost.** Listing a view's columns reads the definition of everything under it. This was not timed.
 
-**Test.** `SqlFaultsIT#aViewIsListedWithTheColumnsThatItHasNow`.
+**Test.** `MendedExpressionsIT#aViewIsListedWithTheColumnsThatItHasNow`.

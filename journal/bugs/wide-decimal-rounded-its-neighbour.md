@@ -17,6 +17,8 @@ A plain refusal would have stopped `coalesce(sum(p), 0.000)`, which was right.
 Such columns are now paired by name, all at once. Strings are left alone, and so is an integer that another item reads by its alias.
 
 **Cost.** A statement that may have wide decimals is planned once more, and one that needs the mend several times more; we did not time it. Its results have more decimals, and a value that then has over 38 digits fails.
-Some statements that were right by their data are refused, such as an `UNPIVOT` of three sums with two scales. `DESCRIBE` of a query shows the type before the mend. A plan that has no form in JSON is not checked.
+Some statements that were right by their data are refused, such as an `UNPIVOT` of three sums with two scales. A plan that has no form in JSON is not checked.
 
-**Tests.** `SqlRareFaultsIT#aDecimalOf38DigitsRoundsNoNeighbour`, and `test_a_bare_numeric_works_wherever_it_stands` in `test_postgres.py`.
+**A later fix.** `DESCRIBE` of a query showed the type before the mend, since a plan does not have a query that is only described. That query is now mended by itself.
+
+**Tests.** `SqlRoundingIT#theMendOfAWideDecimalChangesNoOtherValue`, `CastsAndDecimalsIT#aDecimalOf38DigitsRoundsNoNeighbour`, and `test_a_bare_numeric_works_wherever_it_stands` in `test_postgres.py`.

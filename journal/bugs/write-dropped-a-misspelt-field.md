@@ -11,4 +11,4 @@ only DuckDB knows the type of each value in `VALUES`. An explicit cast still dro
 
 **Cost.** A statement that relied on the dropping needs that cast.
 
-**Test.** `SqlFaultsIT#aWriteDropsNoFieldOfAStruct`.
+**Test.** `MendedExpressionsIT#aWriteDropsNoFieldOfAStruct`.

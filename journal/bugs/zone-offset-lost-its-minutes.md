@@ -12,4 +12,4 @@ implicit casts, and casts inside lists and structs, are not covered.
 
 **Cost.** Text is searched once more before it is cast. This was not timed.
 
-**Test.** `SqlFaultsIT#isAnsweredRightly` and `#aWriteKeepsTheMinutesOfAZone`.
+**Test.** `MendedExpressionsIT#isAnsweredRightly` and `#aWriteKeepsTheMinutesOfAZone`.

@@ -28,6 +28,8 @@ the new one's shard is read before its creation, and the old one's after its dro
 
 ## The hold
 
+This is the hold up to level 5. [A later one](backups-at-size.md) keeps only what the backup needs.
+
 The obvious hold stops offering tables to the collector. That has a trap: a tenant whose collection is five minutes overdue has its commit limit halved each minute, so a long backup would throttle everyone.
 Instead a held shard lends tables as usual, and answers the question "what is doomed?" with nothing. The table falls due again when its lease ends, so it is never overdue. No existing command changed.
 An object that was handed to the collector before the hold was doomed before the checkpoint, so the backup does not need it.

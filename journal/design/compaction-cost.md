@@ -39,7 +39,7 @@ decoding rows and writing them took 2% of the worker's time, or about 3 µs a fi
 
 In the child, a third went to parsing the table's layout and matching columns, once a turn, and a fifth to Thrift. So most of what is left is paid
 by the turn and not by the file. Code that runs once a turn is also slow to be compiled: a node at `peak` has a dozen turns a second.
-**We did not build the merge by columns.** It would pay in the higher tiers, where a value costs about 0.3 µs each time that it is rewritten,
+**We did not build the merge by columns** [until later](merge-by-columns.md). It would pay in the higher tiers, where a value costs about 0.3 µs each time that it is rewritten,
 or some 20 µs more for each original file.
 
 ## What each change gained

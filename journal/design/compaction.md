@@ -25,8 +25,8 @@ A simulated day of one partition (`TiersTest`; 50 bytes a row, a 128 MB target):
 
 Tiers leave up to 15 files each in yesterday's partition, for ever. So once a partition is quiet, its leftovers are
 merged if the largest at least doubles. A trickle of 1,000 single rows, quiet after each, was rewritten 4.06 times and
-ended in 6 files. To come back to such a partition without a queue of partitions, a turn holds `compacted_through`
-just below its last change.
+ended in 6 files. At first a turn came back to such a partition by holding `compacted_through` just below its last change.
+It now [waits in a list](compaction-looks.md).
 
 ## Row deletes
 

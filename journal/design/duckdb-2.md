@@ -82,7 +82,7 @@ We point each table at its view by the offset that DuckDB's syntax tree gives. A
 and the new parser itself refuses `FROM ONLY t` and `FROM t *`.
 
 Searching the text for the name would not tell a table from a `WITH` query of that name. So `ShortForms` spells these forms with `FROM` before they are parsed. A form that it misses
-is still refused, never misread. The test is `SqlCornersIT#findsATableWhereverDuckDbLetsOneBeNamed`.
+is still refused, never misread. The test is `NamesAndNestedTypesIT#findsATableWhereverDuckDbLetsOneBeNamed`.
 
 ## Two changes that we let through
 

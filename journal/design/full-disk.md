@@ -37,3 +37,21 @@ outages. That run still counted as failed, because the store logged its own fail
 
 A disk that goes from over the reserve to nothing within 200 ms can fail a flush that RocksDB has begun. That replica
 then served nothing until there was room. It [now goes on serving](../bugs/sudden-full-disk-stops-reads.md).
+
+## Loads, pins and large results
+
+A tester (a model) found that "reads go on" held only for native listings and S3. An engine's load takes a hold, a pin is a command, and a result of over 256 KiB went to the store as any upload does.
+
+| option | verdict |
+|---|---|
+| Serve a load with no hold while the disks are full | Nothing expires then, but expiry resumes the moment that there is room, under a query that still runs. Not built. |
+| Mark such commands in the request | Every wrapper of `Groups` would carry the mark. Not built. |
+| **The leader asks its state machine, only while disks are full** | Chosen. Holds, pins and notes of renderings may take half of the reserve. |
+
+A node now tells its peers which of three kinds of room it has. A follower with none is still spared while the others have some, and a leader with none hands over to one that has.
+
+Our first version passed its tests and still failed the tester's script: the load succeeded, and reading the manifest list got 503. That list is rendered on its first read, which records a note and may store manifests.
+Small rendered files may therefore take seven eighths of the store's reserve, since the store's limit is four times the catalog's on the same disk. The price is that readers can now bring a disk down to the limit at which
+tables can no longer be dropped. With 200 MiB free, the script's pin and PyIceberg's read now succeed, and with 800 MiB so does its result of 40,000 rows.
+
+SQL still stops at the catalog's limit. Its ledger holds small results, so dashboards would use up the room for loads within minutes.

@@ -91,6 +91,36 @@ LZ4 would save a third of what is left for 45% more disk, and universal compacti
 
 **The old rule had been scrubbing the rows for us.** With it gone, [damage lay unnoticed](torture.md#damage-that-waited), and the rows needed a scrub of their own.
 
+## Letting rows die young
+
+On nine servers at full size, RocksDB's threads still took [0.67 of a server's 8 cores](where-the-time-goes.md#after-the-rewrites), more than applying did. Nearly all that a commit writes is soon deleted: an append's row after about
+three minutes, and the chunk that then holds it after 1,000 snapshots. So the aim is that rows die before they are rewritten, and above all before they reach the last level, which took two thirds of the CPU.
+
+We ran `FileLifeBenchmark` with 30 columns, as one shard of a machine at 5,000 writes a second, with everything scaled down six times: 104 busy tables, write buffers of 3.5 MB, and smaller levels and files. The pace was off.
+It warmed up with 1,100 files a table and counted 1,200. Each figure is one run on a badly overloaded machine, and two runs of the old settings gave 101 and 117 over a shorter count. The bytes do not depend on that load, and include the seeding.
+
+| flushes a compaction, first level, ratio of levels | RocksDB's threads, µs a file | GB written, before compression | rows on disk, MB |
+|---|---|---|---|
+| 4, 128 MB, 4, as before | 105 | 5.2 | 120 |
+| **8, 256 MB, 2** | **72** | **3.6** | **129** |
+| the same, with Zstandard's level -3 | 62 | 3.5 | 145 |
+| the same, with blob files for values of 8 KB | 89 | | |
+| 8, 512 MB, 2 | 67 | 4.1 | 122 |
+| 8, 1,024 MB, 1.3, which leaves only the last level | 108 | 5.4 | 109 |
+| universal, merging at 9 runs, and whole at twice the size | 75 | 3.4 | 127 |
+
+| idle tables' files for each busy table | before | after | MB before | after |
+|---|---|---|---|---|
+| 20 | 73 | 46 | 63 | 73 |
+| 1,320 | 105 | 72 | 120 | 129 |
+| 4,000 | 111 | 76 | 229 | 271 |
+
+So these threads take a third less at each size, for 8 to 18% more disk. Applying and reading took 7 to 11% more, with more files to ask. That gives back about a quarter of the gain on a leader, but [a busy follower](shared-rows.md) reads nothing.
+A first level of 512 MB only looked better because this shard was just over that size. Just under it, a shard has one level, as in the sixth row. Blob files and universal compaction would each have made [erasure](erasing-the-catalog.md#rewriting-less) rewrite whole shards again.
+
+We had expected Zstandard to be the cost. It is about 5 s of CPU for each GB written, at every level and under either compression, and LZ4 at the bottom saved at most a sixth, for half as much disk again.
+**A large shard still costs 1.6 times what a nearly empty one does here.** Tripling its idle rows again added only 5%.
+
 ## Not built
 
 Keeping recent rows in a database of their own, so that idle tables are never rewritten, would take the size out of it

@@ -160,3 +160,5 @@ Its profile is flat: digits, short copies, reading varints and checking matches.
 
 `MetadataTextTest` has the JDK unpack random text with random hints. `ShownHistoryTest` now also compares what Iceberg's parser reads with the snapshots as generated code parses them.
 The one change to a document is that `operation` comes first in a summary.
+
+The text of blocks is still kept, but [the snapshots themselves are now packed](engine-bursts.md#packed-histories).

@@ -144,3 +144,34 @@ The machine was busier during the third pair, and we stopped its second run befo
 
 `SharedCoresTest` wants a flood of short commits that fills every core to get at most twice the CPU of a flood of large ones. Another of its cases wants that flood to get three quarters of the cores. Both cannot hold.
 We kept the second, since giving long work a third of an overloaded node would slow every light tenant's commits.
+
+## Taking the waves out of the loop
+
+[A later window](../bugs/a-flood-widens-its-own-window.md) held a flood, but light tenants still had a p99 of 365 to 806 ms. A smaller window had cost throughput, so we left its size alone, and changed two other things.
+
+- **A network thread runs all its tasks before it reads again.** So a light request waited for a window's worth of the flood's work to be read, and for another to be answered. A request that has waited for its turn
+  now begins and replies through its loop's `LoopBacklog`, which takes tenants in turn and lets the loop read after each millisecond. A request that has not waited never meets it.
+- **Congestion was proved by late replies, and by then the first wave had begun whole.** A node is now *swamped* as soon as a tick finds two windows of commits under way, and either none has ended or the latest took twice the usual time.
+  The count alone would not do, since a shard with no leader also collects thousands. Declaring congestion at once would shrink the window for 0.3 s after every honest burst.
+
+One node had five cores and the generator five others. The machine's other 22 were very busy. These are single runs, of `4c02d3cf` and `e993320f`.
+
+    ./tallyhouse bench overload --nodes 1 --capacity 9000 --skew 0 --warm-up 3 --seconds 6 --tables 400 --tenants 10 --rate 200
+
+| | before | after |
+|---|---|---|
+| cores that the host took away | 0.34 | 0.07 |
+| light tenants' p50, in ms | 178 | 7.1 |
+| their p99, where the target is 100 | 415 | **36** |
+| their p99 before the flood | 7.4 | 4.2 |
+| commits acknowledged a second | 10,589 | 13,734 |
+| refused | 8,395 | 17,215 |
+
+The second build also has cheaper commits, which may explain its rate. We did not time the two changes apart. In `BusyLoopTest`, whose model has no backlog, the second alone brings a flood's first moments under 100 ms.
+
+**The bound of 1.2 times the quiet p99 plus 1 ms is still missed,** by six times. The flood fills the node's cores, and a light commit shares each log entry and its sync with it. To meet the bound, a node would have to leave much of itself idle while it refuses work.
+A flood of uploads, or of commits of over 16 KiB, does not yet go through the backlog.
+
+We also ran `bench noisy --only table-flood,connections --rate 500 --history-every 400 --seconds 15 --warm-up 50` once on `e993320f`, on ten such cores, of which the host took 0.53. No honest request was missed.
+A commit of one file had a p99 of 58 ms in the first quiet window, 47 beside the flood of tables, 52 beside 10,000 connections, 42 beside both, and 26 in the last quiet window.
+That meets the bound against the first quiet window and misses it against the last, so **the run does not settle it:** the nodes were still warming up. Several other kinds of request missed it against both.

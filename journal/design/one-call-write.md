@@ -128,3 +128,26 @@ It found nothing in four runs. Another, which counted its answers, had 1,555 suc
 shortened a write by a third, for 4% less CPU, in one run each. An earlier trial at 150 writes a second found every write there exactly once, both
 ways. It says nothing of the gain: three new nodes shared three cores of a busy machine, and both runs came to about 19 ms of CPU a write, over six times the usual.
 The two-step generator builds its files ahead of time and this one builds each when it is due, which counts slightly against one call.
+
+## After the front's rewrite
+
+We aimed at 0.8 ms for a whole write in one call, and at 100 KB allocated. **Both are missed.** These are µs a write on three nodes, from a profile of 10 s within
+`bench commit --one-call --rate 3000`, on ten cores of a busy machine, one run each. The first had 3,000 tables, 25 s of warm-up and 0.04 cores stolen. The second had 1,500 tables and 55 s, and up to two cores may have been stolen.
+Its build also has other changes to priorities and merging. So only the rows for the check and for allocation are a fair comparison.
+
+| | before | after |
+|---|---|---|
+| the API's loop | 449 | 355 |
+| of which [checking the file](small-file-check.md#checking-flat-files-in-place) | 222 | 111 |
+| of which planning and sending the command | 63 | 65 |
+| Raft's loop | 284 | 326 |
+| the log | 131 | 142 |
+| applying, as leader and as follower | 321 | 376 |
+| the compilers | 581 | 184 |
+| all but the compilers | 1,532 | 1,567 |
+| allocated on the API's loop, KB | 146 | 58 |
+| allocated in all, KB | 292 | 217 |
+
+The front is now under a quarter of a write, and the total has not moved. **What stands in the way is behind the front:** Raft, the log and applying take 0.85 ms by themselves, and 119 KB.
+About half of the first two is the kernel's sends, syncs and wake-ups, which [only larger batches share](write-cpu-account.md). Applying is flat, with no part over 25 µs on the leader, and is done three times.
+Followers have since come to [take their leader's rows](shared-rows.md). Giving the table's own row a form that is changed in place was not tried.

@@ -82,3 +82,26 @@ Three nodes and the client shared four cores of a busy machine, with only the fi
 | after | 43 ms | 610 ms | 39 ms | 884, 513, 303, 60, 32, 54, 35, 26, 36, 24, 22, 24 |
 
 A client that ignores the header, such as a stock engine or the generator of the earlier runs, gains only the quicker verdict.
+
+## Where a slow node's shards go
+
+On [nine servers](where-the-time-goes.md), slow ones offered their shards to their fellow members in turn. Servers ended with 3 to 13 shards, and two shards changed leaders again and again.
+
+The root's planner now counts a slow node as one that cannot lead, and spreads its shards by load, with the same chains that even out a grown cluster. The slow node runs that planner itself, so it need not wait for the root, and mostly
+picks the same successors. We weighed leaving it to each node alone. Their figures of traffic differ slightly, so two of them could pass a shard to and fro, and the map has no such fault.
+
+The table has the busiest prompt node's commands over their mean. It comes from the real planner in `GrownClusterTest`, with nine nodes, for the worst of ten draws of the shards' rates. We have not run nine servers again.
+
+| slow nodes, by their place in the ring | in turn | by load |
+|---|---|---|
+| one | 1.59 | 1.16 |
+| two, apart | 1.39 | 1.14 |
+| two neighbours | 2.04 | 1.19 |
+| three, evenly apart | 1.19 | 1.12 |
+| two neighbours and a third | 1.70 | 1.11 |
+
+**The shards that kept moving.** We found a loop by reading, and have not shown that it was the one in that run. A leader hands a group over when its queries have made no progress for 2 s, since its disk may hang. A listing that only
+waited for its tenant's turn counted too, and listings took 3 s on those servers. Two seconds later the new leader handed the group back to the preferred one. A long query now counts only once it runs. Whatever the cause, a node that
+hands the same group to the same node again waits 5 s first, and three times as long each further time, up to 10 minutes.
+
+We did not build a share that grows slowly for a node that has been slow. One that can bear only part of its load still goes through ever rarer rounds of relief and return.

@@ -80,3 +80,27 @@ Every run's check found each acknowledged write exactly once.
 | after | 0 | 2,458 | 8.0 | 15.1 | 0 |
 
 One call again costs about what two steps do. That is still three times the target of 0.8 ms, and the rest lies outside the check.
+
+## Checking flat files in place
+
+Above, we declined to check columns in place, to save "a few percent of a small write". That was wrong. In a profile of `bench commit --one-call` at 3,000 a second, the check took 222 µs, half of the API loop's time,
+and 121 KB of the write's 292. Setting up Iceberg's readers, and auditing row by row, costs the same for four rows as for forty, and grows with the columns.
+
+The fear was that the rules would exist twice. So the audit was cut in two. `ChunkClaims` has every rule about statistics, filters and indexes, and is told what each page really holds. `ChunkAudit` tells it from decoded rows, as before.
+`FlatChunk` tells it from the page's own bytes, for a file with no nested column. The rules for values need only a page's least and greatest value, except that of UTF-8.
+
+It too can only accept, and is stricter than the decoder: a page must be used up exactly. One budget of 3 MiB covers unpacked bytes, values, copies of a dictionary's entries and indexes, so files of about a megabyte no longer need a process.
+`FlatFilesTest` mutates five files with every physical type. Whatever the flat check keeps, a reader process, `ValueRules` and `FooterAudit` must keep too, with an equal entry. They agreed in all of 100,000 mutations.
+
+A footer's notes were also read anew for each file, and those of Arrow, pandas and Spark hold a whole schema. A node now remembers what the last notes of each shape came to. The benchmark's files have none, and this gain was not timed.
+
+One thread's CPU for `PostedFiles.prepare`, in µs, in a loop and after a sleep of 1 ms. Each is the median of 400 calls in one run. The three ran side by side on eight crowded cores, and the same case differed by half between two rounds.
+
+| file | at first | with [the footer on a tape](footer-pass.md) | and checked in place |
+|---|---|---|---|
+| 10 columns, 4 rows | 59, 125; 110 KB | 30, 80; 95 KB | 14, 49; 33 KB |
+| the same, in the last round | 44, 151 | 54, 144 | 22, 63 |
+| 30 columns, 4 rows | 181, 297; 308 KB | 129, 245; 248 KB | 38, 80; 84 KB |
+| 10 columns, 1,000 rows | 1,192, 1,423; 1,186 KB | 1,412, 1,336; 1,169 KB | 246, 323; 33 KB |
+
+Nested files still take the decoder, and Zstandard and gzip a process. DuckDB's files have footers that count as ambiguous, so they are rewritten as before.

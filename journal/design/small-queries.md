@@ -44,3 +44,5 @@ We have no time for this case. Our one run of `bench query --cases MODELS`, with
 A read has only one trial, so a short one that overload stretched past two seconds waited for a regular slot. A trial now goes on until its process has had a second of CPU,
 for up to 20 seconds. We never proved that this was the cause: the case also ran 550 queries on starved cores, and now runs at most 150.
 It now finishes. With three nodes and twelve models on three cores, five small queries took 540 ms at the median, against a target of 200.
+
+Short reads have since been [taken out of the queue](direct-reads.md).

@@ -21,7 +21,7 @@ beside 0.5 would be rounded. Each value is cast by itself.
 
 Position deletes make a DELETE cheap, but compaction rewrites a large file only once about 30% of it is gone. One person's rows
 would stay in the store for ever. Rewriting the touched files erases them with the snapshot, and makes two writes to one file
-conflict by the catalog's existing rule. The price is that changing one row writes up to 128 MB.
+conflict by the catalog's existing rule. The price is that changing one row writes up to 128 MB. [Large files now get delete files](sql-edits.md).
 
 ## Happening once
 
@@ -80,5 +80,5 @@ the query's own joins and sorts do not shrink its row groups.
 That made seven mixed partitions land, but not 660 partitions in turn. DuckDB keeps 100 files open, each with a whole row group, and we can upload only closed ones.
 So the number of open files also stops rising once they take that much room.
 
-Both shapes now land at ten times a 16 MiB limit, in `SqlCornersIT#aPartitionedWriteCanBeTenTimesTheDisk`. The cost is that rows which are mixed among more partitions than
+Both shapes now land at ten times a 16 MiB limit, in `NamesAndNestedTypesIT#aPartitionedWriteCanBeTenTimesTheDisk`. The cost is that rows which are mixed among more partitions than
 stay open make a file for each partition at each flush. We tested nothing near the default of 32 GiB.

@@ -86,5 +86,5 @@ write. Using the ballot just above the write's is safe, but minutes later other 
 ## Not done
 
 - The front and the transport have separate threads, which costs two wake-ups an upload. Sharing one would put large transfers in the way of votes.
-- While a node is out, or a group moves, its puts take the two rounds and a thread.
+- While a group moves, its puts take the two rounds and a thread. So they did while a node was out, [until later](store-costs.md#relaying-with-a-node-out).
 - The front is still about four times its limit when it is warm, and nine times when it is not.

@@ -1,0 +1,70 @@
+# A node that dies under load
+
+## The problem
+
+When a node was frozen under 1,000 writes a second, the slowest write took 0.92 s, against a target of 0.7. Tables that other nodes led had a p99 of 510 ms over the next 12 s, against 1.5 times their usual 14 ms.
+A node's return and its rebuild had no figure in the same run. `bench incident DEATH` now goes through all of them, and judges each.
+
+**The limit.** The dead node's tables must wait for the leader timeout of 500 ms, two round trips and a sync. Other tables need nothing of that node, so their limit is no change at all.
+
+## The client
+
+We had expected the other tables to wait inside the cluster, for a dead follower or holder. They did not. An upload goes to its key's home, so a third of every table's uploads went to the dead node, and waited out the client's 500 ms.
+Reading the client showed two more faults. A commit that was resent to a healthy node, and waited there for the election, got that node suspected too. And a posted file allowed a silent node 10 s.
+
+| option | verdict |
+|---|---|
+| Upload through the table's leader | On nine nodes it is mostly no holder, which adds a hop to every write. Not built. |
+| A timeout for each call, from the usual latency | A burst would have its slowest calls sent twice, just when the nodes are busiest. Not built. |
+| Survivors name the dead node in their replies | They learn of it no sooner than the client can. Not built. |
+| **Time the node's silence, and not the call's** | Chosen. A busy node answers something every few milliseconds, and a dead one nothing. |
+
+A node that owes a small write may be silent for twice its longest recent silence, between 25 and 500 ms. Its small writes then go to the next node too, once each, and it is passed over until it answers anything.
+A false alarm doubles the allowance, which takes about 90 answers to halve again. So a client that has made few calls still waits 500 ms, and a stock engine gains nothing.
+
+Our first version also took the 10 s away from every resend of a small posted file. A slow rewrite would then have run on every node, and left orphans. Such a file now gets one early copy, after 500 ms.
+
+## The election
+
+| fault | change |
+|---|---|
+| Followers scattered their candidacies over 50 to 100 ms, and could still split the vote. | They stand on the tick at which the time is up. One with a longer log, or an equal log and a higher hash, answers a rival's pre-vote with its own. That rule ends after 150 ms, so it cannot block an election. |
+| After any handover, or one tick that was 50 ms late, the timeout was 1 s for ten seconds. | Only a lapse of 250 ms counts, as for heartbeats, and time as leader counts as punctual. |
+| A forwarded command learnt of the new leader up to 100 ms late. | While the leader answers nothing, the others are asked every 20 ms. |
+
+In the simulation, over 60 seeds, the first two took the median time to a new leader from 510 to 489 ms, and the two worst from 986 and 1,042 ms to 538 and 651. We did not time the three apart.
+
+The follower with the longer log must win, and a leader feeds the same follower first in all its groups. So one survivor won 7 of 9 shards in one run, and 6 of 7 in another. A busy cluster's planner now evens that out
+after 5 s, [as it does for a slow node](slow-nodes.md#where-a-slow-nodes-shards-go). That has been checked against the planner only.
+
+## Result
+
+These are single runs on 8 cores of a machine whose other cores were overloaded. The nodes and the client shared them, and the host took at most 0.1 cores but in the last run, where it took 1.2 from the whole machine.
+At 1,000 writes a second the compilers filled those cores, so we went on with only the first compiler. The first row had a shared disk, and the others kept their data in memory. **We have not run 5,000 a second.**
+
+| code and load | quiet p99 | slowest write | other tables' p99 | return | rebuild |
+|---|---|---|---|---|---|
+| before, 1,000 a second | 134 ms | 985 ms in the first 2 s, and 1,402 later | 986 ms | 461 ms | 212 ms |
+| after, 1,000 a second | 128 ms | 752 ms | 184 ms | 413 ms | 97 ms |
+| after, 600 a second, first compiler | 30 ms | 546 ms | 26 ms | 727 ms | 220 ms |
+| after, 400 a second, first compiler, two cores for each process | 29 ms | 582 ms | 43 ms | 404 ms | 243 ms |
+
+In the first two rows, the uploads' p99 in the first two seconds fell from 563 to 96 ms. In the third it was 13 ms, as before the death.
+
+## What stands in the way
+
+**The return and the rebuild miss their target by far.** The last run gave each node two cores of its own, and showed three things.
+
+- A starting JVM filled its two cores for 15 s, and writes were two to three times slower meanwhile, although the survivors had time to spare. Where the nodes share cores, that start also slows the others directly.
+- For two seconds after it had opened its ports, the survivor that led most shards filled its own two cores, and commits took up to 540 ms. We did not get a profile of that. The store's repair is a suspect, since it votes again
+  on 1,000 keys at a time with no pace. Against that, uploads stayed quick.
+- Shards were handed to the node while it was still starting. It lost some of those elections, and their writes waited 500 to 900 ms. A node is now handed nothing until its store has caught up and its ports are open. That has not been timed.
+
+A node that has been 250 ms late in the last ten seconds still waits 1 s for its leader, so on starved machines the slowest write misses 0.7 s.
+
+## At 5,000 writes a second
+
+`bench incident DEATH --rate 5000 --warm-up 60` ran three times on 32 cores at commit `eb78593e`, alternately with 0.5.0. All three were stopped after 800 s with 23 to 25 cores busy, and their output was lost, so we do not know the phase.
+Our guess is that the return or the rebuild never reaches three copies under that load. Release 0.5.0 lacks those phases. Two of its runs ran out of file descriptors, and the third had a slowest write of 970 ms and a p99 of 523 ms on other shards.
+
+The figures in this file include the quicker first election, which [was taken out again](../bugs/starved-leaders-replaced-for-ever.md#a-quicker-first-election-made-it-worse).

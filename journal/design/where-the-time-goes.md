@@ -1,0 +1,218 @@
+# Where the time goes at full size
+
+## The questions
+
+We wrote these down before borrowing machines. The main job at full size is the `mixed` load at 10,000 writes a second, on nine servers of 8 cores, beside a catalog of 300,000 tables.
+One machine of 32 cores cannot run it. Earlier runs on nine servers had an empty catalog, and counted only busy cores.
+
+1. At that size, how much of each server's time is computing, sending, on disk or waiting, and for what? Are some servers last, and why?
+2. What did the rewrite of the write's front, of compaction's looks and of an engine's visit change in that account?
+3. What did followers that take their leader's rows, the cheaper store, the wider pool for long work, and the spreading of a slow node's shards by load change in it?
+4. Does a real power loss, of one server and of all nine, lose anything that was acknowledged under that load? One machine cannot drop unsynced writes.
+
+## Method
+
+Each server and each of three generators was a virtual machine with 8 AMD EPYC cores and 32 GiB. Traffic went through tunnels that use the machines' own cores, so a round trip took 2 ms. A sync took 0.7 ms.
+Nodes had no TLS, and default settings but for `request-key.seconds=30`.
+
+    tallyhouse bench scale --seed-only --node-config F
+    tallyhouse bench mixed --steady --rate 10000 --seconds 180 --history-every 50 --stagger 8 --node-config F --part I/3 --start-at T
+    scripts/sample-machine.py record SAMPLES      # on every machine
+
+The seeded catalog had 300,000 tables, 20 million snapshots and a million dropped tables, and the load added 33,000 busy tables with 1,000 snapshots each.
+The run lasted three minutes and not ten, and only one table in 50 had its 60 days of history. async-profiler ran on one server for 30 s.
+
+**The limit.** A prototype that does only the essential work of a write takes 0.35 ms of CPU. With 1.59 files a write, statistics, upkeep, and the engines' and readers' shares, we estimate 1 ms, which is 10 of the 72 cores.
+A commit needs two round trips and a sync, or 4.7 ms, and a whole write twice that. A third of the writes are due on one tick. If all 72 cores serve those 3,333 at 0.35 ms each, the last waits 16 ms more.
+So the limit of the p99 is about 5 ms for a commit that goes ahead of uploads, and 25 ms for a whole write.
+
+## Before the rewrites
+
+This is commit `4c02d3cf`, run once. Every acknowledged commit was there exactly once. A miss counts as 30 s.
+
+| | measured | the limit |
+|---|---|---|
+| **how long it took** | | |
+| writes acknowledged, of 10,000 a second | 7,191 a second; 20% missed | 10,000 |
+| CPU for a native write, whole mix | 6.3 ms, or 49 cores | 1 ms, or 10 cores |
+| **single requests,** typical and slowest 1% | | |
+| waiting in the generator for a connection | 138 ms; 30 s | 0 |
+| upload, with that wait | 591 ms; missed | 4.7 ms; 21 ms |
+| commit | 116 ms; missed | 4.7 ms; 5 ms |
+| whole write | 969 ms; missed | 9.4 ms; 25 ms |
+| an engine's load and append, with the wait for its table's last one | 33 s; 150 s; 44% missed | 6 steps of about 5 ms |
+| **a command at its leader,** mean on the median server and on the worst | | |
+| queued | 4.4 ms; 14 ms | 0 |
+| replicating | 19 ms; 50 ms | 2.7 ms |
+| applying, with its queue | 4.7 ms; 15 ms | 0.05 ms |
+| **servers finished,** after the last write was due | half by 6.5 s, eight of nine by 9.6 s, the last by 19.6 s | 25 ms |
+| **a server's 8 cores,** the median of nine over the 180 s | | |
+| computing in user code | 4.8 | |
+| computing in the kernel | 1.65 | |
+| sending and receiving, in interrupts | 0.25, for 45 MB a second | |
+| idle, waiting for the disk | 0.04; the disk was busy 23% of the time, with 70 MB a second | |
+| idle otherwise | 0.76 | |
+| stolen by the host | 0.19, but 3.0 and 1.5 on two servers | |
+| threads that waited for a core, on average | 15, of which 2.9 were HTTP loops | |
+
+A server counts as finished when its HTTP loops and appliers fell under half a core.
+
+**The machines were busy computing.** Neither disks nor the network were near a limit. These are the cores of the median server, by thread.
+
+| threads | cores | what the profile shows |
+|---|---|---|
+| HTTP loops | 0.95 | a commit's JSON, the footer for the receipt, and the layers around both |
+| the garbage collector | 0.76 | 1.1 GB allocated a second, in a heap of 3 GiB of which 1.0 to 1.9 GB was live; 0.65 GB was live before the overload |
+| applying, as follower and as leader | 0.66 | Two fifths are RocksDB's `get`, and half of those look for a request key that is absent. |
+| RocksDB's flushes and compactions | 0.63 | |
+| long work | 0.53 | listings, rendering and collection |
+| the store's writer, relay, index and checkpoints | 0.67 | A third of the writer's time looks for keys that are absent. |
+| the JIT | 0.31 | It was still compiling 17 minutes after the start, and 3 minutes into this load. |
+| Raft, its log and the transport | 0.45 | |
+| virtual threads and shard reads | 0.29 | |
+
+**Why the last were last.** The hosts of two servers took 3.0 and 1.5 of their cores. Those two found themselves slow, eleven times in all, and gave up their leaderships.
+The other seven were already full. The busiest then answered 1,308 commits a second and the slowest 149, and the server that finished last was one that had taken shards over.
+So moving the slow machines' work cannot help until the others have cores to spare. Each machine must be given less to do.
+
+On one machine of 32 cores, at 3,000 writes a second with the engines in one burst, the same commit gave 6.7 and 83 ms for a commit, and 24 and 247 ms for a whole write, at 5.8 ms of CPU.
+Builds were running beside it, so that is worse than the quiet runs in the manual.
+
+## After the rewrites
+
+The second set of machines was faster than the first, and seeded the catalog in 60% of the time. So we ran `4c02d3cf` again on it, after `935eb825`, each once and on a new cluster.
+The new code had a heap of 6 GiB, which is now the default on such machines. Every acknowledged commit was there exactly once in both runs.
+
+| | `4c02d3cf` | `935eb825` | the limit |
+|---|---|---|---|
+| **how long it took** | | | |
+| writes acknowledged, of 10,000 a second | 8,640; 4.4% missed | 9,842; 0.8% missed | 10,000 |
+| CPU for a native write, whole mix | 4.7 ms, or 44 cores | 4.1 ms, or 40 cores | 1 ms |
+| files compacted for each write, of about 1.6 | 0.45 | 0.91 | |
+| **single requests,** typical and slowest 1% | | | |
+| upload | 122 ms; missed | 48 ms; 2.7 s | 4.7 ms; 21 ms |
+| commit | 29 ms; missed | 17 ms; 1.5 s | 4.7 ms; 5 ms |
+| whole write | 230 ms; missed | 83 ms; 8.3 s | 9.4 ms; 25 ms |
+| an engine's load and append | 30 s; 95 s; 33% missed | 0.94 s; 34 s; 8.6% missed | 30 ms |
+| **a command at its leader,** median and worst server | | | |
+| queued | 1.8 ms; 6.5 ms | 1.4 ms; 5.5 ms | 0 |
+| replicating | 7.2 ms; 22 ms | 7.8 ms; 21 ms | 2.5 ms |
+| applying | 2.0 ms; 7.9 ms | 1.1 ms; 4.5 ms | 0.05 ms |
+| **servers finished:** half, eight of nine, the last | 3.5, 10.5 and 11.5 s | 0.5, 1.5 and 1.5 s | 25 ms |
+| **the median server's 8 cores** | | | |
+| computing in user code; in the kernel | 4.25; 1.62 | 3.39; 1.76 | |
+| sending and receiving, in interrupts | 0.26 | 0.28 | |
+| idle for the disk; otherwise | 0.06; 1.33 | 0.10; 1.62 | |
+| stolen; from all nine together | 0.35; 4.3 | 0.38; 6.7 | |
+| threads that waited for a core | 11.6 | 7.9 | |
+| **its threads** | | | |
+| the store | 0.77 | 0.80 | |
+| RocksDB's flushes and compactions | 0.53 | 0.67 | |
+| HTTP loops | 0.76 | 0.63 | |
+| long work | 0.60 | 0.51 | |
+| applying | 0.56 | 0.50 | |
+| Raft, its log and the transport | 0.46 | 0.47 | |
+| the garbage collector | 0.76 | 0.27 | |
+| the JIT | 0.23 | 0.22 | |
+
+The new code did more with fewer cores: 14% more writes, twice the compaction and 38% more engines' appends. But about half a core of each server's saving is the collector's, and most of that is the larger heap.
+**We are four times above the limit in CPU, and 300 times at the p99.**
+
+**The heap by itself.** One generator of an earlier run started late, so that run had two thirds of the load, beside that generator's seeding. Two of its servers had 6 GiB and seven had 3 GiB.
+The collector used 0.13 and 0.15 cores on the two, and 0.31 to 0.88 on the others. So a node's heap is now a fifth of its machine's memory, from 3 to 6 GiB. It costs 3 GiB on a large machine.
+That run missed 0.6% of its writes, with a commit p99 of 0.6 to 1.3 s and 6.7 cores stolen.
+
+**Why the last were last.** The median server now has cores to spare, so this is the tail. Three servers lost 1.2 to 2.1 cores to their hosts, and gave leaderships away.
+Those did not spread evenly. Servers answered between 247 and 1,662 commits a second, and ended with 3 to 13 shards. On two of them, a listing took 3 s on average, against 13 to 113 ms on the others.
+Many refused loads and listings named the same two shards, which changed leaders several times. We did not find out whether those hold the largest and the backfilled table, of which about half of the loads failed.
+
+## After sharing rows and a cheaper store
+
+This is commit `468741eb`, run once by the same method on a third set of machines. Their round trip was 3 ms, and their hosts took more. We did not run the earlier code on this set, so **the run shows no gain, and cannot show a small one.**
+Every acknowledged commit was there exactly once.
+
+| | `935eb825` | `468741eb` | the limit |
+|---|---|---|---|
+| **how long it took** | | | |
+| writes acknowledged, of 10,000 a second | 9,842; 0.8% missed | 9,388; 2.1% missed | 10,000 |
+| CPU for a native write, whole mix | 4.1 ms | 4.2 ms, or 41 cores | 1 ms |
+| files compacted for each write | 0.91 | 0.87 | 1.6 |
+| **single requests,** typical and slowest 1% | | | |
+| upload | 48 ms; 2.7 s | 84 ms; missed | 4.7 ms; 21 ms |
+| commit | 17 ms; 1.5 s | 34 ms; missed | 4.7 ms; 5 ms |
+| whole write | 83 ms; 8.3 s | 146 ms; missed | 9.4 ms; 25 ms |
+| an engine's load and append | 0.94 s; 8.6% missed | 1.0 s; 8.5% missed | 30 ms |
+| **servers finished:** half, eight of nine, the last | 0.5, 1.5 and 1.5 s | 1.5, 2.5 and 2.6 s | 25 ms |
+| **the median server's 8 cores** | | | |
+| computing in user code; in the kernel | 3.39; 1.76 | 3.72; 1.65 | |
+| sending and receiving, in interrupts | 0.28 | 0.24 | |
+| idle for the disk; otherwise | 0.10; 1.62 | 0.11; 1.39 | |
+| stolen; from all nine together | 0.38; 6.7 | 0.93; 9.2 | |
+| threads that waited for a core | 7.9 | 12.1 | |
+| **its threads** | | | |
+| the store | 0.80 | 0.82 | |
+| HTTP loops | 0.63 | 0.67 | |
+| RocksDB's flushes and compactions | 0.67 | 0.62 | |
+| long work | 0.51 | 0.58 | |
+| Raft, its log and the transport | 0.47 | 0.49 | |
+| applying | 0.50 | 0.46 | |
+| the JIT; the garbage collector | 0.22; 0.27 | 0.27; 0.25 | |
+
+Applying and RocksDB each fell by under a tenth, far less than their own benchmarks promised. Rows were shared: two servers each took over 1.2 million entries from their leaders, counting the seeding.
+Metering's classes were in 26 of one server's 7,267 samples, or 0.4%.
+
+**Why the last were last.** A third of the missed writes fell in the first ten seconds, on nodes that had just been seeded. One server lost 2.6 cores to its host.
+Shards were spread evenly three minutes after the run, with 6 to 9 led by each server. But three shards refused requests as "not keeping up", and 60% of the largest table's loads failed.
+We take it that those shards held the large tables, whose readers all meet on one leader, but did not confirm it.
+
+## Real power losses
+
+The same nine servers then founded a new cluster on volumes that drop unsynced writes when their power is cut.
+
+    tallyhouse bench commit --live-uploads --rate 6000 --tables 3000 --seconds 120 --part I/3 --start-at T
+
+One server lost power 25 s into the run, and all nine 45 s later. Each was started again within ten seconds, without its marks in `/dev/shm`, as after a reboot.
+Eight served again 8 to 17 s after their start, and the ninth after 29 s. No operator was needed, and no node logged an error.
+**All 585,330 acknowledged commits were there exactly once,** and `check` found no problem in 79,877 objects. This was the plain load in an empty catalog, since those volumes hold only 8 GiB.
+
+## One machine
+
+    tallyhouse bench mixed --steady --engines-together --rate 5000 --history-every 50 --stagger 8 --seconds 60
+
+These ran alternately on 32 cores, in this order, with no full-size catalog. The host was busy during the first three.
+
+| build | cores stolen | writes missed | commit, p50 and p99 | whole write | CPU | compacted | engines missed |
+|---|---|---|---|---|---|---|---|
+| 0.5.0 | 6.6 | 18.9% | 68 ms; missed | 6.1 s; missed | 5.6 ms | 0.56 | 77% |
+| `935eb825` | 5.7 | 1.7% | 61 ms; missed | 287 ms; missed | 4.2 ms | 0.88 | 71% |
+| 0.5.0 | 5.9 | 3.4% | 60 ms; missed | 570 ms; missed | 4.7 ms | 0.48 | 79% |
+| `935eb825` | 1.35 | none | 13.5; 106 ms | 58; 373 ms | 4.4 ms | 1.69 | 40% |
+| 0.5.0 | 1.0 | 46 | 34; 241 ms | 180; 1,108 ms | 4.5 ms | 0.62 | 60% |
+| `935eb825` | 1.4 | none | 12.5; 117 ms | 54; 400 ms | 4.4 ms | 1.74 | 44% |
+
+In the quieter runs the p99 is halved. The CPU for a write is the same, since the new code spends what it saves on the compaction that the old one left undone.
+
+## One machine after the wider pool
+
+The same command ran alternately on 32 cores, in this order, with under 0.1 cores stolen. The old side is `c6b0fe91` with today's generator, whose engines ask as stock engines do. The new side is `eb78593e`.
+
+| build | commit, p50 and p99 | whole write | CPU | compacted | engines missed | their p50 |
+|---|---|---|---|---|---|---|
+| old | 6.3; 92 ms | 38; 436 ms | 4.30 ms | 2.03 | 23% | 26 s |
+| new | 9.5; 130 ms | 52; 653 ms | 4.06 ms | 1.86 | none | 12 s |
+| old | 5.0; 63 ms | 21; 339 ms | 4.18 ms | 1.70 | 4% | 18 s |
+| new | 7.4; 161 ms | 44; 542 ms | 3.83 ms | 1.72 | none | 10 s |
+| old | 5.2; 51 ms | 22; 298 ms | 4.20 ms | 1.92 | 8% | 17 s |
+| new | 6.9; 91 ms | 33; 373 ms | 3.94 ms | 1.82 | none | 10 s |
+
+A write costs 6% less, the burst drains almost twice as fast, and no engine fails. **But the commit's p99, which is our main number, doubled at the median of the runs.**
+The suspect is [the wider pool](engine-bursts.md): a low priority does not stop long work from sharing a core's second thread, its caches or the collector. Many changes lie between the two sides, and we have not isolated it.
+Commit `c7021031`, on the branch `narrow-pool`, is the new side with the old width.
+
+## What stands in the way
+
+- **The profile is flat, and the rewritten fronts are a seventh of it.** The store, RocksDB, applying and Raft take 2.4 cores of a server, and the kernel has a third of all CPU. One log for the store and Raft has not been built, and [a commit still passes eight wake-ups](after-the-tick.md).
+- **The largest tables are still rendered by the request that asks for them.** One busy table's readers all meet on its leader.
+- **A burst of engines still takes over 30 s on one machine,** while the nodes use 22 of its 32 cores. [The width of long work](engine-visits.md#why-a-burst-drains-more-slowly-than-its-cpu-explains) is the suspect. [It has changed since,](engine-bursts.md) and so has the guard below.
+- **The low priority gives way under this load.** Seven of nine servers ran long work at the usual priority for nearly the whole run, because [its guard](priorities.md) saw starvation.
+- **A tick's uploads** need [80 ms or more](upload-front.md) in the store alone, against 30 ms for the whole write.
