@@ -78,7 +78,7 @@ No message changed. A node of release 0.5.0 still declines, and the rounds follo
 
 While commits pile up, [a node lets in](intake.md) only a sixth of its window. By Little's law that is about 4,200 uploads a second on ten cores. Of those, 1,770 are not the tick's, so its 883 should take 365 ms. That fitted the measured p99 so well that we blamed the rule.
 
-The commit "Try six rules for the uploads' window, one in each second", on the branch `store-window-variants`, has the code from before this entry's changes. It ran three times on 32 cores of a busy host:
+A throwaway build tried six rules for the uploads' window, one in each second, on the code from before this entry's changes. It ran three times on 32 cores of a busy host:
 
     ./tallyhouse bench mixed --steady --engines-together --rate 5000 --history-every 50 --stagger 8 --seconds 96
 
