@@ -13,9 +13,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.cert.CertificateException;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * The attempts of one call. A silent attempt is joined by another, not given up: a request that is merely slow then
  * still finishes, and the silence allowed can be short. A brief call is joined once more, and early: as soon as its
  * node answers nothing at all, and without allowing for its work.
+ *
+ * <p>The silence allowed doubles, so a call that finds no node well can spend seconds on one that has lost its power.
+ * Meanwhile it revisits the nodes that have turned it away, since one of those is likelier to serve first.
  */
 final class Attempts {
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -44,14 +49,22 @@ final class Attempts {
     private final long startNanos = System.nanoTime();
     private final long totalNanos;
     private final long briefNanos;
+    private final long firstSilenceNanos;
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     private final Map<Integer, Thread> open = new HashMap<>();
+    /** Those that have refused an attempt or failed, and have had none since, in that order. */
+    private final SequencedSet<URI> turnedAwayBy = new LinkedHashSet<>();
+
+    private int begun;
+    /** The last attempt that was no revisit. */
     private int latest;
+
     private URI node;
     private long silenceNanos;
     private long backoffNanos = FIRST_BACKOFF_NANOS;
     private long sentNanos;
     private long nextSendNanos;
+    private long nextRevisitNanos;
     private long successesAtSend;
     private boolean mayJoinEarly;
     private boolean anEndedOneMayHaveApplied;
@@ -66,7 +79,8 @@ final class Attempts {
         this.exchange = exchange;
         Timeouts allowed = timeouts.plus(exchange.work());
         this.totalNanos = allowed.total().toNanos();
-        this.silenceNanos = allowed.failover().toNanos();
+        this.firstSilenceNanos = allowed.failover().toNanos();
+        this.silenceNanos = firstSilenceNanos;
         this.briefNanos = timeouts.failover().toNanos();
         this.node = nodes.first(urls, exchange.preferred());
         this.mayJoinEarly = exchange.brief() && urls.size() > 1;
@@ -76,7 +90,7 @@ final class Attempts {
         try {
             send();
             while (true) {
-                long waitNanos = Math.min(nextSendNanos, totalNanos) - elapsedNanos();
+                long waitNanos = Longs.min(nextSendNanos, revisitDueNanos(), totalNanos) - elapsedNanos();
                 Answer answer = answers.poll(Math.min(waitNanos, patienceNanos()), TimeUnit.NANOSECONDS);
                 HttpResponse<byte[]> success = answer == null ? null : judge(answer);
                 if (success != null) {
@@ -112,10 +126,29 @@ final class Attempts {
         }
     }
 
+    private long revisitDueNanos() {
+        return unsettled == null
+                        && exchange.resend() != Resend.NEVER
+                        && open.containsKey(latest)
+                        && !turnedAwayBy.isEmpty()
+                ? nextRevisitNanos
+                : Long.MAX_VALUE;
+    }
+
+    /** Each follows an attempt that has ended, so revisits do not pile up on a slow node. */
+    private void revisit() {
+        nextRevisitNanos = elapsedNanos() + firstSilenceNanos;
+        if (!nodes.isWell(node)) {
+            begin(nodes.after(List.copyOf(turnedAwayBy), turnedAwayBy.getLast()));
+        }
+    }
+
     private void sendIfDue() {
         if (elapsedNanos() < Math.min(nextSendNanos, totalNanos)) {
             if (patienceNanos() <= 0) {
                 joinEarly();
+            } else if (elapsedNanos() >= revisitDueNanos()) {
+                revisit();
             }
             return;
         }
@@ -135,16 +168,21 @@ final class Attempts {
         send();
     }
 
-    /** Not {@code sendAsync}, which answers on the common pool: callers in a parallel stream would block all of that. */
     private void send() {
-        URI target = node;
-        HttpRequest request = exchange.request().apply(target);
-        int number = ++latest;
+        successesAtSend = nodes.pulse(node).successes();
+        latest = begin(node);
         sentNanos = elapsedNanos();
-        nextSendNanos = exchange.resend() == Resend.NEVER ? totalNanos : elapsedNanos() + silenceNanos;
+        nextSendNanos = exchange.resend() == Resend.NEVER ? totalNanos : sentNanos + silenceNanos;
+        nextRevisitNanos = Math.max(nextRevisitNanos, sentNanos + firstSilenceNanos);
+    }
+
+    /** Not {@code sendAsync}, which answers on the common pool: callers in a parallel stream would block all of that. */
+    private int begin(URI target) {
+        HttpRequest request = exchange.request().apply(target);
+        int number = ++begun;
+        turnedAwayBy.remove(target);
         Runnable ended = nodes.begin(target);
         Pulse pulse = nodes.pulse(target);
-        successesAtSend = pulse.successes();
         if (exchange.brief()) {
             pulse.asked(System.nanoTime());
         }
@@ -164,6 +202,7 @@ final class Attempts {
             }
             answers.add(answer);
         }));
+        return number;
     }
 
     /** Returns a success, throws a final failure, or sets the time of the next attempt. */
@@ -184,10 +223,13 @@ final class Attempts {
         if (anEndedOneMayHaveApplied && exchange.resend() == Resend.NEVER) {
             throw giveUp(trouble);
         }
+        long askedNanos = askedNanos(reply);
+        turnedAwayBy.add(answer.node());
+        nextRevisitNanos = Math.max(nextRevisitNanos, elapsedNanos() + askedNanos);
         if (unsettled != null) {
             awaitOpenAttempts(unsettled);
         } else if (answer.attempt() == latest) {
-            backOff(reply);
+            backOff(askedNanos);
         }
         return null;
     }
@@ -229,12 +271,15 @@ final class Attempts {
         }
     }
 
-    private void backOff(@Nullable HttpResponse<byte[]> reply) {
+    private long askedNanos(@Nullable HttpResponse<byte[]> reply) {
         // The wait that a slow or stopping node asks for is for itself. Any other will say so if it wants one too.
         Long askedSeconds = reply == null || (Nodes.asksToBeAvoided(reply) && nodes.anyIsWell(urls))
                 ? null
                 : Longs.tryParse(reply.headers().firstValue("Retry-After").orElse(""));
-        long askedNanos = askedSeconds == null ? 0 : TimeUnit.SECONDS.toNanos(Math.clamp(askedSeconds, 0, 86_400));
+        return askedSeconds == null ? 0 : TimeUnit.SECONDS.toNanos(Math.clamp(askedSeconds, 0, 86_400));
+    }
+
+    private void backOff(long askedNanos) {
         // Random, so that clients which failed together do not return together.
         nextSendNanos =
                 elapsedNanos() + askedNanos + ThreadLocalRandom.current().nextLong(backoffNanos);

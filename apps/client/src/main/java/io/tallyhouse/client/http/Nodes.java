@@ -138,7 +138,7 @@ public final class Nodes implements AutoCloseable {
         return start == null || !start.isFull();
     }
 
-    private boolean isWell(URI node) {
+    boolean isWell(URI node) {
         Long probedNanos = suspectsByProbeNanos.get(node);
         if (probedNanos == null) {
             return !pulse(node).isStopped();

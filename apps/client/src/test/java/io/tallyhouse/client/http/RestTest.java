@@ -99,6 +99,31 @@ class RestTest {
         await().until(() -> post(rest, Resend.WITH_KEY) == 7 && hung.requests.size() > 1);
     }
 
+    /** In a minute, the silence allowed to the hung node doubles at most ten times. */
+    @Test
+    void aHungNodeDoesNotKeepACallFromOneThatRefusesItForAWhile() throws IOException {
+        ScriptedNode hung = node(HANG);
+        ScriptedNode recovering = node(Stream.concat(
+                        Stream.generate(() -> refuse(Failure.UNAVAILABLE)).limit(20), Stream.of(OK))
+                .toArray(HttpHandler[]::new));
+
+        Rest rest = withNoneWell(new Timeouts(Duration.ofMillis(100), NEVER_SILENT), hung, recovering);
+
+        assertThat(post(rest, Resend.WITH_KEY)).isEqualTo(7);
+        assertThat(hung.requests).hasSizeLessThanOrEqualTo(11);
+    }
+
+    /** Five seconds have room for nine doublings, and for five waits each of the call and of its revisits. */
+    @Test
+    void whileItWaitsForAHungNodeItStillObeysRetryAfter() throws IOException {
+        ScriptedNode busy = node(withHeader("Retry-After", 1, refuse(Failure.UNAVAILABLE)));
+
+        Rest rest = withNoneWell(new Timeouts(Duration.ofMillis(10), Duration.ofSeconds(5)), node(HANG), busy);
+
+        assertFails(rest, Resend.WITH_KEY, Failure.UNKNOWN);
+        assertThat(busy.requests).hasSizeLessThanOrEqualTo(20);
+    }
+
     @Test
     void aSmallWriteLeavesASilentNodeLongBeforeItsTimeout() throws IOException {
         ScriptedNode hung = node(HANG);
@@ -372,6 +397,12 @@ class RestTest {
     private Rest rest(Timeouts timeouts, ScriptedNode... nodes) {
         return Rest.withToken(
                 nodes(timeouts), Stream.of(nodes).map(ScriptedNode::url).toList(), "token");
+    }
+
+    private Rest withNoneWell(Timeouts timeouts, ScriptedNode... nodes) {
+        Rest rest = rest(timeouts, nodes);
+        Stream.of(nodes).forEach(node -> rest.nodes().suspect(node.url()));
+        return rest;
     }
 
     private Nodes nodes(Timeouts timeouts) {
