@@ -76,6 +76,7 @@ class RelayTest extends ThreeNodeTest {
         cluster.keepNobodyOut();
         long ballot = freshBallot();
         cluster.network.isolate("c");
+        cluster.refuse((_, request) -> mayStartARepair(request));
 
         assertThat(offer("a", ballot).get(30, SECONDS)).isEqualTo(Outcome.DECIDED);
 
@@ -88,7 +89,8 @@ class RelayTest extends ThreeNodeTest {
         cluster.keepNobodyOut();
         long ballot = freshBallot();
         Queue<Accept> sent = new ConcurrentLinkedQueue<>();
-        cluster.refuse((_, request) -> request.hasAccept() && !sent.add(request.getAccept()));
+        cluster.refuse(
+                (_, request) -> mayStartARepair(request) || (request.hasAccept() && !sent.add(request.getAccept())));
         for (String node : List.of("b", "c")) {
             promise(node, ballot + 2).get(30, SECONDS);
         }
@@ -297,9 +299,17 @@ class RelayTest extends ThreeNodeTest {
         cluster.settings.put(StoreSettings.ABSENCE.key(), "100");
         cluster.holders.forEach(cluster::restart);
         cluster.holders.forEach(cluster::awaitCaughtUp);
-        cluster.intercept((from, to, request) ->
-                request.hasRollCall() && List.of(from, to).contains("c") ? lost() : AT_ONCE);
+        StoreCluster.Interceptor unheard = (from, to, request) ->
+                request.hasRollCall() && List.of(from, to).contains("c") ? lost() : AT_ONCE;
+        cluster.intercept(unheard);
         cluster.awaitPact("a", "b");
+        cluster.intercept(
+                (from, to, request) -> mayStartARepair(request) ? lost() : unheard.release(from, to, request));
+    }
+
+    /** A holder that finds a vote in a partner's feed before its answer has arrived outbids the relay. */
+    private static boolean mayStartARepair(Request request) {
+        return request.hasFeed();
     }
 
     private static CompletableFuture<?> lost() {
