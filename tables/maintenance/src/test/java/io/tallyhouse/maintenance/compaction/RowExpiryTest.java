@@ -10,8 +10,10 @@ import io.tallyhouse.model.catalog.ColumnMetrics;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.RowExpiry;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.PartitionSpec;
@@ -30,7 +32,7 @@ class RowExpiryTest {
             NestedField.optional(2, "at", Types.TimestampType.withZone()),
             NestedField.optional(3, "day", Types.DateType.get()));
 
-    private final Warehouse warehouse = new Warehouse();
+    private final Warehouse warehouse = atNoon();
     private final StockTable table =
             warehouse.createTable(TIMED, PartitionSpec.unpartitioned(), Warehouse.KEEP_HEAD_ONLY);
     private final LocalDate today =
@@ -96,6 +98,15 @@ class RowExpiryTest {
 
         assertThat(changed).isTrue();
         assertThat(table.ids()).containsExactly(1L);
+    }
+
+    /** The warehouse's clock begins at the real time, and more rows expire at each midnight. */
+    private static Warehouse atNoon() {
+        Warehouse warehouse = new Warehouse();
+        Instant now = warehouse.memory.groups().clock().instant();
+        Instant tomorrowsNoon = now.truncatedTo(ChronoUnit.DAYS).plus(Duration.ofHours(36));
+        warehouse.memory.groups().cutPower(Duration.between(now, tomorrowsNoon));
+        return warehouse;
     }
 
     private void expireBy(String column) {
