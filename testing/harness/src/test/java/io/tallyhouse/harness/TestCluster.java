@@ -48,9 +48,11 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
             "-XX:TieredStopAtLevel=" + (CORES < 8 ? 1 : 4),
             "-XX:ActiveProcessorCount=" + Math.min(4, CORES));
 
+    private record ClientTerms(List<TestNode> reachable, Timeouts timeouts) {}
+
     private final int size;
     private final Map<String, String> settings = new HashMap<>();
-    private final Map<List<TestNode>, Tallyhouse> clients = new ConcurrentHashMap<>();
+    private final Map<ClientTerms, Tallyhouse> clients = new ConcurrentHashMap<>();
     private final AtomicInteger tenants = new AtomicInteger();
     private ExtensionContext owner;
     private Path directory;
@@ -147,12 +149,19 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
 
     /** A client whose catalog calls reach only these nodes. */
     public Tallyhouse clientOf(List<TestNode> reachable) {
+        return clientOf(reachable, Timeouts.DEFAULT);
+    }
+
+    /** A client of the first node that sends no second copy beside a slow call, for a test that counts requests. */
+    public Tallyhouse patientClient() {
+        return clientOf(List.of(nodes.getFirst()), new Timeouts(PATIENCE, PATIENCE));
+    }
+
+    private Tallyhouse clientOf(List<TestNode> reachable, Timeouts timeouts) {
         return clients.computeIfAbsent(
-                reachable,
+                new ClientTerms(reachable, timeouts),
                 _ -> Tallyhouse.connect(
-                        reachable.stream().map(TestNode::url).toList(),
-                        Timeouts.DEFAULT,
-                        TestAuthority.TRUSTED.trust()));
+                        reachable.stream().map(TestNode::url).toList(), timeouts, TestAuthority.TRUSTED.trust()));
     }
 
     public Admin admin() {

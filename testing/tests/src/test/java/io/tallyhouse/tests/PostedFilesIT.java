@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Bytes;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
+import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.client.http.RestJson;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.RawHttp;
@@ -72,7 +73,8 @@ class PostedFilesIT {
                 'kind ' || range % 3 AS kind, range::DOUBLE AS level, (range - 5)::DECIMAL(9, 2) AS price
             """;
 
-    private final Tenant tenant = CLUSTER.client().tenant(CLUSTER.newTenant());
+    private final TenantCredentials credentials = CLUSTER.newTenant();
+    private final Tenant tenant = CLUSTER.client().tenant(credentials);
 
     @TempDir
     Path directory;
@@ -269,7 +271,7 @@ class PostedFilesIT {
 
     @Test
     void theClientSendsASmallAppendInOneCallThatCountsAsACommit() throws Exception {
-        Table table = Clicks.create(tenant, "t");
+        Table table = Clicks.create(patientTenant(), "t");
         long before = keptFiles();
 
         table.append(Clicks.rows(1, 2));
@@ -285,7 +287,7 @@ class PostedFilesIT {
     @Test
     void theFileOfAClientThatHasNotSeenAWideningIsStillKept() throws Exception {
         Schema schema = new Schema(optional(1, "id", Types.IntegerType.get()));
-        Table stale = tenant.createTable(TableIdentifier.of(Clicks.NAMESPACE, "t"), schema);
+        Table stale = patientTenant().createTable(TableIdentifier.of(Clicks.NAMESPACE, "t"), schema);
         tenant.table(stale.name()).updateSchema(change -> change.updateColumn("id", Types.LongType.get()));
         long before = keptFiles();
         stale.append(List.of(GenericRecord.create(schema).copy("id", 7)));
@@ -465,6 +467,11 @@ class PostedFilesIT {
                 URI.create("%s/v1/%s/namespaces/app/tables/%s".formatted(node.url(), tenant.name(), route)),
                 Map.of("Authorization", List.of("Bearer " + tenant.token()), "Idempotency-Key", List.of(key)),
                 body);
+    }
+
+    /** A node also counts the file of a post's second copy. */
+    private Tenant patientTenant() {
+        return CLUSTER.patientClient().tenant(credentials);
     }
 
     private static long keptFiles() throws IOException, InterruptedException {
