@@ -27,7 +27,9 @@ class DirectReadsIT {
 
     private static final List<String> OUTCOMES = List.of("analysed", "rerun", "reused");
 
-    private final TenantSql sql = TenantSql.newTenant(CLUSTER);
+    /** The node would count a second copy of a slow read as another read. */
+    private final TenantSql sql = TenantSql.newTenant(CLUSTER).through(CLUSTER.patientClient());
+
     private final Queries queries = sql.queries();
 
     @BeforeEach
@@ -75,7 +77,7 @@ class DirectReadsIT {
     void aKeptAnswerGoesOnlyToTheSameGrants() {
         queries.run("CREATE TABLE shown AS SELECT 2 AS id");
         Queries narrowed = as("narrowed", "read:app.shown");
-        Queries appending = CLUSTER.client()
+        Queries appending = CLUSTER.patientClient()
                 .tenant(sql.tenant().access().create("appending", TenantRole.WRITE, "append:app.t", "read:app.shown"))
                 .queries()
                 .in("app");
@@ -175,7 +177,7 @@ class DirectReadsIT {
     }
 
     private Queries as(String credential, String grant) {
-        return CLUSTER.client()
+        return CLUSTER.patientClient()
                 .tenant(sql.tenant().access().create(credential, TenantRole.READ, grant))
                 .queries()
                 .in("app");

@@ -7,6 +7,7 @@ import io.tallyhouse.client.Queries;
 import io.tallyhouse.client.Query;
 import io.tallyhouse.client.QueryStatus;
 import io.tallyhouse.client.Table;
+import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.TenantCredentials;
 import io.tallyhouse.harness.Clicks;
@@ -48,6 +49,10 @@ record TenantSql(TenantCredentials credentials, Tenant tenant) {
             assertThat(rows.next()).isTrue();
             assertThat(rows.getLong(1)).isEqualTo(expected);
         }
+    }
+
+    TenantSql through(Tallyhouse client) {
+        return new TenantSql(credentials, client.tenant(credentials));
     }
 
     Queries queries() {
