@@ -26,7 +26,9 @@ class ReplicationTest {
 
     @Test
     void anyNodeReachesEveryLeaderAndLeadersAreSpread() throws IOException {
-        try (ReplicaCluster cluster = new ReplicaCluster(directory, 6, Map.of(), "a", "b", "c")) {
+        // Nothing here would give a group back to a first leader that stalled and was replaced.
+        Map<String, String> firstLeadersStay = Map.of(ReplicationSettings.LEADER_TIMEOUT.key(), "3600000");
+        try (ReplicaCluster cluster = new ReplicaCluster(directory, 6, firstLeadersStay, "a", "b", "c")) {
             cluster.start("outsider");
             assertThat(cluster.awaitHealthy())
                     .extracting(Replicas.Status::leader)
