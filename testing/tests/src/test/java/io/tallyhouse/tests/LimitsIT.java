@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -31,7 +32,11 @@ class LimitsIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster(3);
 
-    private final Tenant tenant = CLUSTER.client().tenant(CLUSTER.newTenant());
+    private static final AtomicInteger TENANTS = new AtomicInteger();
+
+    /** It has spent nothing. A namespace would cost it one for each copy that the client sent. */
+    private final Tenant tenant =
+            CLUSTER.client().tenant(CLUSTER.admin().createTenant("limited" + TENANTS.incrementAndGet()));
 
     @Test
     void whatIsSpentOnOneNodeIsOwedOnAllUntilTheOperatorLiftsTheLimit() throws IOException, InterruptedException {
@@ -42,8 +47,8 @@ class LimitsIT {
                 .isEqualTo(200);
 
         for (TestNode node : CLUSTER.nodes()) {
-            // The padded request costs 65, and the tenant came with one namespace.
-            awaitUsage(node, "/used/ddl", 66);
+            // The padded request costs 65.
+            awaitUsage(node, "/used/ddl", 65);
             HttpResponse<String> refusal = createNamespace(node, tenant, 0);
             assertThat(refusal.statusCode()).isEqualTo(429);
             assertThat(refusal.headers().firstValueAsLong("Retry-After").orElseThrow())
@@ -58,7 +63,7 @@ class LimitsIT {
 
     @Test
     void anyNodeExplainsWhatEveryNodeRefusedOnBothPorts() throws IOException, InterruptedException {
-        Table table = Clicks.create(tenant, "events");
+        Table table = createTable();
         assertThatThrownBy(() -> table.storage().put(table.location() + "-not/data/file", new byte[1]));
         String id = "";
         for (TestNode node : CLUSTER.nodes()) {
@@ -112,7 +117,7 @@ class LimitsIT {
 
     @Test
     void anUploadOverTheLimitIsPacedAndArrivesWhole() {
-        Table table = Clicks.create(tenant, "events");
+        Table table = createTable();
         limit("bytes", 100_000, CLUSTER.nodes());
         long startNanos = System.nanoTime();
 
@@ -137,8 +142,8 @@ class LimitsIT {
         assertThat(refusal.statusCode()).isEqualTo(429);
         assertThat(refusal.body()).contains("'ddl'");
         limit("ddl", 12_345, CLUSTER.nodes());
-        assertThat(RawHttp.send("POST", events, tenant.token(), "{\"n\":1}").statusCode())
-                .isEqualTo(200);
+        HttpResponse<String> accepted = RawHttp.send("POST", events, tenant.token(), "{\"n\":1}");
+        assertThat(accepted.statusCode()).as(accepted.body()).isEqualTo(200);
     }
 
     @Test
@@ -203,6 +208,11 @@ class LimitsIT {
     private static void awaitLimitOf(TenantCredentials tenant, TestNode node) {
         await().atMost(TestCluster.PATIENCE)
                 .until(() -> CLUSTER.signIn(tenant, node).usage().limits().containsKey("stored-bytes"));
+    }
+
+    private Table createTable() {
+        tenant.createNamespace(Clicks.NAMESPACE);
+        return Clicks.create(tenant, "events");
     }
 
     private void limit(String name, long value, List<TestNode> nodes) {
