@@ -2,6 +2,7 @@ package io.tallyhouse.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Comparators;
 import io.tallyhouse.harness.Load;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.harness.TestNode;
@@ -12,6 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class NodeDeathIT {
+    /** A killed process runs nothing more, but on busy cores the kernel can take seconds to free its memory. */
+    private static final Duration SURELY_DEAD_AFTER = Duration.ofMillis(500);
+
     @RegisterExtension
     final TestCluster cluster = new TestCluster(3);
 
@@ -20,10 +24,7 @@ class NodeDeathIT {
         Map<TestNode, Duration> outages = new LinkedHashMap<>();
         try (Load load = new Load(cluster)) {
             for (TestNode node : cluster.nodes()) {
-                long signalledNanos = System.nanoTime();
-                node.kill();
-                long deadNanos = System.nanoTime();
-                outages.put(node, load.timeToResume(deadNanos).plusNanos(deadNanos - signalledNanos));
+                outages.put(node, outageAfterKilling(node, load));
                 load.awaitCommits(10);
                 cluster.restartAndSettle();
                 load.awaitCommits(10);
@@ -45,5 +46,17 @@ class NodeDeathIT {
             }
             load.stopAndVerify();
         }
+    }
+
+    /** From the signal to commits that were sent after the death, unless those sent once the process was gone took longer. */
+    private Duration outageAfterKilling(TestNode node, Load load) {
+        long signalledNanos = System.nanoTime();
+        cluster.local().process(node.id()).orElseThrow().destroyForcibly();
+        long surelyDeadNanos = System.nanoTime() + SURELY_DEAD_AFTER.toNanos();
+        node.kill();
+        long goneNanos = System.nanoTime();
+        long deadNanos = Math.min(goneNanos, surelyDeadNanos);
+        return Comparators.max(
+                load.timeToResume(deadNanos).plusNanos(deadNanos - signalledNanos), load.timeToResume(goneNanos));
     }
 }
