@@ -17,3 +17,5 @@ A second reader (a model) ran the test at a load average of 90, and read the log
 **Cost.** About three minutes of each build.
 
 **Test.** `GoneMachineIT`.
+
+A later failure had [another cause](a-call-waits-on-a-machine-without-power.md), which may have been part of this one.
