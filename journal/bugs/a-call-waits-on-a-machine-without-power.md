@@ -51,6 +51,10 @@ With revisits, the 15 reboots that lost under 20% of the cores to the host took 
 A profile of three starts found work, and no timeouts. The main thread took 0.9 s to open the store, 0.5 s to scan the shared log, 0.4 s to build the routes, 0.2 s for the command line and 0.2 s to unpack RocksDB.
 Eight threads spent 5.5 s between them on replaying commands, and 0.7 s on opening databases. We left all of that alone. A refusal's `Retry-After` adds up to 1 s at the end.
 
+**What is left.** A start that is starved enough still misses the limit. With the fix and the archive, `GoneMachineIT` healed in 2.7 to 4.3 s, in a run of suites that lost 6% of its cores to the host.
+Run alone it has no archive. Beside six busy loops, with nothing stolen, it then took 10.8 to 12.7 s four times, and **failed** with 15.02 s, in the case where the third node is dead.
+That node connected 6.6 s after the kill and had replayed its log at 13.7 s, and the last election was at 15.1 s. The client added nothing. Only a start that needs less CPU would cure that.
+
 **Wrong guesses.** We first suspected the [rehearsal of a posted file](../design/fresh-nodes.md#the-child-for-posted-files), which this release put before the ports. But writers go on through the survivor before those open.
 A rebooted node does not wait to join, and no dial of the paused node held anything up.
 
