@@ -248,3 +248,18 @@ Torture does not start the S3 server, because that would have put one on the cla
 The drill now asks the table which ids it skipped, and holds its rows to the snapshot just before them.
 
 **Rounds.** A run on torture's own cluster kept the same tables throughout. Each commit's record holds a bit for every earlier row, so by our estimate an hour would have needed tens of gigabytes. It now moves to new tenants every five minutes, as a run on separate machines always did.
+
+## Release 0.6.0 has no whole hour
+
+    ./tallyhouse torture --all --backups --bucket URL --seconds 3600 --seed 7301
+
+This ran on 12 cores of its own, beside a crowded machine. Two samples of stolen CPU gave 14% and none. **It stopped after 48 minutes, and failed.**
+By then it had caused 34 faults, every kind among them, and 72 outages of the bucket, and 190,969 commits were acknowledged. The four rounds that ended had no violation. The fifth had two real failures, both of progress:
+
+- **A new node's arrival did not end within four minutes.** It still had 44 placement groups to take, and groups were landing until the end. The earlier replacement and drain had taken 652 and 391 s, in several steps.
+  The code that copies a group is as in 0.5.0, which passed an hour on 16 cores. We did not find out whether the fewer cores or this release's priorities make the difference.
+- **Two queries ran for over six minutes, and a third failed** once four of its workers had died. The logs show the first two starting over because the bucket was out. One outage of a few seconds discards all of a query's progress.
+
+The verdict also names a pinned read that failed, and a table that showed under a dropped table's name. Both came in the second in which the run gave up and closed its clients.
+The read's error is "the client is closed". The table's id appears nowhere else in the record, so it is not a dropped table, and we take it for one whose create lost its reply to the closing.
+The fifth round's tables were never read at the end, and the backup was not restored.
