@@ -76,6 +76,46 @@ The collector used about 0.45 cores in a burst of the second run, against 0.8 in
 
 Its engines now accept gzip with a commit, use the one S3 front that their load names, and do not wait for a connection behind other engines' loads. Stock engines do all three. **Each makes a burst cheaper whatever the server does,** so figures from before and after are not of the same load.
 
+## A pool that narrows to three places
+
+[The commit's p99 doubled](where-the-time-goes.md#one-machine-after-the-wider-pool) on 32 cores, and the whole pool is the suspect. We tried a pool that narrows at the low priority too, but to three places and not two, so that engines would still be served in time.
+
+    // Scheduler.tick
+    queue.tick(isCrowded, LongWorkPriority.yields(), nowNanos);
+    // RunQueue.tick, which takes `boolean yields`
+    int floor = yields ? leastWidth + JOBS_PER_PLACE : leastWidth;
+    ceiling = Math.clamp(isToBlame ? width * CEILING_FALL : ceiling * CEILING_RISE, floor, mostWidth);
+
+It ran alternately with `a9660d4d` on 32 cores, in this order. Each pair shared a seed, from 101 to 103, and each finished run passed its check.
+
+    ./tallyhouse bench mixed --steady --engines-together --rate 5000 --history-every 50 --stagger 8 --seconds 60 --seed 101
+
+| pool | cores stolen | writes missed | commit, p50 and p99 | whole write | CPU | engines missed | their p50 and p99 |
+|---|---|---|---|---|---|---|---|
+| whole | 2.95 | 808 | 36; 333 ms | 379; 10,994 ms | 4.31 ms | 32% | 28 s; missed |
+| three places | 4.31 | none | 34; 326 ms | 160; 6,562 ms | 3.95 ms | 49% | missed |
+| whole | 0.01 | 58 | 7.8; 185 ms | 45; 3,006 ms | 3.94 ms | 0.3% | 11; 27 s |
+| three places | 0.02 | none | 6.5; 137 ms | 29; 740 ms | 3.78 ms | none | 9.5; 24 s |
+| whole | 0.02 | none | 8.6; 446 ms | 47; 3,801 ms | 3.88 ms | none | 9.5; 22 s |
+| three places | | | cut off by our time limit | | | | |
+
+**We kept the whole pool, because only one run of the variant was quiet.** That run beat both quiet runs of the whole pool for native writes, and no engine failed, so the comparison is worth repeating. A run takes 270 to 340 s.
+The whole pool did much worse here than in the earlier runs, which had 91 to 161 ms and no missed write. We do not know whether the machine, the seeds or later changes are the cause.
+The worst seconds of the run with 446 ms were 9, 10 and 15, and the burst begins at second 30. So the burst is not the only cause of the p99.
+
+Before that, we tried to rank five variants in one run of 540 s, with another in each minute. **It gave no latencies.** Seeding grows with a run's length, and took 275 s, so our time limit ended the run just before its report. These variants therefore remain untimed.
+
+| variant | change |
+|---|---|
+| the old pool | `Scheduler.tick` passes `isCrowded` alone. |
+| four places | The same, with a floor of 32 for the ceiling. |
+| a rest while crowded | `Intake` also stands back after a tick in which short work waited over 500 µs a wake-up, for at most half of all ticks. |
+| a longer rest | `Intake` stands back until 80 ms after its queue has emptied, even if it is congested, for at most 600 ms of a burst. |
+
+That run did leave counters for the whole pool's two minutes, taken while over 100 jobs waited. Its cores waited 0.07 cores' time for the host, and long work had the low priority.
+Short work waited 170 to 410 µs a wake-up, which is close to the 250 that count as crowded. Long work stood back for 36 to 70% of a second's first tenth, and for 14% at most of any other.
+Two of the three nodes counted as congested for 25 to 42% of that time. **A congested node does not stand back, so with the whole pool only the priority then protects short work.**
+
 ## What stands in the way
 
 - **A burst is now bound by CPU.** On one node a first visit cost about 15 ms, and the generator 5 more, before the packed histories. Three nodes add two more copies of each upload and command. With ten spare cores, 9,000 visits still need about 20 s.
