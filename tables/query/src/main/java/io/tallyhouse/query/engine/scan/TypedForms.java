@@ -259,7 +259,7 @@ final class TypedForms {
         if (result.contains("TIMESTAMP WITH TIME ZONE")) {
             TextCasts.ZONE.refuse(constant);
         }
-        if (result.stream().anyMatch(TextCasts::isPlainTimestamp)) {
+        if (result.stream().anyMatch(TextCasts::isPlainTime)) {
             TextCasts.HALF_DAY.refuse(constant);
         }
         refuseIf(

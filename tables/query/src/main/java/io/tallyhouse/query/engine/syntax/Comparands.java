@@ -77,6 +77,29 @@ final class Comparands {
 
     /** For each operand, or none if DuckDB is right as it is. */
     List<UnaryOperator<String>> forms() {
+        List<UnaryOperator<String>> exact = exactForms();
+        // By itself, DuckDB casts no text to a time in a search of a list or a subquery.
+        if (!has(this::mayLoseHalfDay)
+                || (exact.isEmpty() && has(side -> side.operand().role() != Role.VALUE))) {
+            return exact;
+        }
+        List<UnaryOperator<String>> forms = new ArrayList<>();
+        for (Side side : sides) {
+            UnaryOperator<String> form = exact.isEmpty() ? UnaryOperator.identity() : exact.get(forms.size());
+            boolean isColumn = side.operand().node().has("column_names");
+            forms.add(mayLoseHalfDay(side) ? value -> form.apply(TextCasts.withoutHalfDay(value, isColumn)) : form);
+        }
+        return forms;
+    }
+
+    /** A text beside a date is read as a timestamp too. A lone constant is judged in the plan. */
+    private boolean mayLoseHalfDay(Side side) {
+        return side.type().isTextual()
+                && !side.operand().isLiteral()
+                && has(other -> other.type().isCoarseTime() || side.type().mayLoseHalfDayIn(other.type()));
+    }
+
+    private List<UnaryOperator<String>> exactForms() {
         if (has(side -> side.is(Kind.NESTED))) {
             refuseNested();
             if (test.isOrdering()) {

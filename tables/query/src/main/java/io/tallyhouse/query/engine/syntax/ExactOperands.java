@@ -86,7 +86,7 @@ public final class ExactOperands {
             List<ValueType> all =
                     found.stream().flatMap(List::stream).map(Typed::type).toList();
             RefusedForms.refuseIf(
-                    all.stream().anyMatch(one -> one.isTextual() && all.stream().anyMatch(one::mayBeRoundedBy))
+                    all.stream().anyMatch(one -> one.isTextual() && all.stream().anyMatch(one::mayBeChangedBy))
                             && meeting.operands().stream()
                                     .anyMatch(each ->
                                             !each.mayBeText() && each.string().isEmpty()),
@@ -229,13 +229,13 @@ public final class ExactOperands {
                 SyntaxTree.withoutCasts(call.operands().getLast().node()).path("literal");
         boolean isWhole = constant.path("kind").asText().equals("NULL_LITERAL")
                 || constant.path("text").asText().matches("-?\\d+(\\.0*)?");
-        if (isWhole || !types.getLast().mayBeRoundedBy(type)) {
+        if (isWhole || !types.getLast().mayBeChangedBy(type)) {
             return List.of();
         }
         Operand last = call.operands().getLast();
         Optional<String> quoted = last.string().filter(PostgresConstants.NUMBER.asMatchPredicate());
-        if (types.getLast().isTextual() && quoted.isEmpty()) {
-            return List.of(UnaryOperator.identity(), value -> guarded(value, type));
+        if ((types.getLast().isTextual() && quoted.isEmpty()) || types.getLast().mayLoseHalfDayIn(type)) {
+            return List.of(UnaryOperator.identity(), value -> guarded(value, types.getLast(), type));
         }
         String other = (isElement ? "[%s]" : "%s").formatted(quoted.orElseGet(() -> text.operand(last.node())));
         return List.of(value -> "(CASE WHEN true THEN %s ELSE %s END)".formatted(value, other), value -> value);
@@ -252,17 +252,20 @@ public final class ExactOperands {
 
     /** A product that recurs has no type that holds all its values. */
     private void guardColumns(Meeting recursion, List<Typed> columns) {
-        if (columns.stream().anyMatch(column -> column.type().mayBeRoundedBy(column.target()))) {
+        if (columns.stream().anyMatch(column -> column.type().mayBeChangedBy(column.target()))) {
             List<String> items = new ArrayList<>();
             for (Typed column : columns) {
-                String value = "#" + (items.size() + 1);
-                items.add(column.type().mayBeRoundedBy(column.target()) ? guarded(value, column.target()) : value);
+                items.add(guarded("#" + (items.size() + 1), column.type(), column.target()));
             }
             recursion.select(items, text);
         }
     }
 
-    private static String guarded(String value, ValueType target) {
+    private static String guarded(String given, ValueType type, ValueType target) {
+        String value = type.mayLoseHalfDayIn(target) ? TextCasts.withoutHalfDay(given, false) : given;
+        if (!type.mayBeRoundedBy(target)) {
+            return value;
+        }
         RefusedForms.refuseIf(
                 target.kind() == Kind.NESTED,
                 "a default or a recursive row that has more decimals than the list or struct before it; cast both to one type");

@@ -89,6 +89,7 @@ public final class FaultyForms {
             JsonTexts.respellChain(node, text);
             numerics.respell(node);
             TextCasts.respell(node, text);
+            TextCasts.respellCall(node, text);
             mendCast(node);
             tellIndexFromKey(node);
         }

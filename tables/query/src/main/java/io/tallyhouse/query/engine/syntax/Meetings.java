@@ -81,7 +81,7 @@ public final class Meetings {
         refuseCasts(
                 plan.get(),
                 true,
-                "text or JSON that meets a number or a date in USING, NATURAL or a.nullif(b); join with ON, or cast that value");
+                "text or JSON that meets a number, a date or a time in USING, NATURAL or a.nullif(b); join with ON, or cast that value");
         probe.read(plan.get());
         IdentityHashMap<Meeting, List<List<Typed>>> types = new IdentityHashMap<>();
         all().forEach(meeting -> typedCopy(meeting, probe).ifPresent(copy -> types.put(meeting, probe.typesOf(copy))));
@@ -182,7 +182,9 @@ public final class Meetings {
                                             || cast.path(Respelling.LENGTH).asInt() == 0)
                                     && !value.has("value")
                                     && ValueType.of(value).isTextual()
-                                    && ValueType.of(value).mayBeRoundedBy(ValueType.of(cast)),
+                                    && (ValueType.of(value).mayBeRoundedBy(ValueType.of(cast))
+                                            || (ValueType.of(value).mayLoseHalfDayIn(ValueType.of(cast))
+                                                    && !TextCasts.HALF_DAY.isGuardedIn(test))),
                             advice);
                 }
             }

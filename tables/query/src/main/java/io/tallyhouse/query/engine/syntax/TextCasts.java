@@ -41,10 +41,14 @@ public enum TextCasts {
             HALF_DAY.macro(""),
             ZONE.once(),
             HALF_DAY.once(),
+            HALF_DAY.ofDocument(),
             EXPONENT.once());
 
-    private static final Pattern PLAIN_TIMESTAMP =
-            Pattern.compile("(?i)timestamp(_[a-z]+| without time zone)?|datetime");
+    private static final Pattern PLAIN_TIME = Pattern.compile("(?i)time(stamp)?(_[a-z]+| without time zone)?|datetime");
+
+    /** Such a type in the structure that from_json is given, where it is neither a key nor a field's name. */
+    private static final Pattern TIME_IN_STRUCTURE =
+            Pattern.compile("\\b(?:" + PLAIN_TIME + ")(\\(\\d\\))?(?=(\\[\\d*])*\\s*([,)]|\"(?!\\s*:)))");
 
     private final Pattern pattern;
     private final String advice;
@@ -58,7 +62,7 @@ public enum TextCasts {
     private String macro(String mending) {
         String count = "len(regexp_extract_all(%s::VARCHAR, '%s'))";
         UnaryOperator<String> body = test -> """
-                CASE WHEN typeof(value) NOT SIMILAR TO '(?s).*(VARCHAR|JSON).*' THEN value %s
+                CASE WHEN typeof(value) NOT SIMILAR TO '(?s).*(VARCHAR|JSON|ENUM|VARIANT).*' THEN value %s
                     WHEN %s THEN tallyhouse_fail(value, 'DuckDB misreads %s') ELSE value END""".formatted(mending, test, advice);
         return "CREATE MACRO tallyhouse_no_%s(value) AS %s, (value, target) AS %s"
                 .formatted(
@@ -75,6 +79,25 @@ public enum TextCasts {
                     list_transform([value], lambda tallyhouse_one: tallyhouse_no_%1$s(tallyhouse_one))[1]""".formatted(this);
     }
 
+    /** For from_json. It passes over the texts that the structure leaves out, or keeps as text. */
+    private String ofDocument() {
+        String count = "len(regexp_extract_all(from_json(tallyhouse_one, %s)::VARCHAR, '%s'))";
+        return """
+                CREATE MACRO tallyhouse_no_%s_in(document, structure, as_text) AS list_transform([document], lambda tallyhouse_one:
+                    CASE WHEN NOT system.main.regexp_matches(tallyhouse_one::VARCHAR, '%s') THEN tallyhouse_one
+                        WHEN %s > %s THEN tallyhouse_fail(tallyhouse_one, 'DuckDB misreads %s') ELSE tallyhouse_one END)[1]""".formatted(
+                this, pattern, count.formatted("as_text", pattern), count.formatted("structure", pattern), advice);
+    }
+
+    /**
+     * A text that DuckDB is about to cast unasked.
+     *
+     * @param isCheap whether it can be repeated, as a column can
+     */
+    static String withoutHalfDay(String value, boolean isCheap) {
+        return "tallyhouse_no_%s%s(%s)".formatted(HALF_DAY, isCheap ? "" : "_once", value);
+    }
+
     /** A value that is about to be cast to a column's type. */
     public static String checked(String given, Type type) {
         String value = OffsetDays.valueFor(type, given);
@@ -87,7 +110,8 @@ public enum TextCasts {
                 keepsText ? "((%s), NULL::" + SqlTypes.name(type).replace("%", "%%") + ")" : "((%s))",
                 TypeUtil.find(type, Types.DecimalType.class::isInstance) != null,
                 TypeUtil.find(type, Types.TimestampType.withZone()::equals) != null,
-                TypeUtil.find(type, Types.TimestampType.withoutZone()::equals) != null);
+                TypeUtil.find(type, List.of(Types.TimestampType.withoutZone(), Types.TimeType.get())::contains)
+                        != null);
     }
 
     /** @param call what follows the macro's name, with a place for the value */
@@ -102,8 +126,12 @@ public enum TextCasts {
         return Stream.of(values()).anyMatch(fault -> fault.pattern.matcher(text).find());
     }
 
-    public static boolean isPlainTimestamp(String type) {
-        return PLAIN_TIMESTAMP.matcher(type).matches();
+    public static boolean isPlainTime(String type) {
+        return PLAIN_TIME.matcher(type).matches();
+    }
+
+    boolean isGuardedIn(JsonNode planned) {
+        return planned.toString().contains(advice);
     }
 
     public void refuse(String constant) {
@@ -115,7 +143,7 @@ public enum TextCasts {
         List<String> types = cast.path("type_expr").findValuesAsText("type_name");
         boolean toDecimal = types.stream().anyMatch("DECIMAL"::equalsIgnoreCase);
         boolean toInstants = types.size() > 1 && types.stream().anyMatch(ZoneMinutes.ZONED_TYPE.asMatchPredicate());
-        boolean toTimestamps = types.stream().anyMatch(TextCasts::isPlainTimestamp);
+        boolean toTimestamps = types.stream().anyMatch(TextCasts::isPlainTime);
         JsonNode value = cast.path("child");
         if ((toDecimal || toInstants || toTimestamps) && mayHoldSuchText(value)) {
             String operand = text.operand(value);
@@ -129,13 +157,38 @@ public enum TextCasts {
         }
     }
 
+    /** Guards the calls that cast their first argument to what their second describes. */
+    static void respellCall(JsonNode call, Respelling text) {
+        List<JsonNode> arguments = SyntaxTree.arguments(call);
+        if (arguments.size() != 2) {
+            return;
+        }
+        JsonNode value = arguments.getFirst();
+        String structure =
+                SyntaxTree.withoutCasts(arguments.getLast()).at("/literal/text").asText();
+        if (SyntaxTree.function(call).matches("(from_json|json_transform)(_strict)?")
+                && TIME_IN_STRUCTURE.matcher(structure).find()) {
+            String asText = TIME_IN_STRUCTURE.matcher(structure).replaceAll("VARCHAR");
+            text.replace(
+                    value,
+                    "tallyhouse_no_%s_in(%s, %s, %s)"
+                            .formatted(HALF_DAY, text.operand(value), Sql.string(structure), Sql.string(asText)));
+        } else if (SyntaxTree.function(call).equals("cast_to_type") && mayHoldSuchText(value)) {
+            text.replace(
+                    value,
+                    "tallyhouse_no_%s(%s, %s)"
+                            .formatted(HALF_DAY, text.operand(value), text.operand(arguments.getLast())));
+        }
+    }
+
     /** Chooses the form of a macro that does not repeat its value, if that has casts of its own. */
     static String suffixFor(JsonNode value) {
         return value.findValue("type_expr") == null ? "" : "_once";
     }
 
     private static boolean mayHoldSuchText(JsonNode value) {
-        return ZoneMinutes.mayBeText(value)
+        return (ZoneMinutes.mayBeText(value)
+                        || value.at("/type_expr/type_name").asText().matches("(?i)json|variant|enum"))
                 && !SyntaxTree.function(value).matches("[*/%^]+|sum|avg|count(_star)?|round|abs|tallyhouse_no_.*")
                 && (value.findValue("column_names") != null
                         || SyntaxTree.strings(value).anyMatch(TextCasts::mayBeMisread));

@@ -105,6 +105,15 @@ record ValueType(JsonNode json) {
         });
     }
 
+    /** Whether a cast to that type can drop the AM or PM of a text. */
+    boolean mayLoseHalfDayIn(ValueType target) {
+        return hasPartsThat(target, (from, to) -> from.isTextual() && TextCasts.isPlainTime(to.id()));
+    }
+
+    boolean mayBeChangedBy(ValueType target) {
+        return mayBeRoundedBy(target) || mayLoseHalfDayIn(target);
+    }
+
     boolean isCoarseTime() {
         return kind() == Kind.TIME && TIMES.indexOf(id()) < TIMES.indexOf("TIMESTAMP");
     }
