@@ -68,3 +68,8 @@ A node that has been 250 ms late in the last ten seconds still waits 1 s for its
 Our guess is that the return or the rebuild never reaches three copies under that load. Release 0.5.0 lacks those phases. Two of its runs ran out of file descriptors, and the third had a slowest write of 970 ms and a p99 of 523 ms on other shards.
 
 The figures in this file include the quicker first election, which [was taken out again](../bugs/starved-leaders-replaced-for-ever.md#a-quicker-first-election-made-it-worse).
+
+## On separate machines
+
+We wrote the question down before borrowing machines. **Does a node that returns, or is rebuilt from an empty disk, catch up under 5,000 writes a second?** If it does, the runs above were stopped by their one machine or by the benchmark.
+One machine cannot tell these apart, since its three nodes and the Java client had 23 to 25 of its cores busy, and a node that catches up takes cores from the others. The smallest cluster that can has three servers and two clients.
