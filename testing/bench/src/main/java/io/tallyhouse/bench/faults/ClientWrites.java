@@ -1,6 +1,6 @@
 package io.tallyhouse.bench.faults;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.bench.data.EventFile;
 import io.tallyhouse.bench.load.Fleet;
@@ -18,27 +18,27 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Uploads and commits by the Java client with its defaults, so that its choice of nodes and its resends count. Each write
- * begins when it is due, however many are unanswered, and is timed from then.
+ * begins when it is due, unless its client has {@link Lanes#PLACES} unanswered, and is timed from when it was due.
  */
 final class ClientWrites implements AutoCloseable {
-    /** All of a client's connections share one thread, which must not be what is timed. */
-    private static final int WRITES_PER_CLIENT = 1_000;
-
     /** @param nanos negative if the client gave up */
     record Write(int table, int shard, long dueNanos, long uploadNanos, long nanos) {}
 
     private final List<Tallyhouse> clients = new ArrayList<>();
     private final Workload workload;
     private final Fleet fleet;
-    private final List<Table> tables = new ArrayList<>();
+    private final Lanes lanes;
+    private final List<Table> tables;
     private final RunClock clock;
     private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
     private final Set<String> failures = ConcurrentHashMap.newKeySet();
@@ -48,11 +48,17 @@ final class ClientWrites implements AutoCloseable {
     ClientWrites(Target target, Workload workload) {
         this.workload = workload;
         fleet = Fleet.create(target, workload, Map.of());
-        int each = Math.ceilDiv(fleet.tables().size(), Math.ceilDiv(workload.rate(), WRITES_PER_CLIENT));
-        for (List<Fleet.Member> share : Lists.partition(fleet.tables(), each)) {
+        lanes = new Lanes(workload.rate(), fleet.tables().size());
+        Map<Integer, List<Integer>> shares =
+                IntStream.range(0, fleet.tables().size()).boxed().collect(Collectors.groupingBy(lanes::of));
+        Map<Integer, Table> opened = new TreeMap<>();
+        for (List<Integer> share : shares.values()) {
             clients.add(Tallyhouse.connect(target.urls(), Timeouts.DEFAULT, target.trust()));
-            tables.addAll(target.reopen(share, clients.getLast()));
+            List<Table> reopened =
+                    target.reopen(share.stream().map(fleet.tables()::get).toList(), clients.getLast());
+            Streams.forEachPair(share.stream(), reopened.stream(), opened::put);
         }
+        tables = List.copyOf(opened.values());
         tables.forEach(table -> table.storage().keys());
         clock = RunClock.startingSoon(workload);
         sender = Thread.ofPlatform().name("client-writes").start(this::send);
@@ -107,10 +113,17 @@ final class ClientWrites implements AutoCloseable {
                 EventFile file = new EventFile(
                         serial, 1000 * System.currentTimeMillis(), workload.columnsOf(table), workload.rowsPerFile());
                 clock.awaitUnlessPast(dueNanos);
-                threads.execute(() -> write(table, file, dueNanos));
+                threads.execute(() -> writeInTurn(table, file, dueNanos));
             }
         } catch (InterruptedException told) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private void writeInTurn(int index, EventFile file, long dueNanos) {
+        if (!lanes.run(index, Timeouts.DEFAULT.total(), () -> write(index, file, dueNanos))) {
+            failures.add("a write was never sent, because the cluster or this machine does not keep up with the rate");
+            writes.add(new Write(index, fleet.tables().get(index).shard(), dueNanos, -1, -1));
         }
     }
 

@@ -157,7 +157,7 @@ public final class Incident {
 
     /** Lasts until every copy is back and the node leads its share again, and for a window at least. */
     private void bringBack(String name, Machine victim) throws IOException, InterruptedException {
-        long fromNanos = load.clock().elapsedNanos();
+        long fromNanos = begin(name);
         victim.start();
         try (Monitor monitor = new Monitor(target.ownCluster().adminToken())) {
             monitor.awaitRedundancy(target::urls);
@@ -198,9 +198,16 @@ public final class Incident {
     }
 
     private void during(String name, Action action) throws IOException, InterruptedException {
-        long fromNanos = load.clock().elapsedNanos();
+        long fromNanos = begin(name);
         action.run();
         phases.add(new Phase(name, fromNanos, load.clock().elapsedNanos()));
+    }
+
+    /** A run that fails or is stopped has no report, so this is all that tells how far it came. */
+    private long begin(String phase) {
+        long nowNanos = load.clock().elapsedNanos();
+        target.progress().printf("After %d s: %s%n", Duration.ofNanos(nowNanos).toSeconds(), phase);
+        return nowNanos;
     }
 
     private IncidentReport report() {
