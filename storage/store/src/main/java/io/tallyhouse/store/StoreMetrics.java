@@ -45,10 +45,7 @@ public final class StoreMetrics {
         gauge("store.tombstones", Tags.empty(), () -> index.state().getTombstones());
         age("store.tombstones", Tags.empty(), () -> sweeper.oldestTombstone().map(FeedEntry::getAtMs));
         gauge("store.copies.wanted", Tags.empty(), () -> index.state().getWanted());
-        age(
-                "store.copies.wanted",
-                Tags.empty(),
-                () -> index.wanted(null, 1).stream().findFirst().map(Index.Wanted::sinceMs));
+        age("store.copies.wanted", Tags.empty(), index::oldestWantedMs);
         gauge(
                 "store.pack.garbage.bytes",
                 Tags.empty(),

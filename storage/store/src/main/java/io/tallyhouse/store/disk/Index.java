@@ -45,6 +45,7 @@ public final class Index {
     private final Overlay overlay;
     private final RedoLog log;
     private final RecentVotes recentVotes = new RecentVotes();
+    private final QueueHead wantedHead = new QueueHead();
     private volatile DiskState state;
     private volatile Tenures tenures;
 
@@ -158,6 +159,17 @@ public final class Index {
         return state.getWanted() == 0 ? List.of() : oldestFirst(Section.WANTED, after, limit);
     }
 
+    /** Since when the oldest wanted copy has been so. It stays cheap while a refill empties the queue. */
+    public Optional<Long> oldestWantedMs() {
+        return state.getWanted() == 0 ? Optional.empty() : wantedHead.find(this::firstWantedFrom);
+    }
+
+    private Optional<Long> firstWantedFrom(long fromMs) {
+        List<Long> first =
+                overlay.scan(Section.WANTED.key(fromMs), Section.WANTED.end(), 1, (key, _) -> Section.firstNumber(key));
+        return first.stream().findFirst();
+    }
+
     /** The large objects that are not in the bucket, oldest first. */
     public List<Wanted> outgoing(@Nullable Wanted after, int limit) {
         return state.getUnmovedBytes() == 0 ? List.of() : oldestFirst(Section.OUTGOING, after, limit);
@@ -228,6 +240,11 @@ public final class Index {
             edits.add(new IndexDatabase.Edit(Section.GROUPS.key(), nextTenures.toByteArray()));
         }
         log.commit(edits, extents, summary.votes().size());
+        for (IndexDatabase.Edit edit : edits) {
+            if (Section.WANTED.has(edit.key()) && edit.value() != null) {
+                wantedHead.added(Section.firstNumber(edit.key()));
+            }
+        }
         if (summary.gaveUpVotes()) {
             recentVotes.clear();
         } else {
