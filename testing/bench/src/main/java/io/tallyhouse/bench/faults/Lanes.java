@@ -8,11 +8,11 @@ import java.util.stream.Stream;
 
 /**
  * Divides a load among Java clients, one to a lane. All of a client's connections share one thread, which must not be
- * what is timed, and which does not catch up once thousands of calls are open: journal/design/a-dead-node.md.
+ * what is timed, and it does not catch up once too many calls are open: journal/design/a-dead-node.md.
  */
 final class Lanes {
-    /** More than a lane has waiting while a third of the shards take a second to elect their leaders. */
-    static final int PLACES = 512;
+    /** With twice as many, calls took long enough to be sent twice, which kept them that slow. */
+    static final int PLACES = 256;
 
     private static final int WRITES_PER_SECOND = 1_000;
 
