@@ -73,3 +73,23 @@ The figures in this file include the quicker first election, which [was taken ou
 
 We wrote the question down before borrowing machines. **Does a node that returns, or is rebuilt from an empty disk, catch up under 5,000 writes a second?** If it does, the runs above were stopped by their one machine or by the benchmark.
 One machine cannot tell these apart, since its three nodes and the Java client had 23 to 25 of its cores busy, and a node that catches up takes cores from the others. The smallest cluster that can has three servers and two clients.
+
+**It does catch up, and our guess was wrong.** The return took 180 s, and the rebuild 599 s. What stops at that rate is the Java client, with no fault in the cluster at all.
+
+Each machine had 8 AMD EPYC cores, and a round trip took 2 to 4 ms. Nodes had default settings and no TLS. A small program sent the writes of `bench incident` to 15,000 tables, and afterwards checked each row as `bench commit` does.
+A script on the third server froze its node for 12 s, killed it, started it a minute after the freeze, and later gave it an empty disk. **The hosts took up to half of a machine's cores,** so these runs say little about the targets for latency.
+
+### The client stops by itself
+
+| writes open on one client | what happened |
+|---|---|
+| any number, as in the benchmark | Before any fault, one machine fell from 2,500 writes a second to 200 within two seconds, and did not recover in ten minutes. The other followed, and used up its 20,000 file descriptors. The servers were nearly idle. |
+| at most 512 | Before any fault, two of three machines fell to about two thirds of their rate, and the third did at the death. They stayed behind until the load ended. Each then opened about 1,600 connections a second. |
+| at most 256 | A machine that its host had put 22,000 writes behind caught up in ten seconds. No write failed. |
+
+A call that has had no answer for 500 ms is sent again. The copy needs another connection, and the one that loses is cancelled, which closes its own. That work keeps the calls slow, so a short pause can last for as long as the load does.
+At 833 writes a second, 512 open writes take 610 ms each, and 256 take 310. That fits the rows above, but the hosts differed between them, and we got no profile of a client in that state.
+
+The benchmark made it worse. It meant to give each client 1,000 writes a second, but gave the busiest fifth of the tables to the first, and so about 3,400. The first row had that fault too.
+It now deals the tables out in turn, keeps at most 256 writes open on a client, and prints each phase as it begins. We take this to be why the runs on one machine never ended, but have not repeated them.
+The bound belongs in the client itself, which could also let a losing copy finish and keep its connection. We have built neither, and [the manual](../../docs/reference/known-issues.md) gives the way round.
