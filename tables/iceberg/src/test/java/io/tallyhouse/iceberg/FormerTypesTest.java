@@ -15,6 +15,7 @@ import io.tallyhouse.model.catalog.Definitions;
 import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Head;
 import io.tallyhouse.model.catalog.KnownUpload;
+import io.tallyhouse.model.catalog.RowNumbers;
 import io.tallyhouse.model.catalog.SnapshotDraft;
 import io.tallyhouse.model.catalog.TablePaths;
 import io.tallyhouse.model.catalog.TableRef;
@@ -358,6 +359,16 @@ class FormerTypesTest {
         lake.memory.groups().saveForRebuild(1).run();
 
         assertThatCode(append(file(escaped))::commit).doesNotThrowAnyException();
+    }
+
+    /** SQL's edits copy rows with their numbers, and a restore from a backup counts as a rebuild. */
+    @Test
+    void aFileThatStoresItsRowsNumbersStillLandsAfterARebuild() throws IOException {
+        create(NUMBER);
+        append(file(NUMBER)).commit();
+        lake.memory.groups().saveForRebuild(1).run();
+
+        assertThatCode(append(file(RowNumbers.appendedTo(NUMBER)))::commit).doesNotThrowAnyException();
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.tallyhouse.data.columns.NameIndex.Name;
 import io.tallyhouse.data.columns.NameIndex.Place;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.NameHistory;
+import io.tallyhouse.model.catalog.RowNumbers;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -72,7 +73,8 @@ public final class NewFileIds {
         for (int position = 0; position < group.children().size(); position++) {
             StoredColumn column = group.children().get(position);
             Integer id = column.id();
-            if (id == null) {
+            // The rows' numbers have an id that no table issues.
+            if (id == null || id == RowNumbers.FIELD_ID) {
                 continue;
             }
             boolean mayBeForgotten = history.hasPartlyKnownThroughId() && id <= history.getPartlyKnownThroughId();
