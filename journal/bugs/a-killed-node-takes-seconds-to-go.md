@@ -16,7 +16,7 @@ These are 13 kills under the test's load, beside six busy loops on six cores. We
 
 So commits had resumed in time, and the test would have failed on something that is not promised.
 
-**Fix.** The test now takes the node for dead once it is gone or 0.5 s after the signal, since a killed process runs nothing more. It still counts from the signal, against the same two seconds. Commits that are sent once the process is gone must also be answered within two seconds of that.
+**Fix.** The test now takes the node for dead once it is gone or 0.5 s after the signal, since a killed process runs nothing more. It still counts from the signal, against the same two seconds. If the process outlasts that outage, the wait for the commits that are sent once it is gone is added, so two stalls share the two seconds.
 Whenever the process goes within 0.5 s, it asks what it did before. It no longer fails merely because the process lingers.
 
 **Not built.** A thread cannot raise its own priority again, and nothing runs after `SIGKILL`. Starting the low threads only when a node first yields would not help, since most nodes yield within seconds.

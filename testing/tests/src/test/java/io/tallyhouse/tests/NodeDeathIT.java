@@ -48,7 +48,7 @@ class NodeDeathIT {
         }
     }
 
-    /** From the signal to commits that were sent after the death, unless those sent once the process was gone took longer. */
+    /** From the signal to commits that were sent once the process was gone, less any time that it outlasted the outage. */
     private Duration outageAfterKilling(TestNode node, Load load) {
         long signalledNanos = System.nanoTime();
         cluster.local().process(node.id()).orElseThrow().destroyForcibly();
@@ -56,7 +56,8 @@ class NodeDeathIT {
         node.kill();
         long goneNanos = System.nanoTime();
         long deadNanos = Math.min(goneNanos, surelyDeadNanos);
-        return Comparators.max(
-                load.timeToResume(deadNanos).plusNanos(deadNanos - signalledNanos), load.timeToResume(goneNanos));
+        Duration untilResumed = load.timeToResume(deadNanos).plusNanos(deadNanos - signalledNanos);
+        Duration untilGone = Duration.ofNanos(goneNanos - signalledNanos);
+        return Comparators.min(untilResumed, untilGone).plus(load.timeToResume(goneNanos));
     }
 }
