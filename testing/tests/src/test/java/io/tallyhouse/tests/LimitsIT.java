@@ -41,14 +41,16 @@ class LimitsIT {
     @Test
     void whatIsSpentOnOneNodeIsOwedOnAllUntilTheOperatorLiftsTheLimit() throws IOException, InterruptedException {
         Tenant other = CLUSTER.client().tenant(CLUSTER.newTenant());
+        assertThat(createNamespace(CLUSTER.nodes().getFirst(), tenant, 1).statusCode())
+                .isEqualTo(200);
         limit("ddl", 1, CLUSTER.nodes());
 
         assertThat(createNamespace(CLUSTER.nodes().getFirst(), tenant, 1 << 20).statusCode())
                 .isEqualTo(200);
 
         for (TestNode node : CLUSTER.nodes()) {
-            // The padded request costs 65.
-            awaitUsage(node, "/used/ddl", 65);
+            // The padded request costs 65, and the one before the limit costs 1.
+            awaitUsage(node, "/used/ddl", 66);
             HttpResponse<String> refusal = createNamespace(node, tenant, 0);
             assertThat(refusal.statusCode()).isEqualTo(429);
             assertThat(refusal.headers().firstValueAsLong("Retry-After").orElseThrow())
