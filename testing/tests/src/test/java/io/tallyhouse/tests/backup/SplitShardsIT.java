@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tallyhouse.client.MeteredUsage;
@@ -19,6 +20,7 @@ import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.tests.client.CommandRun;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -48,6 +50,7 @@ class SplitShardsIT {
         tables.forEach(table -> Clicks.uploadAndCommit(table, Clicks.rows(0)));
         run("backup --to", backups);
 
+        Stopwatch buffering = Stopwatch.createStarted();
         List<Long> rows = writeWhile(tables, () -> {
             assertThat(run("shards split 1").required("new-shard").asInt()).isEqualTo(2);
             assertThat(cluster.admin().splitShard(2)).isEqualTo(3);
@@ -73,6 +76,11 @@ class SplitShardsIT {
                         - second.required("copied-objects").asLong())
                 .as("files that the first backup has are not copied again")
                 .isEqualTo(TABLES);
+        if (Collections.max(rows) < 128 && buffering.elapsed().toSeconds() < 290) {
+            assertThat(second.required("copied-objects").asLong())
+                    .as("no pack was due, so the splits have made no object")
+                    .isZero();
+        }
         assertRestores(credentials, rows);
 
         cluster.admin().deleteTenant(tenant.name());
