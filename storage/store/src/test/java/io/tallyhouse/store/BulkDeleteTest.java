@@ -73,7 +73,7 @@ class BulkDeleteTest {
 
     @Test
     void countsNoVoteFromAnotherEpoch() {
-        cluster.restartWith(CLIENT, StoreSettings.REQUEST_TIMEOUT, 300);
+        cluster.restart(CLIENT);
         cluster.beginMove("a", "f");
         cluster.holders.forEach(cluster::tell);
 
