@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("on-request")
 class FlinkIT extends EngineContract<Flink> {
     private static final int STREAMED_ROWS = 400;
+    private static final int ROWS_PER_SECOND = 20;
     private static final int MORE_THAN_IT_REACHES = 100_000;
     private static final String STREAM = "INSERT INTO %s SELECT id, CONCAT('event ', CAST(id AS STRING)) FROM numbers";
 
@@ -60,7 +61,8 @@ class FlinkIT extends EngineContract<Flink> {
                 "execution.checkpointing.interval", "500ms",
                 "execution.checkpointing.dir", checkpoints.toUri().toString(),
                 "execution.checkpointing.num-retained", "1000"));
-        try (Flink killed = withNumbers(settings, STREAMED_ROWS)) {
+        // At one row a second, it cannot end within the time that the test waits for its first rows.
+        try (Flink killed = withNumbers(settings, STREAMED_ROWS, 1)) {
             killed.sql("start " + STREAM, "streamed");
             awaitStreamed(table, STREAMED_ROWS / 10);
         }
@@ -82,7 +84,7 @@ class FlinkIT extends EngineContract<Flink> {
         settings.put("execution.state-recovery.path", checkpoint.toUri().toString());
         // A failed commit must fail the test, not be retried for ever.
         settings.put("restart-strategy.type", "none");
-        try (Flink restored = withNumbers(settings, STREAMED_ROWS)) {
+        try (Flink restored = withNumbers(settings, STREAMED_ROWS, ROWS_PER_SECOND)) {
             restored.sql(STREAM, "streamed");
         }
         assertThat(Lake.rows(table)).isEqualTo(events(-3, STREAMED_ROWS));
@@ -96,7 +98,7 @@ class FlinkIT extends EngineContract<Flink> {
                 "execution.checkpointing.dir", checkpoints.toUri().toString(),
                 "restart-strategy.type", "fixed-delay",
                 "restart-strategy.fixed-delay.attempts", "1000");
-        try (Flink flink = withNumbers(settings, MORE_THAN_IT_REACHES);
+        try (Flink flink = withNumbers(settings, MORE_THAN_IT_REACHES, ROWS_PER_SECOND);
                 NativeWriter writer = new NativeWriter(table)) {
             flink.sql("start " + STREAM, "struck");
             awaitStreamed(table, 1);
@@ -122,12 +124,12 @@ class FlinkIT extends EngineContract<Flink> {
         await().atMost(Engine.PATIENCE).until(() -> countStreamed(Lake.rows(table)) >= atLeast);
     }
 
-    private Flink withNumbers(Map<String, String> settings, int count) throws IOException {
+    private Flink withNumbers(Map<String, String> settings, int count, int perSecond) throws IOException {
         Flink flink = new Flink(lake, settings);
         flink.sql("""
                 CREATE TEMPORARY TABLE numbers (id BIGINT NOT NULL) WITH ('connector' = 'datagen',
-                  'rows-per-second' = '20', 'fields.id.kind' = 'sequence', 'fields.id.start' = '1', 'fields.id.end' = '%d')
-                """, count);
+                  'rows-per-second' = '%d', 'fields.id.kind' = 'sequence', 'fields.id.start' = '1', 'fields.id.end' = '%d')
+                """, perSecond, count);
         return flink;
     }
 }
