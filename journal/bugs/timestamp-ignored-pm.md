@@ -27,3 +27,5 @@ We did not make the casts read PM, because a text would then mean one time in a 
 **What is left.** `from_json` is not guarded if its structure is computed. Neither it nor `cast_to_type` is guarded if it is called as a method.
 
 **Tests.** `SqlHalfDaysIT`, `MendedExpressionsIT#aWriteStoresNoMisreadText`, and the latter's list of refusals.
+
+**A wrong guess.** From DuckDB's source, a reviewer (a model) expected `'10:00:00 PM'::TIME`, with no date, to lose its PM too. Our DuckDB refuses `10:00:00 AM` as out of range, so we added no guard.
