@@ -10,6 +10,9 @@ A scan also begins again whenever the redo log has begun a new lap meanwhile, an
 
 **Fix.** The index remembers where the last look found the head, and moves that back if an entry is queued at an earlier time. One look runs at a time.
 
+**Result.** In a second rebuild, with 3.1 million copies to fetch, 4 of about 320 looks at the node timed out, where before every one had. We do not know what held up those four.
+The refill fetched about 5,000 copies a second there, on other machines and with a partner that lost 3.5 cores to its host. So we have not shown that the fix makes a refill faster.
+
 **Tests.** `QueueHeadTest` checks where each look begins, and that no entry is missed. No test counts RocksDB's steps.
 
 **What is left.** Each pass of the refill, of a move and of the bucket's collector still begins at time zero, on its own thread, and only while some copy is wanted. We left those alone, since a mistake there would skip a copy, and here only misstates an age.

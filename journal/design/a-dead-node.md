@@ -74,7 +74,7 @@ The figures in this file include the quicker first election, which [was taken ou
 We wrote the question down before borrowing machines. **Does a node that returns, or is rebuilt from an empty disk, catch up under 5,000 writes a second?** If it does, the runs above were stopped by their one machine or by the benchmark.
 One machine cannot tell these apart, since its three nodes and the Java client had 23 to 25 of its cores busy, and a node that catches up takes cores from the others. The smallest cluster that can has three servers and two clients.
 
-**It does catch up, and our guess was wrong.** The return took 180 s, and the rebuild 599 s. What stops at that rate is the Java client, with no fault in the cluster at all.
+**It does catch up, and our guess was wrong.** In two runs the return took 180 and 248 s, and the rebuild 599 and 1,189 s. What stops at that rate is the Java client, with no fault in the cluster at all.
 
 Each machine had 8 AMD EPYC cores, and a round trip took 2 to 4 ms. Nodes had default settings and no TLS. A small program sent the writes of `bench incident` to 15,000 tables, and afterwards checked each row as `bench commit` does.
 A script on the third server froze its node for 12 s, killed it, started it a minute after the freeze, and later gave it an empty disk. **The hosts took up to half of a machine's cores,** so these runs say little about the targets for latency.
@@ -85,11 +85,49 @@ A script on the third server froze its node for 12 s, killed it, started it a mi
 |---|---|
 | any number, as in the benchmark | Before any fault, one machine fell from 2,500 writes a second to 200 within two seconds, and did not recover in ten minutes. The other followed, and used up its 20,000 file descriptors. The servers were nearly idle. |
 | at most 512 | Before any fault, two of three machines fell to about two thirds of their rate, and the third did at the death. They stayed behind until the load ended. Each then opened about 1,600 connections a second. |
-| at most 256 | A machine that its host had put 22,000 writes behind caught up in ten seconds. No write failed. |
+| at most 256 | Machines still fell seconds behind, one by 22,000 writes, but they always caught up. No write failed. |
 
 A call that has had no answer for 500 ms is sent again. The copy needs another connection, and the one that loses is cancelled, which closes its own. That work keeps the calls slow, so a short pause can last for as long as the load does.
 At 833 writes a second, 512 open writes take 610 ms each, and 256 take 310. That fits the rows above, but the hosts differed between them, and we got no profile of a client in that state.
 
 The benchmark made it worse. It meant to give each client 1,000 writes a second, but gave the busiest fifth of the tables to the first, and so about 3,400. The first row had that fault too.
-It now deals the tables out in turn, keeps at most 256 writes open on a client, and prints each phase as it begins. We take this to be why the runs on one machine never ended, but have not repeated them.
+It now deals the tables out in turn, keeps at most 256 writes open on a client, and prints each phase as it begins. We take this to be why the runs on one machine never ended, but have not repeated them. The changed benchmark ran to its end once, at 1,001 a second on one machine of 8 cores.
 The bound belongs in the client itself, which could also let a losing copy finish and keep its connection. We have built neither, and [the manual](../../docs/reference/known-issues.md) gives the way round.
+
+### The death, the return and the rebuild
+
+Both runs had 256 writes open on a client, and carried 5,000 a second in every phase. **No write failed, and all 5,050,480 and 8,299,372 acknowledged commits were there exactly once.**
+In the first, only the process died, and it had no start cache. In the second it had one, and came back as after a reboot. The second also had other machines, and [the gauge's fix](../bugs/a-gauge-stepped-over-every-refilled-copy.md).
+One of the first run's two client machines was often seconds behind, even before the death, so its column gives the other's p99 first. Times are of whole writes, in ms.
+
+| phase | first run: one client's p99; both clients' | cores stolen from each server | second run: p50; p99 | cores stolen from each server |
+|---|---|---|---|---|
+| the 40 s before | 161; 7,679 | 3.5, 0.6, 0.4 | 37; 5,782 | 0.5, 0.7, 2.0 |
+| the last 25 s of those | | | 32; 134 | 0.3, 0.9, 1.6 |
+| frozen for 12 s | 604; 3,581 | 3.5, 0.4 | 32; 400 | 1.0, 0.2 |
+| the same, other nodes' tables | 525; 3,585 | | 31; 225 | |
+| down for 48 s more | 459; 5,995 | 2.6, 0.9 | 1,477; 4,110 | 0.9, 2.3 |
+| the return | 156; 913 | 1.2, 0.7, 1.6 | 52; 3,044 | 0.7, 1.7, 1.8 |
+| the 30 s after it | 66; 736 | 1.2, 0.8, 0.2 | 33; 113 | 0.5, 2.0, 1.1 |
+| the rebuild | 161; 983 | 1.2, 0.5, 0.9 | 81; 1,394 | 0.9, 3.5, 1.2 |
+| the 10 to 15 s after it | 129; 573 | 1.3, 1.0, 0.0 | 58; 212 | 0.6, 3.7, 1.2 |
+
+**No target was shown to be met.** The slowest write at the freeze took 986 ms on the first run's better client, and 709 ms in the second run, against 700. At the later `kill -9` it took 873 and 732 ms.
+Against the calm stretch after the return, the return and the rebuild had 2.4 times the p99 on the better client, and 27 and 12 times in the second run. The hosts took different shares in those phases, and the second return began with the clients behind.
+Two servers carry this rate only just. While one of them lost 2.3 cores, writes waited for seconds.
+
+| seconds from the node's start | first return | second return | first rebuild | second rebuild |
+|---|---|---|---|---|
+| its ports are open | 26 | 22 | 7 | 9 |
+| every shard is healthy | 86 | 53 | 13 | 19 |
+| `/health` passes | 26 | 148 | 254 | 537 |
+| every copy is back, and its partners have confirmed it | 180 | 248 | 599 | 1,189 |
+| objects on a server at that start, and at the end | 0.9 and 1.6 million | 0.8 and 1.7 million | 1.7 and over 2.8 million | 1.8 and 5.2 million |
+
+Raft was quick: an empty node had copied every shard within 20 s. **The store takes the time, and has little margin.** It gained 2,500 to 4,000 objects a second.
+
+- After a crash of its process, the node had the holders vote again on about 3,300 missed keys a second, beside the new writes. Its one page at a time, and not its cores, seems to be the limit, since those threads used a quarter of a core.
+- An empty node copied 10,000 to 20,000 rows a second from one partner. It then gained none for a minute in the first run, and for two and a half in the second. By the code, it was reading the other's whole feed. It takes no new writes until both are done, so what it lacks grows meanwhile.
+- It then fetched the bytes of 5,000 to 9,000 small objects a second. At that pace, 20 million would take about an hour.
+
+So the old benchmark would have given up on such a rebuild even with a sound client, since it waits four minutes for the copies. Reading both partners' feeds side by side, and more than one page at a time, is what we would try first.
