@@ -165,8 +165,10 @@ final class RunQueue {
      * Narrows fast and widens slowly. With nothing waiting it returns to a small width, so that a burst does not find a large one.
      *
      * @param isCrowded whether short work has had to wait for cores since the last call
+     * @param yields whether long work has the low priority. It then keeps one more place, but it still narrows, since
+     *     what its jobs ask of the shards, the store and the collector has the usual priority
      */
-    void tick(boolean isCrowded, long nowNanos) {
+    void tick(boolean isCrowded, boolean yields, long nowNanos) {
         // If all its places together get less than a core, other programs have the rest, and shrinking only starves it.
         boolean isStarved = wantsPlace() && cpuNanosSinceTick < nowNanos - tickedAtNanos;
         // Nor is it to blame for a burst of short work, which would otherwise keep it at its smallest.
@@ -174,7 +176,8 @@ final class RunQueue {
         stoodBackAtTick = standsBack;
         cpuNanosSinceTick = 0;
         tickedAtNanos = nowNanos;
-        ceiling = Math.clamp(isToBlame ? width * CEILING_FALL : ceiling * CEILING_RISE, leastWidth, mostWidth);
+        int floor = yields ? leastWidth + JOBS_PER_PLACE : leastWidth;
+        ceiling = Math.clamp(isToBlame ? width * CEILING_FALL : ceiling * CEILING_RISE, floor, mostWidth);
         boolean wouldGain = wantsPlace() ? width < mostPlaces * JOBS_PER_PLACE : !waiting.isEmpty();
         int change = wouldGain ? JOBS_PER_PLACE : Integer.signum(wantsPlace() ? 0 : restingWidth - width);
         width = Math.min(width + change, (int) ceiling);

@@ -105,8 +105,7 @@ public final class Scheduler {
     public void tick(boolean isCrowded) {
         after(() -> {
                     long nowNanos = nowNanos();
-                    // Low threads give way by themselves, and a small pool would leave idle what short work has spared.
-                    queue.tick(isCrowded && !LongWorkPriority.yields(), nowNanos);
+                    queue.tick(isCrowded, LongWorkPriority.yields(), nowNanos);
                     status = new Status(queue.places(), queue.waitingJobs(), queue.heldBack(nowNanos), cpuNanos);
                 })
                 .forEach(this::start);

@@ -134,7 +134,7 @@ final class ModelledNode {
             crowdedMs += busyCores > CORES ? 1 : 0;
             if (nowMs % 20 == 0) {
                 // As on a real node, a tenant that is alone has nobody to give way to.
-                queue.tick(crowdedMs > 2 && (senders.size() > 1 || floodedThreads > 0), nowNanos());
+                queue.tick(crowdedMs > 2 && (senders.size() > 1 || floodedThreads > 0), false, nowNanos());
                 totalCrowdedMs += crowdedMs;
                 crowdedMs = 0;
             }

@@ -236,10 +236,10 @@ class SharedCoresTest {
         int before = queue.places();
 
         queue.standBack(true);
-        IntStream.rangeClosed(1, 5).forEach(tick -> queue.tick(true, tick * 20_000_000L));
+        IntStream.rangeClosed(1, 5).forEach(tick -> queue.tick(true, false, tick * 20_000_000L));
         assertThat(queue.places()).isEqualTo(1);
         queue.standBack(false);
-        queue.tick(true, 120_000_000);
+        queue.tick(true, false, 120_000_000);
 
         assertThat(queue.places()).isEqualTo(before).isGreaterThan(2);
     }
@@ -252,7 +252,7 @@ class SharedCoresTest {
         }
         assertThat(queue.next(0)).isNotNull();
 
-        IntStream.rangeClosed(1, 50).forEach(tick -> queue.tick(true, tick * 20_000_000L));
+        IntStream.rangeClosed(1, 50).forEach(tick -> queue.tick(true, false, tick * 20_000_000L));
 
         assertThat(queue.places()).isEqualTo(32);
     }
