@@ -22,7 +22,7 @@ The first run lost 0.03 cores to the host. We have only its threads' CPU, so a b
 
 So the old pool left two cores idle beside a backlog. At the usual priority the whole pool more than doubled the network threads' waits for a core, from 1.3 threads to 3.1. At the low priority, in that run's last seconds, they were 1.9.
 
-**The pool now keeps all its cores while long work has the low priority.** We had meant to delete the control of its width. It stays for a node whose guard has given up, where nothing else protects short work.
+**So we let the pool keep all its cores while long work has the low priority,** which we [later took back](#a-pool-that-narrows-to-three-places). We had meant to delete the control of its width. It stays for a node whose guard has given up, where nothing else protects short work.
 
 A second run had the packed histories too, and lost 1.18 cores to the host, so its figures only rank roughly. Its tables' histories all fitted the cache, which a first visit's do not. Each row is one burst, and times are in ms.
 
@@ -99,7 +99,21 @@ It ran alternately with `a9660d4d` on 32 cores, in this order. Each pair shared 
 | whole | 0.02 | none | 8.6; 446 ms | 47; 3,801 ms | 3.88 ms | none | 9.5; 22 s |
 | three places | | | cut off by our time limit | | | | |
 
-**We kept the whole pool, because only one run of the variant was quiet.** That run beat both quiet runs of the whole pool for native writes, and no engine failed, so the comparison is worth repeating. A run takes 270 to 340 s.
+Only one run of the variant was quiet, so we repeated the comparison with the seeds 201 to 203.
+
+| pool | cores stolen | writes missed | commit, p50 and p99 | whole write | CPU | engines missed | their p50 and p99 |
+|---|---|---|---|---|---|---|---|
+| whole | 0.11 | none of one file; 384 other requests | 14.4; 188 ms | 111; 999 ms | 4.44 ms | 6.5% | 17 s; missed |
+| three places | 0.03 | none | 7.0; 114 ms | 32; 724 ms | 3.97 ms | none | 12; 26 s |
+| whole | 0.03 | 908 | 9.5; 146 ms | 52; 1,408 ms | 4.16 ms | 4.3% | 12 s; missed |
+| three places | 0.02 | none | 5.9; 85 ms | 24; 387 ms | 3.86 ms | none | 8.8; 22 s |
+| whole | 0.02 | none | 6.6; 74 ms | 31; 288 ms | 3.93 ms | none | 10; 23 s |
+| three places | 0.03 | none | 5.3; 77 ms | 21; 307 ms | 3.71 ms | none | 10; 21 s |
+
+**We chose three places, although its gain in p99 is not proved.** Its median lies inside the whole pool's range, and it lost the last pair. Both sides got faster from pair to pair and the variant always ran second, which favours it.
+But in each of the four quiet pairs it had the lower p50 and the lower CPU. Nothing failed in its four quiet runs, while the whole pool refused native requests and failed engines in three of five.
+So a low priority is not enough. We take the reason to be that what a long job asks of the shards, the store and the collector runs at the usual priority.
+
 The whole pool did much worse here than in the earlier runs, which had 91 to 161 ms and no missed write. We do not know whether the machine, the seeds or later changes are the cause.
 The worst seconds of the run with 446 ms were 9, 10 and 15, and the burst begins at second 30. So the burst is not the only cause of the p99.
 

@@ -207,7 +207,7 @@ The same command ran alternately on 32 cores, in this order, with under 0.1 core
 
 A write costs 6% less, the burst drains almost twice as fast, and no engine fails. **But the commit's p99, which is our main number, doubled at the median of the runs.**
 The suspect is [the wider pool](engine-bursts.md): a low priority does not stop long work from sharing a core's second thread, its caches or the collector. Many changes lie between the two sides, and we have not isolated it.
-To get the old width back, remove `&& !LongWorkPriority.yields()` from `Scheduler.tick`. That has never been timed. [A width between the two has,](engine-bursts.md#a-pool-that-narrows-to-three-places) without a clear result.
+We then took [a width between the two](engine-bursts.md#a-pool-that-narrows-to-three-places). Its p99 was 77 to 137 ms, so the whole pool explains a part of the rise at most.
 
 ## What stands in the way
 

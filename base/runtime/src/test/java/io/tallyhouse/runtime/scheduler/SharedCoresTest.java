@@ -245,6 +245,19 @@ class SharedCoresTest {
     }
 
     @Test
+    void aCrowdedPoolAlsoShrinksAtTheLowPriorityButKeepsOneMorePlace() {
+        assertThat(placesWhenCrowded(false)).isEqualTo(2);
+        assertThat(placesWhenCrowded(true)).isEqualTo(3);
+    }
+
+    private static int placesWhenCrowded(boolean yields) {
+        RunQueue queue = new RunQueue(10);
+        assertThat(queue.places()).isGreaterThan(3);
+        IntStream.rangeClosed(1, 50).forEach(tick -> queue.tick(true, yields, tick * 20_000_000L));
+        return queue.places();
+    }
+
+    @Test
     void aPoolThatOtherProgramsStarveDoesNotShrink() {
         RunQueue queue = new RunQueue(32);
         for (int job = 0; job < 100; job++) {
