@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 
 /**
  * Uploads and commits by the Java client with its defaults, so that its choice of nodes and its resends count. Each write
- * begins when it is due, unless its client has {@link Lanes#PLACES} unanswered, and is timed from when it was due.
+ * begins when it is due, unless its client has {@link ClientLanes#PLACES} unanswered, and is timed from when it was due.
  */
 final class ClientWrites implements AutoCloseable {
     /** @param nanos negative if the client gave up */
@@ -37,7 +37,7 @@ final class ClientWrites implements AutoCloseable {
     private final List<Tallyhouse> clients = new ArrayList<>();
     private final Workload workload;
     private final Fleet fleet;
-    private final Lanes lanes;
+    private final ClientLanes lanes;
     private final List<Table> tables;
     private final RunClock clock;
     private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
@@ -48,7 +48,7 @@ final class ClientWrites implements AutoCloseable {
     ClientWrites(Target target, Workload workload) {
         this.workload = workload;
         fleet = Fleet.create(target, workload, Map.of());
-        lanes = new Lanes(workload.rate(), fleet.tables().size());
+        lanes = new ClientLanes(workload.rate(), fleet.tables().size());
         Map<Integer, List<Integer>> shares =
                 IntStream.range(0, fleet.tables().size()).boxed().collect(Collectors.groupingBy(lanes::of));
         Map<Integer, Table> opened = new TreeMap<>();

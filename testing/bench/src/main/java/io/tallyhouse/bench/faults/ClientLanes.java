@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * Divides a load among Java clients, one to a lane. All of a client's connections share one thread, which must not be
  * what is timed, and it does not catch up once too many calls are open: journal/design/a-dead-node.md.
  */
-final class Lanes {
+final class ClientLanes {
     /** With twice as many, calls took long enough to be sent twice, which kept them that slow. */
     static final int PLACES = 256;
 
@@ -18,7 +18,7 @@ final class Lanes {
 
     private final List<Semaphore> places;
 
-    Lanes(int rate, int tables) {
+    ClientLanes(int rate, int tables) {
         places = Stream.generate(() -> new Semaphore(PLACES, true))
                 .limit(Math.min(Math.ceilDiv(rate, WRITES_PER_SECOND), tables))
                 .toList();

@@ -12,10 +12,10 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class LanesTest {
+class ClientLanesTest {
     @Test
     void noClientGetsMuchMoreThanItsShareOfAnUnevenLoad() {
-        Lanes lanes = new Lanes(5_000, 15_000);
+        ClientLanes lanes = new ClientLanes(5_000, 15_000);
         Zipf tables = new Zipf(15_000, 0.8);
         SplittableRandom random = new SplittableRandom(1);
         int[] writes = new int[lanes.count()];
@@ -27,11 +27,11 @@ class LanesTest {
 
     @Test
     void aFullLaneBeginsNoWriteUntilOneHasEndedAndHoldsUpNoOtherLane() throws InterruptedException {
-        Lanes lanes = new Lanes(2_000, 2);
-        CountDownLatch begun = new CountDownLatch(Lanes.PLACES);
+        ClientLanes lanes = new ClientLanes(2_000, 2);
+        CountDownLatch begun = new CountDownLatch(ClientLanes.PLACES);
         Semaphore answers = new Semaphore(0);
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int write = 0; write < Lanes.PLACES; write++) {
+            for (int write = 0; write < ClientLanes.PLACES; write++) {
                 threads.execute(() -> lanes.run(0, Duration.ZERO, () -> {
                     begun.countDown();
                     answers.acquireUninterruptibly();
@@ -42,7 +42,7 @@ class LanesTest {
                 assertThat(lanes.run(0, Duration.ZERO, () -> {})).isFalse();
                 assertThat(lanes.run(1, Duration.ZERO, () -> {})).isTrue();
             } finally {
-                answers.release(Lanes.PLACES);
+                answers.release(ClientLanes.PLACES);
             }
         }
 
