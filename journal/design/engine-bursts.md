@@ -103,7 +103,7 @@ Only one run of the variant was quiet, so we repeated the comparison with the se
 
 | pool | cores stolen | writes missed | commit, p50 and p99 | whole write | CPU | engines missed | their p50 and p99 |
 |---|---|---|---|---|---|---|---|
-| whole | 0.11 | none of one file; 384 other requests | 14.4; 188 ms | 111; 999 ms | 4.44 ms | 6.5% | 17 s; missed |
+| whole | 0.11 | 384, in the warm-up | 14.4; 188 ms | 111; 999 ms | 4.44 ms | 6.5% | 17 s; missed |
 | three places | 0.03 | none | 7.0; 114 ms | 32; 724 ms | 3.97 ms | none | 12; 26 s |
 | whole | 0.03 | 908 | 9.5; 146 ms | 52; 1,408 ms | 4.16 ms | 4.3% | 12 s; missed |
 | three places | 0.02 | none | 5.9; 85 ms | 24; 387 ms | 3.86 ms | none | 8.8; 22 s |
@@ -112,7 +112,8 @@ Only one run of the variant was quiet, so we repeated the comparison with the se
 
 **We chose three places, although its gain in p99 is not proved.** Its median lies inside the whole pool's range, and it lost the last pair. Both sides got faster from pair to pair and the variant always ran second, which favours it.
 But in each of the four quiet pairs it had the lower p50 and the lower CPU. Nothing failed in its four quiet runs, while the whole pool refused native requests and failed engines in three of five.
-So a low priority is not enough. We take the reason to be that what a long job asks of the shards, the store and the collector runs at the usual priority.
+[A later run](where-the-time-goes.md#release-060-against-earlier-ones) of three places did refuse requests in its warm-up.
+So a low priority seems not to be enough. We take the reason to be that what a long job asks of the shards, the store and the collector runs at the usual priority.
 
 The whole pool did much worse here than in the earlier runs, which had 91 to 161 ms and no missed write. We do not know whether the machine, the seeds or later changes are the cause.
 The worst seconds of the run with 446 ms were 9, 10 and 15, and the burst begins at second 30. So the burst is not the only cause of the p99.

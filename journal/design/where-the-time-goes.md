@@ -209,10 +209,43 @@ A write costs 6% less, the burst drains almost twice as fast, and no engine fail
 The suspect is [the wider pool](engine-bursts.md): a low priority does not stop long work from sharing a core's second thread, its caches or the collector. Many changes lie between the two sides, and we have not isolated it.
 We then took [a width between the two](engine-bursts.md#a-pool-that-narrows-to-three-places). Its p99 was 77 to 137 ms, so the whole pool explains a part of the rise at most.
 
+## Release 0.6.0 against earlier ones
+
+The same command ran alternately on 32 cores, in this order, with the seeds 301 to 303. The new side is `c4dc5afd`. Every run passed its check.
+
+| build | cores stolen | commit, p50 and p99 | whole write | p99 of 50 to 500 files | CPU | compacted | engines missed |
+|---|---|---|---|---|---|---|---|
+| 0.5.0 | 0.14 | 20.6; 175 ms | 102; 504 ms | 13.0 s | 4.54 ms | 0.97 | 53% |
+| new | 0.02 | 5.8; 129 ms | 25; 622 ms | 158 ms | 3.87 ms | 1.78 | none |
+| 0.5.0 | 0.00 | 15.8; 124 ms | 77; 440 ms | 8.4 s | 4.55 ms | 1.10 | 52% |
+| new | 0.01 | 5.8; 100 ms | 23; 304 ms | 179 ms | 3.96 ms | 1.89 | none |
+| 0.5.0 | 0.02 | 23.2; 169 ms | 103; 634 ms | 26.3 s | 4.57 ms | 0.90 | 59% |
+| new | 0.28 | 6.6; 71 ms | 26; 366 ms | 186 ms | 3.94 ms | 1.74 | none |
+
+The median commit is three times as quick, large commits fifty times or more, and a write costs 14% less while almost twice as much is compacted. **The p99 of small writes, which is our main number, gained little for sure.** It was lower in each pair, but the ranges overlap.
+The last run of 0.5.0 missed two large commits. The second new run refused 118 commits and 120 uploads in its warm-up, and 33 uploads of engines at a time that we did not keep.
+
+Each side ran its own generator and launcher. The new generator gives engines' commits their own connections, asks for gzip, and builds large commits off its driver's thread. The new nodes have heaps of 6 GiB, and the old ones 3. We did not separate those effects from the server's.
+
+The first version ran the plain load, which is all that it has. Its stolen cores are the host's count of waiting, over the whole run.
+
+    tallyhouse bench commit --live-uploads --skew 0 --rate 4000 --tables 600 --warm-up 20 --seconds 15
+
+| build | cores stolen | commit, p50 and p99 | upload, p99 | CPU |
+|---|---|---|---|---|
+| `283c433` | 0.39 | 74; 759 ms | 600 ms | 4.72 ms |
+| new | 0.02 | 2.4; 6.2 ms | 7.2 ms | 2.65 ms |
+| `283c433` | 0.09 | 39; 305 ms | 287 ms | 5.02 ms |
+| new | 0.02 | 2.4; 6.0 ms | 6.8 ms | 2.48 ms |
+| `283c433` | 0.03 | 34; 202 ms | 169 ms | 4.96 ms |
+| new | 0.01 | 2.3; 5.8 ms | 6.6 ms | 2.37 ms |
+
+The old version was much slower than [on another machine](measurements-0.4.md), and we do not know why. Release 0.4.0 had 5.9 to 10.7 ms and 2.2 to 2.6 ms of CPU there, so this load shows no gain since.
+
 ## What stands in the way
 
 - **The profile is flat, and the rewritten fronts are a seventh of it.** The store, RocksDB, applying and Raft take 2.4 cores of a server, and the kernel has a third of all CPU. One log for the store and Raft has not been built, and [a commit still passes eight wake-ups](after-the-tick.md).
 - **The largest tables are still rendered by the request that asks for them.** One busy table's readers all meet on its leader.
-- **A burst of engines still takes over 30 s on one machine,** while the nodes use 22 of its 32 cores. [The width of long work](engine-visits.md#why-a-burst-drains-more-slowly-than-its-cpu-explains) is the suspect. [It has changed since,](engine-bursts.md) and so has the guard below.
+- **A burst of engines still takes almost 30 s on one machine,** while the nodes use 20 of its 32 cores. [The width of long work](engine-visits.md#why-a-burst-drains-more-slowly-than-its-cpu-explains) is the suspect. [It has changed since,](engine-bursts.md) and so has the guard below.
 - **The low priority gives way under this load.** Seven of nine servers ran long work at the usual priority for nearly the whole run, because [its guard](priorities.md) saw starvation.
 - **A tick's uploads** need [80 ms or more](upload-front.md) in the store alone, against 30 ms for the whole write.
