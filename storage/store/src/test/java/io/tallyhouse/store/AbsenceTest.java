@@ -16,6 +16,7 @@ import io.tallyhouse.model.RebuildPlan;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.StoredObject;
 import io.tallyhouse.store.agreement.Placement;
+import io.tallyhouse.store.format.Pact;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -441,8 +442,9 @@ class AbsenceTest {
         cluster.refuse((_, request) -> request.hasFeed());
         cluster.wipe("b");
         List.of("b", "c").forEach(cluster::start);
-        eventually(() ->
-                assertThat(cluster.lastReport("c", "a").getPactsList()).anyMatch(half -> half.getPartnerSince() != 0));
+        // A stall while the cluster was founded can have left c with a half that is ending.
+        eventually(() -> assertThat(cluster.lastReport("c", "a").getPactsList())
+                .anyMatch(half -> half.getPartnerSince() != 0 && half.getStage() != Pact.Stage.ENDING));
     }
 
     private void rebootAndExpectEverything(String rebooted) throws IOException {
