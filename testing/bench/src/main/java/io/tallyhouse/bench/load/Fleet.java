@@ -1,13 +1,17 @@
 package io.tallyhouse.bench.load;
 
+import com.google.common.collect.Maps;
 import io.tallyhouse.bench.data.EventFile;
 import io.tallyhouse.client.Table;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.client.http.RoutePath;
 import io.tallyhouse.model.TableId;
+import io.tallyhouse.model.access.TenantRole;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
@@ -55,6 +59,35 @@ public record Fleet(List<Tenant> tenants, List<Member> tables) {
                                 "t" + index,
                                 columnsOf.applyAsInt(index),
                                 tableProperties)));
+    }
+
+    /** The same tables, for a new credential of each tenant that can only read. */
+    public Fleet forReaders(Target target) {
+        Map<String, Tenant> readers = Maps.uniqueIndex(
+                Parallel.map(
+                        "Signing readers in",
+                        tenants.size(),
+                        Parallel.callers(),
+                        target.progress(),
+                        index -> readerOf(target, tenants.get(index))),
+                Tenant::name);
+        return new Fleet(
+                List.copyOf(readers.values()),
+                tables.stream()
+                        .map(member -> new Member(
+                                Objects.requireNonNull(
+                                        readers.get(member.tenant().name())),
+                                member.table(),
+                                member.shard(),
+                                member.commitPath()))
+                        .toList());
+    }
+
+    private static Tenant readerOf(Target target, Tenant tenant) {
+        Tenant reader = target.signIn(tenant.access().create("reader-" + UUID.randomUUID(), TenantRole.READ));
+        // Fetched now, so that the first query is like any other.
+        reader.token();
+        return reader;
     }
 
     private static Member createTable(Tenant tenant, String name, int columns, Map<String, String> properties) {

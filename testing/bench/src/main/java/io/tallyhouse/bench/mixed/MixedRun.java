@@ -71,7 +71,7 @@ public final class MixedRun {
         this.appends = TimedRun.prepare(target, engineFleet, schedule.appends(), style);
         this.writes = TimedRun.prepare(target, fleet, schedule.writes(), style);
         Leaders leaders = new Leaders(target.urls());
-        this.queries = new MixedReaders(fleet, part, leaders, sightings);
+        this.queries = new MixedReaders(fleet.forReaders(target), part, leaders, sightings);
         this.engines =
                 new Engines(engineFleet, schedule.appends(), appends.writers().ledger(), leaders);
         this.swaps = new Swaps(fleet, leaders);
