@@ -5,7 +5,7 @@
 
   <groupId>io.tallyhouse</groupId>
   <artifactId>tallyhouse</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>A multi-tenant lakehouse warehouse with a sharded, replicated catalog</description>
 

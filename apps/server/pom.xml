@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.tallyhouse</groupId>
     <artifactId>tallyhouse</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 

@@ -6,7 +6,7 @@
   <!-- Not a child of the root: its managed versions of Netty, Jackson and Guava would replace the engines' own. -->
   <groupId>io.tallyhouse</groupId>
   <artifactId>tallyhouse-engines</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>Parent of the stock engines: each leaves its class path in target/classpath, for a process of its own</description>
 

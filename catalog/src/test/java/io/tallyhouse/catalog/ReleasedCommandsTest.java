@@ -24,9 +24,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Commands of the previous level must make the very rows that its release made of them, or the replicas of a cluster that
+ * Commands of an earlier level must make the very rows that its release made of them, or the replicas of a cluster that
  * is being upgraded would differ. If this fails, put the change behind a gate. The recording must never be made again.
  *
  * <p>To record a new release, run {@code scripts/test catalog tables/iceberg -Drecord-commands=DIR} with an empty directory,
@@ -36,9 +38,10 @@ final class ReleasedCommandsTest {
     private static final Path RECORDINGS = Path.of("src/test/released-commands");
     private static final int SHOWN_CHARACTERS = 1500;
 
-    @Test
-    void everyCommandMakesTheRowsThatThePreviousReleaseMade() throws IOException {
-        List<List<Played>> histories = RecordedCommands.read(RECORDINGS.resolve(Level.OLDEST.release() + ".gz"));
+    @ParameterizedTest
+    @EnumSource(names = {"FIVE", "SIX"})
+    void everyCommandMakesTheRowsThatItsReleaseMade(Level level) throws IOException {
+        List<List<Played>> histories = RecordedCommands.read(RECORDINGS.resolve(level.release() + ".gz"));
         List<String> differences = new ArrayList<>();
         for (int number = 0; number < histories.size(); number++) {
             StateMachine machine = shard();

@@ -50,7 +50,7 @@ final class ShardLevelTest {
                 .build();
 
         assertThatThrownBy(() -> groups.propose(1, ShardSection.HOME.address(command.toByteString())))
-                .hasRootCauseMessage("release 0.6.0 cannot follow level 7; run a later release");
+                .hasRootCauseMessage("release 0.7.0 cannot follow level 8; run a later release");
     }
 
     @Test

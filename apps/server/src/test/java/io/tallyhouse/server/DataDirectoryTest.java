@@ -89,7 +89,7 @@ class DataDirectoryTest {
     void anUnknownFormatIsRefused() throws IOException {
         DataDirectory.open(path, "a").close();
         Path identity = path.resolve("identity");
-        Files.writeString(identity, Files.readString(identity).replace("format 5", "format 7"));
+        Files.writeString(identity, Files.readString(identity).replace("format 5", "format 8"));
         assertThatThrownBy(() -> DataDirectory.open(path, "a")).hasMessageContaining("not in the format");
     }
 }

@@ -103,12 +103,12 @@ record Joining(
 
     /** The highest that all can follow. A founder of the previous release would drop a higher one from its map. */
     private Level levelOfFounders() {
-        boolean allFollow = root.gossip().fetchReleases(Lists.transform(configured, ClusterNode::id)).stream()
-                .allMatch(founder -> founder.running()
+        return Level.of(root.gossip().fetchReleases(Lists.transform(configured, ClusterNode::id)).stream()
+                .mapToInt(founder -> founder.running()
                         .orElseThrow(() -> Failure.UNAVAILABLE.because(founder.id() + " does not answer"))
                         .release()
-                        .canFollow(Level.NEWEST));
-        return allFollow ? Level.NEWEST : Level.OLDEST;
+                        .highestLevel())
+                .reduce(Level.NEWEST.number(), Math::min));
     }
 
     /**

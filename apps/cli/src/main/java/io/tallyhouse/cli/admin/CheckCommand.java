@@ -75,9 +75,8 @@ public final class CheckCommand extends ClientCommand {
     private CheckTotals check(Admin admin, int shards) {
         try {
             CheckTotals audited = admin.check(rows, this::print, this::heldUp);
-            List<CheckTotals.Problem> differences = new ReplicaCheck(
-                            new NewerNodes(connection), spec.commandLine().getErr()::println)
-                    .run(shards);
+            List<CheckTotals.Problem> differences =
+                    new ReplicaCheck(admin, spec.commandLine().getErr()::println).run(shards);
             differences.forEach(this::print);
             return audited.plus(new CheckTotals(0, 0, 0, 0, differences.size()));
         } catch (RequestException failed) {

@@ -6,12 +6,16 @@ package io.tallyhouse.model.upgrade;
  */
 public enum Level implements Gate {
     FIVE(5, 4, "0.5.0"),
-    SIX(6, 6, "0.6.0");
+    SIX(6, 6, "0.6.0"),
+    SEVEN(7, 7, "0.7.0");
 
     /** The level of whatever names none. */
     public static final Level OLDEST = FIVE;
 
-    public static final Level NEWEST = SIX;
+    /** The level of the release from which this one rolls. */
+    public static final Level PREVIOUS = SIX;
+
+    public static final Level NEWEST = SEVEN;
 
     private final int number;
     private final int rules;

@@ -28,7 +28,7 @@ class ReleasedBucketTest extends BucketCase {
     private static final Path RELEASES = Path.of("src/test/released-buckets");
 
     @ParameterizedTest
-    @ValueSource(strings = "0.5.0")
+    @ValueSource(strings = {"0.5.0", "0.6.0"})
     void whatAReleaseMovedIsReadAndCanBeDeleted(String release) throws IOException {
         try (FileSystem archive = FileSystems.newFileSystem(RELEASES.resolve(release + ".zip"))) {
             copy(archive.getPath("nodes"), cluster.directory(""));

@@ -18,6 +18,7 @@ import io.tallyhouse.client.Tallyhouse;
 import io.tallyhouse.client.Tenant;
 import io.tallyhouse.harness.Clicks;
 import io.tallyhouse.harness.TestCluster;
+import io.tallyhouse.model.upgrade.Level;
 import io.tallyhouse.model.upgrade.Release;
 import io.tallyhouse.replication.rows.Database;
 import io.tallyhouse.replication.rows.Databases;
@@ -45,7 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RollingUpgradeIT {
     private static final int SHARDS = 6;
-    private static final String OLD = "0.5.0";
+    private static final String OLD = Level.PREVIOUS.release();
     private static final String NEW = Release.THIS.version();
     private static final List<String> NODES = List.of("node1", "node2", "node3");
 
@@ -77,12 +78,12 @@ class RollingUpgradeIT {
     @Test
     @Order(1)
     void nodesRollForwardAndBackUnderLoadAndNoRequestFails() throws Exception {
-        command("upgrade status").failsWith(1, "runs release 0.5.0");
+        command("upgrade status").failsWith(1, "runs release " + OLD);
         try (UpgradeTraffic traffic = new UpgradeTraffic(client, cluster.description())) {
             roll(traffic, "node1");
-            assertStatus(5, NEW, OLD, OLD);
+            assertStatus(6, NEW, OLD, OLD);
             assertThat(command("upgrade finalize").err())
-                    .contains("node2 runs release 0.5.0", "node3 runs release 0.5.0");
+                    .contains("node2 runs release " + OLD, "node3 runs release " + OLD);
             assertCheckComparesAllReplicas();
 
             roll(traffic, "node2");
@@ -93,13 +94,13 @@ class RollingUpgradeIT {
             cluster.run(THIS, "up").lines();
 
             roll(traffic, "node3");
-            assertStatus(5, NEW, NEW, NEW);
-            command("backup --to", backups.resolve("five")).lines();
+            assertStatus(6, NEW, NEW, NEW);
+            command("backup --to", backups.resolve("six")).lines();
 
             begin(traffic, "node2", "taking back");
             cluster.stop("node2");
             cluster.run(PREVIOUS, "up").lines();
-            assertStatus(5, NEW, OLD, NEW);
+            assertStatus(6, NEW, OLD, NEW);
             traffic.goOnTo("checking");
             assertCheckComparesAllReplicas();
 
@@ -107,7 +108,7 @@ class RollingUpgradeIT {
             traffic.keepEnginesOff("");
             traffic.goOnTo("finalizing");
             command("upgrade finalize").lines();
-            assertStatus(6, NEW, NEW, NEW);
+            assertStatus(7, NEW, NEW, NEW);
             traffic.goOnTo("after");
             traffic.goOnTo("stopping");
             traffic.stopAndVerify();
@@ -140,11 +141,11 @@ class RollingUpgradeIT {
     @Test
     @Order(3)
     void thePreviousReleaseReadsABackupOfItsOwnLevelAndNoLaterOne() throws Exception {
-        command("backup --to", backups.resolve("six")).lines();
+        command("backup --to", backups.resolve("seven")).lines();
 
-        cluster.run(PREVIOUS, "restore --tenant busy --as five --from", backups.resolve("five"))
+        cluster.run(PREVIOUS, "restore --tenant busy --as six --from", backups.resolve("six"))
                 .lines();
-        assertThat(cluster.run(PREVIOUS, "restore --tenant busy --as six --from", backups.resolve("six"))
+        assertThat(cluster.run(PREVIOUS, "restore --tenant busy --as seven --from", backups.resolve("seven"))
                         .err())
                 .contains("made by a later release");
     }
@@ -159,13 +160,13 @@ class RollingUpgradeIT {
         cluster.wipe("node3");
         Process stray = cluster.start(PREVIOUS, "node3");
         eventually(() -> assertThat(cluster.log("node3"))
-                .contains("has been upgraded to level 6, which the release of node3 cannot follow"));
+                .contains("has been upgraded to level 7, which the release of node3 cannot follow"));
         stray.destroy();
         stray.waitFor();
         assertThat(cluster.disk("node3").resolve("cluster/map")).doesNotExist();
 
         cluster.run(THIS, "up").lines();
-        assertStatus(6, NEW, NEW, NEW);
+        assertStatus(7, NEW, NEW, NEW);
         eventually(RollingUpgradeIT::assertCheckComparesAllReplicas);
     }
 
@@ -226,13 +227,13 @@ class RollingUpgradeIT {
         cluster.start(THIS, "node2");
 
         cluster.run(THIS, "up").lines();
-        assertStatus(5, NEW, NEW, OLD);
-        assertThat(command("restore --from", backups.resolve("six")).err()).contains("made by a later release");
+        assertStatus(6, NEW, NEW, OLD);
+        assertThat(command("restore --from", backups.resolve("seven")).err()).contains("made by a later release");
 
         cluster.run(THIS, "up --roll").lines();
         command("upgrade finalize").lines();
-        command("restore --from", backups.resolve("five")).lines();
-        assertStatus(6, NEW, NEW, NEW);
+        command("restore --from", backups.resolve("six")).lines();
+        assertStatus(7, NEW, NEW, NEW);
         assertCheckComparesAllReplicas();
     }
 
