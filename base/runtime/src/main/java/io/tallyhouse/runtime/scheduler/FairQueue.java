@@ -84,6 +84,18 @@ public final class FairQueue<C, T> {
         return flow == null ? null : flow.items.peek();
     }
 
+    public @Nullable T removeNewestOf(C caller) {
+        Flow flow = flows.get(caller);
+        if (flow == null || flow.items.isEmpty()) {
+            return null;
+        }
+        if (flow.items.size() == 1) {
+            order.remove(flow);
+        }
+        size--;
+        return flow.items.removeLast();
+    }
+
     /** The newest comes first. */
     Stream<T> newestOf(C caller) {
         Flow flow = flows.get(caller);

@@ -14,18 +14,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests that wait for a leader, which takes them by tenant in turn. It takes only so many bytes before some have been
- * answered, since nothing can pass a command that is in the log. Thread-safe.
+ * answered, since nothing can pass a command that is in the log. When it is full, the tenant that holds the most
+ * loses its newest requests. Thread-safe.
  */
 final class RequestQueue {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
-    private static final long MAX_BYTES = 16 << 20;
-    /** A full queue has this much more for the tenants that have nothing waiting. */
-    private static final long RESERVE_BYTES = 4 << 20;
 
     private static final int OVERHEAD_BYTES = 1024;
     private static final int CREDIT_BYTES = 32 << 10;
@@ -49,6 +49,7 @@ final class RequestQueue {
         private final int onlyInTerm;
         private final long arrivalNanos;
         private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+        private final AtomicReference<QueueRoom.@Nullable Share> share = new AtomicReference<>();
         private volatile boolean isInFlight;
 
         private Request(ByteString payload, Payer payer, Origin origin, int onlyInTerm, long arrivalNanos) {
@@ -86,6 +87,13 @@ final class RequestQueue {
         private long bytes() {
             return (long) payload.size() + OVERHEAD_BYTES;
         }
+
+        private void releaseRoom() {
+            QueueRoom.Share held = share.getAndSet(null);
+            if (held != null) {
+                held.release(bytes());
+            }
+        }
     }
 
     /** Short and long requests each have one, so that neither kind can starve the other. */
@@ -109,7 +117,7 @@ final class RequestQueue {
 
     private final Lane shortLane = new Lane();
     private final Lane longLane = new Lane();
-    private final AtomicLong bytes = new AtomicLong();
+    private final QueueRoom room = new QueueRoom();
     private final LongSupplier nanoTime;
     private final Reply overloaded;
     private volatile long mostLongInFlight = LONG_BYTES_IN_FLIGHT;
@@ -128,14 +136,14 @@ final class RequestQueue {
 
     CompletableFuture<Reply> add(ByteString payload, Payer payer, Origin origin, int onlyInTerm) {
         Request request = new Request(payload, payer, origin, onlyInTerm, nanoTime.getAsLong());
-        enqueue(request).ifPresent(refusal -> answer(request, refusal));
+        receive(request, true);
         return request.reply;
     }
 
     /** A request that need not wait. It counts against the bound until it is answered, which it is at once if refused. */
     Request admit(ByteString payload, Payer payer) {
         Request request = new Request(payload, payer, Origin.getDefaultInstance(), 0, nanoTime.getAsLong());
-        count(request).ifPresent(refusal -> answer(request, refusal));
+        receive(request, false);
         return request;
     }
 
@@ -193,7 +201,7 @@ final class RequestQueue {
     /** The first answer counts. */
     void answer(Request request, Reply reply) {
         if (request.reply.complete(reply)) {
-            bytes.addAndGet(-request.bytes());
+            request.releaseRoom();
             if (request.isInFlight) {
                 laneOf(request).bytesInFlight.addAndGet(-request.bytes());
             }
@@ -210,6 +218,9 @@ final class RequestQueue {
 
     void refuseOverdue() {
         answer(removeOldest(this::isOverdue), overloaded);
+        synchronized (this) {
+            room.forgetIdle();
+        }
     }
 
     boolean isOverdue(Request request) {
@@ -231,23 +242,51 @@ final class RequestQueue {
         return overloaded;
     }
 
-    /** Returns the refusal, if any. */
-    private synchronized Optional<Reply> enqueue(Request request) {
-        Optional<Reply> refusal = count(request);
-        if (refusal.isEmpty()) {
-            laneOf(request).waiting.add(request.payer.tenant(), request);
-        }
-        return refusal;
+    /** Answers are given outside the lock, since they run their senders' code. */
+    private void receive(Request request, boolean waits) {
+        List<Request> displaced = new ArrayList<>(0);
+        Optional<Reply> refusal = enter(request, waits, displaced);
+        answer(displaced, overloaded);
+        refusal.ifPresent(reply -> answer(request, reply));
     }
 
-    private synchronized Optional<Reply> count(Request request) {
-        FairQueue<Integer, Request> waiting = laneOf(request).waiting;
-        int tenant = request.payer.tenant();
-        long excessBytes = bytes.addAndGet(request.bytes()) - MAX_BYTES;
-        if (excessBytes > 0 && (excessBytes > RESERVE_BYTES || waiting.oldestOf(tenant) != null)) {
+    /** Returns the refusal, if any. */
+    private synchronized Optional<Reply> enter(Request request, boolean waits, List<Request> displaced) {
+        if (closed) {
+            return Optional.of(LeaderReplies.NOT_LEADER);
+        }
+        QueueRoom.Share share = room.of(request.payer.tenant());
+        long bytes = request.bytes();
+        while (!share.fits(bytes)) {
+            Request newest = removeNewestOfAny(share.heavierWith(bytes));
+            if (newest == null) {
+                break;
+            }
+            newest.releaseRoom();
+            displaced.add(newest);
+        }
+        if (!share.fits(bytes) && !share.fitsInReserve(bytes)) {
             return Optional.of(overloaded);
         }
-        return closed ? Optional.of(LeaderReplies.NOT_LEADER) : Optional.empty();
+        share.take(bytes);
+        request.share.set(share);
+        if (waits) {
+            laneOf(request).waiting.add(share.tenant, request);
+        }
+        return Optional.empty();
+    }
+
+    /** A tenant's long work goes before its short. */
+    private @Nullable Request removeNewestOfAny(List<QueueRoom.Share> shares) {
+        for (QueueRoom.Share share : shares) {
+            for (Lane lane : List.of(longLane, shortLane)) {
+                Request newest = lane.waiting.removeNewestOf(share.tenant);
+                if (newest != null) {
+                    return newest;
+                }
+            }
+        }
+        return null;
     }
 
     private synchronized List<Request> removeOldest(Predicate<Request> test) {

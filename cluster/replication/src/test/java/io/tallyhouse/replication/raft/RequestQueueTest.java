@@ -77,6 +77,44 @@ class RequestQueueTest {
     }
 
     @Test
+    void aFullQueueMakesRoomAtTheCostOfItsHeaviestTenant() {
+        List<CompletableFuture<Reply>> heaviest = add(new Payer(1, false), 130, 100_000);
+        List<CompletableFuture<Reply>> lighter = add(new Payer(2, true), 60, 100_000);
+        List<CompletableFuture<Reply>> light = add(new Payer(3, false), 50, 500);
+
+        assertThat(lighter).noneMatch(CompletableFuture::isDone);
+        assertThat(light).noneMatch(CompletableFuture::isDone);
+        assertThat(heaviest.subList(0, 100)).noneMatch(CompletableFuture::isDone);
+        assertThat(heaviest.getLast()).isCompletedWithValue(queue.overloaded());
+    }
+
+    @Test
+    void theLargestCommandsOfSeveralTenantsLeaveRoomForASmallOne() {
+        IntStream.rangeClosed(1, 8).forEach(tenant -> add(new Payer(tenant, false), 1, (4 << 20) - 1024));
+
+        assertThat(add(new Payer(9, false), 20, 500)).noneMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void readsThatHaveBegunLeaveRoomForALightTenants() {
+        ByteString large = ByteString.copyFrom(new byte[100_000]);
+        for (int read = 0; read < 600; read++) {
+            queue.admit(large, new Payer(1 + read / 200, true));
+        }
+
+        assertThat(add(new Payer(4, false), 20, 500)).noneMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void aTenantIsLightAgainOnceItHasItsAnswers() {
+        add(new Payer(1, false), 200, 100_000);
+        queue.redirectAll();
+        add(new Payer(2, false), 200, 100_000);
+
+        assertThat(add(new Payer(1, false), 20, 100_000)).noneMatch(CompletableFuture::isDone);
+    }
+
+    @Test
     void onlyTheRequestsThatHaveWaitedTooLongAreRefused() {
         List<CompletableFuture<Reply>> old = add(new Payer(1, true), 2, 500);
         nanos.addAndGet(Duration.ofMillis(2001).toNanos());
