@@ -456,6 +456,7 @@ paths:
         - {name: total-row, in: query, description: For a last line of CSV that looks like totals, schema: {type: string, enum: [skip, keep]}}
         - {name: on-error, in: query, description: Whether a bad event refuses the request or is left out and named in the reply, schema: {type: string, enum: [refuse, skip], default: refuse}}
         - {name: events-path, in: query, description: "The field whose array holds the events, as in batch or data.events", schema: {type: string}}
+        - {name: dedupe, in: query, description: "With false, the table's dedupe.key neither checks these ids nor remembers them", schema: {type: boolean}}
         - {name: exact, in: query, description: "Refuse a value that would be cut, replaced or read as another type of JSON", schema: {type: boolean}}
       requestBody:
         content:

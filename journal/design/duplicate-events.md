@@ -15,11 +15,32 @@ Each node batches its own posts, so only the table's shard can decide. It keeps 
 | a sweep over the ids | a list of each commit's ids, with a timer | The list doubles the bytes, and each delete would need a read, in case the id had landed again. |
 | ids in the parts of a staged commit | one command | A post of a million events would hold the shard for seconds. |
 
-The row has the snapshot of its event. After a restore or an emptying of the table, an id counts only if the head still builds on that snapshot, so replayed events land again. That costs a seek only for a duplicate from before such a snapshot.
-
 The sweep comes last in a tidying. As a timer it would come first, use up each step's budget, and let the table's expiry fall into arrears, which slows its writers.
 
 A resend finds all its own ids known. So a post that dropped any keeps its receipt with its key, and one that kept none is told that it dropped nothing.
+
+## When an id counts
+
+Each snapshot has a set of *landings*, and an id counts while the head's set has a landing of it that is within its window.
+
+| commit | its set |
+|---|---|
+| a restore | that of the restored snapshot |
+| one that leaves no data file | none |
+| one that removes every data file of the snapshot that it read, and adds none or says that it emptied the table first | the landings after that snapshot |
+| any other | its parent's, and its own |
+
+No set is stored. An id's row lists its landings, up to 101 of them, and each restore or emptying leaves one row. That costs a seek only for a duplicate from before such a commit. `DuplicatesModelTest` keeps the sets whole, and compares.
+
+Release 0.6.0 kept one landing for each id, and took any snapshot with no data file for an emptying. Testers broke both, so we weighed these:
+
+| option | why not, or why |
+|---|---|
+| only `TRUNCATE` forgets, by a flag | An engine cannot send one, and `DELETE ... WHERE true` would differ from it. |
+| any commit that removes all the files that it read | An `UPDATE` of a small table does that too. |
+| the shard compares the removed files with the read snapshot's totals, and a commit that also adds rows must say so | Chosen. Only a transaction needs the flag, and the shard checks its claim. |
+
+A post asks before it commits, so its commit names the head at which it dropped events, and conflicts if anything has been discarded since.
 
 ## What it takes
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.FileEntry;
 import io.tallyhouse.model.catalog.Operation;
 import io.tallyhouse.model.catalog.Retention;
 import io.tallyhouse.model.catalog.Snapshot;
@@ -174,6 +175,28 @@ final class RestorePointsTest {
         table.collect();
         assertThat(points()).isEmpty();
         assertThat(table.storedPaths()).isEmpty();
+    }
+
+    @Test
+    void statementsThatRewriteALargeFileCountOnlyTheRowsThatTheyChange() {
+        table.redefine(next -> next.putAllProperties(EventsTable.keepingLast(5)));
+        table.append(table.data("data/0").toBuilder().setRecordCount(1_000_000).build());
+        long good =
+                table.append(table.data(file).toBuilder().setRecordCount(5000).build());
+        deleteInSql(table, file);
+        for (int edit = 1; edit <= 115; edit++) {
+            FileEntry rewritten = table.data("data/" + edit).toBuilder()
+                    .setRecordCount(1_000_000)
+                    .build();
+            table.commitAfterReading(
+                    table.head().getSnapshotId(),
+                    EventsTable.draft(Operation.OVERWRITE, List.of(rewritten), "data/" + (edit - 1))
+                            .putSummary(Summaries.QUERY_ID, "a")
+                            .putSummary(Summaries.CHANGED_ROWS, "1"));
+        }
+        table.collect();
+
+        assertThat(points()).contains(good);
     }
 
     private static void deleteInSql(EventsTable from, String path) {

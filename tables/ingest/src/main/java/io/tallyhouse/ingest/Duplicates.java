@@ -1,6 +1,7 @@
 package io.tallyhouse.ingest;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.data.partition.Partition;
@@ -8,6 +9,7 @@ import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.TableId;
 import io.tallyhouse.model.catalog.Catalog;
 import io.tallyhouse.model.catalog.Commit;
+import io.tallyhouse.model.catalog.Commits;
 import io.tallyhouse.model.catalog.Deduplication;
 import io.tallyhouse.model.catalog.TableLayout;
 import io.tallyhouse.model.events.Receipt;
@@ -20,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongFunction;
 import org.apache.iceberg.StructLike;
@@ -43,6 +46,7 @@ final class Duplicates {
     private final int position;
     private final Set<ByteString> landing = new LinkedHashSet<>();
     private final Multiset<WaitingPost> dropped = HashMultiset.create();
+    private OptionalLong droppedAsOf = OptionalLong.empty();
 
     Duplicates(Catalog catalog, TableId table, TableLayout layout, Encoders.Allowance memory) {
         this.catalog = catalog;
@@ -56,8 +60,8 @@ final class Duplicates {
     }
 
     /** Refuses a post whose ids would take too much of the heap. */
-    void requireRoomFor(long events) {
-        if (rule.isPresent() && events > MAX_POST_IDS) {
+    void requireRoomFor(WaitingPost post, long events) {
+        if (appliesTo(post) && events > MAX_POST_IDS) {
             throw Failure.TOO_LARGE.because(
                     "a table with %s takes at most %d events in a post".formatted(Deduplication.KEY, MAX_POST_IDS));
         }
@@ -68,10 +72,11 @@ final class Duplicates {
     }
 
     /** Takes them out of these posts' lists of rows. An event with no id is never one. */
-    void removeFrom(Map<WaitingPost, Map<Partition, List<StructLike>>> lots) {
+    void removeFrom(Map<WaitingPost, Map<Partition, List<StructLike>>> allLots) {
         if (rule.isEmpty()) {
             return;
         }
+        Map<WaitingPost, Map<Partition, List<StructLike>>> lots = Maps.filterKeys(allLots, this::appliesTo);
         List<ByteString> digests = new ArrayList<>();
         lots.values()
                 .forEach(lot -> lot.values()
@@ -82,12 +87,13 @@ final class Duplicates {
                             }
                         })));
         memory.use((long) BYTES_PER_ID * digests.size());
-        Set<ByteString> known = catalog.commits().knownEventIds(table, inKeyOrder(digests));
+        Commits.KnownIds known = catalog.commits().knownEventIds(table, inKeyOrder(digests));
+        droppedAsOf = droppedAsOf.isPresent() ? droppedAsOf : known.asOf();
         Iterator<ByteString> next = digests.iterator();
         lots.forEach((post, lot) -> lot.replaceAll((_, rows) -> {
             List<StructLike> kept = new ArrayList<>(rows.size());
             for (StructLike row : rows) {
-                if (!isId(row.get(position, Object.class)) || lands(next.next(), known)) {
+                if (!isId(row.get(position, Object.class)) || lands(next.next(), known.digests())) {
                     kept.add(row);
                 }
             }
@@ -98,16 +104,19 @@ final class Duplicates {
 
     LongFunction<Receipt> counted(WaitingPost post, LongFunction<Receipt> receipt) {
         int count = dropped.count(post);
-        return rule.isEmpty()
-                ? receipt
-                : snapshotId -> receipt.apply(snapshotId).withDuplicates(count);
+        return appliesTo(post) ? snapshotId -> receipt.apply(snapshotId).withDuplicates(count) : receipt;
     }
 
     void addIdsTo(Commit.Builder commit) {
+        droppedAsOf.ifPresent(commit::setDuplicatesAsOf);
         if (!landing.isEmpty()) {
             commit.addAllEventIds(inKeyOrder(landing))
                     .setEventIdsWindowMs(rule.orElseThrow().window().toMillis());
         }
+    }
+
+    private boolean appliesTo(WaitingPost post) {
+        return rule.isPresent() && post.post.options().dedupes();
     }
 
     /** Many senders write empty text for an id that they lack, and all but one of those events would be lost. */

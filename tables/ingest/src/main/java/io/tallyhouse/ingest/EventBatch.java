@@ -81,7 +81,7 @@ record EventBatch(
                 EventRows rows = EventRows.read(post.post, columns, layout.defaultSpec(), memory::useInTurns);
                 RequestKey key = KeptReceipts.keyToCommit(post, rows.receipt());
                 KeptReceipts.requireShort(key);
-                duplicates.requireRoomFor(rows.count());
+                duplicates.requireRoomFor(post, rows.count());
                 events += rows.count();
                 replyBytes += key.getReply().size() + key.getLastingReply().size();
                 columns = rows.columns();

@@ -106,6 +106,39 @@ class DuplicatesTest {
     }
 
     @Test
+    void aPostThatARestoreOvertakesLandsTheEventsThatWereDiscarded() {
+        sender.send(table, events(0));
+        sender.send(table, events(1));
+        sender.calls.once("before commit", () -> warehouse.catalog.commits().restore(table.ref, 1, List.of()));
+
+        assertThat(sender.send(table, events(1, 2))).isEqualTo(receipt(4, 2, 0));
+
+        sender.calls.once("before commit", () -> table.remove(table.dataFiles().toArray(FileEntry[]::new)));
+        assertThat(sender.send(table, events(1))).isEqualTo(receipt(6, 1, 0));
+    }
+
+    @Test
+    void aPostThatPassesOverTheKeyNeitherChecksIdsNorAddsAny() {
+        sender.send(table, events(1));
+
+        assertThat(sender.send(table, Sender.bytes(events(1, 2)), "dedupe=false"))
+                .isEqualTo(new Receipt(2, 2));
+
+        assertThat(sender.send(table, events(1, 2))).isEqualTo(receipt(3, 1, 1));
+    }
+
+    @Test
+    void largePostsSweepAsManyOldIdsAsTheyAdd() {
+        long rowsBefore = catalogRows();
+        for (long first = 0; first < 25_000; first += 5000) {
+            warehouse.advance(Duration.ofMinutes(61));
+            sender.send(table, events(LongStream.range(first, first + 5000).toArray()));
+        }
+
+        assertThat(catalogRows() - rowsBefore).isLessThan(7500);
+    }
+
+    @Test
     void anIdCountsThroughCompactionUntilItsWindowEndsAndThenLeavesNoRow() {
         long rowsBefore = catalogRows();
         sender.send(table, events(LongStream.range(0, 3000).toArray()));

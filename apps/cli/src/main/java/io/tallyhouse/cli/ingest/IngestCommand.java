@@ -17,6 +17,7 @@ import io.tallyhouse.ingest.text.Event;
 import io.tallyhouse.ingest.text.EventReader;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.model.catalog.Deduplication;
 import io.tallyhouse.model.events.EventOptions;
 import io.tallyhouse.model.events.Receipt;
 import java.io.IOException;
@@ -77,7 +78,7 @@ public final class IngestCommand extends ClientCommand {
             names = {"-o", "--option"},
             paramLabel = "NAME=VALUE",
             description =
-                    "How to read the file: format, charset, delimiter, quote, skip-lines, total-row, null, decimal-mark, thousands, unit, leading-zeros, date-order, timezone, epoch-unit, types, ignore, exact, on-error, events-path or partition-by.")
+                    "How to read the file: format, charset, delimiter, quote, skip-lines, total-row, null, decimal-mark, thousands, unit, leading-zeros, date-order, timezone, epoch-unit, types, ignore, exact, on-error, dedupe, events-path or partition-by.")
     Map<String, String> given = new HashMap<>();
 
     @Option(
@@ -157,6 +158,9 @@ public final class IngestCommand extends ClientCommand {
                 progress.tableWasMade();
             }
             rows.fit(target.schema());
+            if (target.properties().containsKey(Deduplication.KEY)) {
+                given.putIfAbsent("dedupe", "false");
+            }
             send(target.events(), target::events, rows::next, Optional.empty(), progress);
         }
     }
@@ -199,7 +203,8 @@ public final class IngestCommand extends ClientCommand {
             if (part.isEmpty()) {
                 break;
             }
-            Events events = EventPart.describe(withOptions(totals.rows() == 0 ? first : later.get()), delimiter);
+            Events events =
+                    EventPart.describe(withOptions(progress.events() == skipped ? first : later.get()), delimiter);
             Receipt receipt = progress.send(partKey -> part.post(events, partKey));
             totals.add(receipt);
             receipt.rejected()
@@ -208,8 +213,8 @@ public final class IngestCommand extends ClientCommand {
             err.printf(
                     Locale.ROOT,
                     "%,d events in, %,.0f a second%n",
-                    skipped + totals.rows(),
-                    totals.rows() * 1e9 / (System.nanoTime() - startNanos));
+                    progress.events(),
+                    (progress.events() - skipped) * 1e9 / (System.nanoTime() - startNanos));
         }
         if (progress.events() == skipped) {
             throw Failure.INVALID.because("there are no events");

@@ -37,7 +37,9 @@ final class IngestProgress {
         UUID key = begin();
         try {
             Receipt receipt = post.apply(key);
-            landed(receipt.rows() + receipt.rejected().size());
+            landed(receipt.rows()
+                    + receipt.rejected().size()
+                    + receipt.duplicates().orElse(0));
             return receipt;
         } catch (RequestException failed) {
             if (isResend ? settles(failed) : failed.failure() != Failure.UNKNOWN) {

@@ -30,10 +30,6 @@ final class IngestTotals {
                         .reduce(Long::sum));
     }
 
-    long rows() {
-        return sum.rows();
-    }
-
     Map<String, Object> fields(boolean listsRejected) {
         Map<String, Object> fields = new TreeMap<>(sum.fields(listsRejected));
         if (listsRejected) {

@@ -44,6 +44,9 @@ public record EventRoutes(Backend backend, EventSink sink, Duration keyLifetime)
             // The sender's next post may reach release 0.5.0, which ignores them and reads 1.250 as a fraction.
             backend.require(Change.FORMATTED_NUMBERS);
         }
+        if (!options.dedupes()) {
+            backend.require(Change.POSTS_WITHOUT_DEDUPE);
+        }
         EventPost post = new EventPost(
                 UnsafeByteOperations.unsafeWrap(request.body()),
                 options,

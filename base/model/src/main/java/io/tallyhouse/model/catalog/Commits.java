@@ -8,6 +8,7 @@ import io.tallyhouse.model.TableId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,6 +22,9 @@ public interface Commits {
 
     /** Follows the name of a file that the store does not have. */
     String MISSING_UPLOAD = "is missing: it";
+
+    /** @param asOf for {@link Commit#getDuplicatesAsOf}; empty below its level */
+    record KnownIds(Set<ByteString> digests, OptionalLong asOf) {}
 
     /** Whether a commit was refused for good because of a file that its sender can write again. */
     static boolean isForLostUpload(RequestException refusal) {
@@ -56,7 +60,7 @@ public interface Commits {
     CommitResult firstAnswerOrRefuse(TableRef table, List<RequestKey> keys, RequestException failure);
 
     /** Which of these digests the table remembers from events that have landed: see {@link Deduplication}. */
-    Set<ByteString> knownEventIds(TableId table, List<ByteString> digests);
+    KnownIds knownEventIds(TableId table, List<ByteString> digests);
 
     /** Holds no list of the files. Its snapshot must stay retained or pinned meanwhile. */
     CommitResult removePartitions(TableRef table, PartitionRemoval removal);

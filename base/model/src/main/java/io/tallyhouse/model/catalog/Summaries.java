@@ -23,6 +23,12 @@ public final class Summaries {
     /** With {@code true}, a create-or-replace lands over the rows that were committed while it was being written. */
     public static final String DISCARDS_LATER_ROWS = "tallyhouse.discards-later-rows";
 
+    /** The id of the snapshot that the commit read, if it emptied the table before it added its own rows. */
+    public static final String EMPTIED = "tallyhouse.emptied";
+
+    /** How many rows a statement changed or deleted, where it rewrote files that hold more. */
+    public static final String CHANGED_ROWS = "tallyhouse.changed-rows";
+
     /** One of the catalog's counts, by the number of its field in a {@link Snapshot}, and then in those {@link Totals}. */
     public record Count(String key, int field, int totalsField) {
         /** Iceberg leaves out changes of zero. */

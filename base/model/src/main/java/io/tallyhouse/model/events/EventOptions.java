@@ -46,6 +46,7 @@ import org.apache.iceberg.types.Types;
  * @param exact refuses a value that would otherwise be cut, replaced or read as another type of JSON
  * @param skipsBadEvents whether the good events land without those that cannot
  * @param eventsPath the fields that lead from an envelope to its array of events; empty if there is no envelope
+ * @param dedupes false if the table's {@code dedupe.key} is to neither check these rows' ids nor remember them
  */
 public record EventOptions(
         Format format,
@@ -66,7 +67,8 @@ public record EventOptions(
         boolean dropsLeadingZeros,
         boolean exact,
         boolean skipsBadEvents,
-        List<String> eventsPath) {
+        List<String> eventsPath,
+        boolean dedupes) {
     /** Reads a text as these options do, but never asks which of two readings was meant. */
     public EventOptions withoutDoubts() {
         return new EventOptions(
@@ -88,7 +90,8 @@ public record EventOptions(
                 dropsLeadingZeros,
                 exact,
                 skipsBadEvents,
-                eventsPath);
+                eventsPath,
+                dedupes);
     }
 
     /** As a URL has them. */
@@ -111,6 +114,7 @@ public record EventOptions(
             "leading-zeros",
             "exact",
             "on-error",
+            "dedupe",
             "events-path");
 
     /** How MySQL, PostgreSQL, ClickHouse and Hive export a null. */
@@ -181,7 +185,8 @@ public record EventOptions(
                 choice(given, "on-error", Map.of("skip", true, "refuse", false)).orElse(false),
                 Splitter.on('.')
                         .omitEmptyStrings()
-                        .splitToList(given.apply("events-path").orElse("")));
+                        .splitToList(given.apply("events-path").orElse("")),
+                choice(given, "dedupe", Map.of("true", true, "false", false)).orElse(true));
     }
 
     public boolean isNullMarker(String text) {

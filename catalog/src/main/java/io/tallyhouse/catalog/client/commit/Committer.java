@@ -45,6 +45,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -118,15 +119,18 @@ public final class Committer implements Commits {
     }
 
     @Override
-    public Set<ByteString> knownEventIds(TableId table, List<ByteString> digests) {
+    public KnownIds knownEventIds(TableId table, List<ByteString> digests) {
         Set<ByteString> known = new HashSet<>();
+        OptionalLong asOf = OptionalLong.empty();
         for (List<ByteString> page : Lists.partition(digests, CommitParts.EVENT_IDS)) {
-            shards.read(query(target(table))
-                            .setKnownEventIds(TableQuery.Digests.newBuilder().addAllDigests(page)))
-                    .getKnownEventIdsList()
-                    .forEach(position -> known.add(page.get(position)));
+            TableReply reply = shards.read(query(target(table))
+                    .setKnownEventIds(TableQuery.Digests.newBuilder().addAllDigests(page)));
+            reply.getKnownEventIdsList().forEach(position -> known.add(page.get(position)));
+            if (asOf.isEmpty() && reply.hasEventIdsAsOf()) {
+                asOf = OptionalLong.of(reply.getEventIdsAsOf());
+            }
         }
-        return known;
+        return new KnownIds(known, asOf);
     }
 
     @Override

@@ -336,7 +336,7 @@ public final class CommitApplier {
         noteEffects(row.getSnapshot());
         table.meter(draft.getOperation(), adds);
         Schemas.use(table, row.getSnapshot());
-        EventIds.afterSnapshot(table, row.getSnapshot());
+        Discards.afterSnapshot(table, commit, row.getSnapshot(), step == added.size() - 1);
         Narrowing.afterSnapshot(table, row.getSnapshot());
         PastImports.afterSnapshot(table, row.getSnapshot(), commit.hasUnimportedSince());
         StreamingWriters.afterSnapshot(table, draft.getWriterId(), row.getSnapshot());

@@ -66,6 +66,9 @@ final class CommitTerms {
                 && !header.getRestore()) {
             throw TryAgain.afterRecheck(table.now.index());
         }
+        if (commit.hasDuplicatesAsOf()) {
+            Discards.requireNoneAfter(table, commit.getDuplicatesAsOf());
+        }
         RowLineage.checkOffsets(table, commit);
         Schemas.check(table, commit);
         RenderingRows.check(table, commit.getRenderingsList(), header.getCheckedAtIndex());

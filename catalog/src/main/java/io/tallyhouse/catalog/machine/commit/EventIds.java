@@ -3,7 +3,6 @@ package io.tallyhouse.catalog.machine.commit;
 import com.google.protobuf.ByteString;
 import io.tallyhouse.catalog.machine.files.TableEdit;
 import io.tallyhouse.catalog.machine.files.TableView;
-import io.tallyhouse.catalog.machine.retention.TableTimers;
 import io.tallyhouse.catalog.machine.rows.DueQueues;
 import io.tallyhouse.catalog.machine.rows.Key;
 import io.tallyhouse.catalog.machine.rows.RowKind;
@@ -12,45 +11,37 @@ import io.tallyhouse.catalog.machine.rows.StepBudget;
 import io.tallyhouse.catalog.protocol.StoredMessages;
 import io.tallyhouse.catalog.protocol.tables.EventIdRow;
 import io.tallyhouse.catalog.protocol.tables.EventIdsHead;
+import io.tallyhouse.catalog.protocol.tables.TableReply;
 import io.tallyhouse.model.Failure;
-import io.tallyhouse.model.catalog.Snapshot;
-import io.tallyhouse.model.catalog.Summaries;
+import io.tallyhouse.model.upgrade.Change;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The ids of the events that have landed lately, one row for each. They are written with their commit, so an attempt that
- * fails leaves none. One counts until its window ends, or a restore or an emptying of the table takes its event away.
+ * fails leaves none. An id counts while it has a landing that is within its window, and that no {@link Discards} have taken
+ * from the head. See journal/design/duplicate-events.md.
  */
 public final class EventIds {
     /** So an id's row lasts for up to one and a half windows, and sweeps look at it three times. */
     private static final int SWEEPS_PER_WINDOW = 2;
 
+    /** More than those three looks, so that the sweep gains on the writers. */
+    private static final int LOOKS_PER_STAGED_ID = 4;
+
     private static final int ROWS_PER_UNIT = 8;
+
+    /** It bounds the row of an event that is discarded and replayed without end. */
+    private static final int MAX_EARLIER_LANDINGS = 100;
 
     private EventIds() {}
 
-    /** The positions of those that count. */
-    public static List<Integer> known(TableView table, List<ByteString> digests) {
-        List<Integer> known = new ArrayList<>();
-        Map<Long, Boolean> builtOn = new HashMap<>();
-        long lastRestart = table.row.getEventIds().getLastRestart();
-        for (int position = 0; position < digests.size(); position++) {
-            EventIdRow id = table.find(key(table, digests.get(position)), EventIdRow.parser());
-            if (id != null
-                    && id.getUntilMs() > table.now.logTimeMs()
-                    && id.getSnapshotId() <= table.head().getSnapshotId()
-                    && (id.getSnapshotId() >= lastRestart
-                            || builtOn.computeIfAbsent(
-                                    id.getSnapshotId(),
-                                    landed -> RestoreLinks.baseUpTo(table, RowKind.EVENT_ID_RESTART, landed)
-                                            == landed))) {
-                known.add(position);
-            }
-        }
-        return known;
+    public static TableReply.Builder answer(TableView table, List<ByteString> digests) {
+        TableReply.Builder reply = TableReply.newBuilder().addAllKnownEventIds(known(table, digests));
+        return reply.getKnownEventIdsCount() > 0 && table.has(Change.EVENT_ID_LANDINGS)
+                ? reply.setEventIdsAsOf(table.head().getSnapshotId())
+                : reply;
     }
 
     static void requireUnknown(TableView table, List<ByteString> digests) {
@@ -61,26 +52,55 @@ public final class EventIds {
 
     static void remember(TableEdit table, List<ByteString> digests, long snapshotId, long windowMs) {
         long untilMs = table.now.logTimeMs() + windowMs;
-        byte[] row = EventIdRow.newBuilder()
+        EventIdRow landing = EventIdRow.newBuilder()
                 .setSnapshotId(snapshotId)
                 .setUntilMs(untilMs)
-                .build()
-                .toByteArray();
-        digests.forEach(digest -> table.put(key(table, digest), row));
+                .build();
+        byte[] alone = landing.toByteArray();
+        // With no discard, any earlier landing has had its window.
+        boolean mayHaveLanded = table.row.getEventIds().getLastRestart() != 0 && table.has(Change.EVENT_ID_LANDINGS);
+        for (ByteString digest : digests) {
+            Key key = key(table, digest);
+            table.put(key, mayHaveLanded ? withEarlier(table, key, landing) : alone);
+        }
         EventIdsHead.Builder ids = table.row.getEventIdsBuilder();
         ids.setUntilMs(Math.max(ids.getUntilMs(), untilMs))
                 .setWindowMs(windowMs)
                 .setNextSweepMs(DueQueues.sooner(ids.getNextSweepMs(), untilMs));
         table.tidyBy(ids.getNextSweepMs() + 1);
+        if (table.row.getLandingStage() != 0 && table.has(Change.EVENT_ID_LANDINGS)) {
+            // No tidying sweeps while a staged commit lands.
+            tidy(table, new StepBudget(Math.ceilDiv(LOOKS_PER_STAGED_ID * digests.size(), ROWS_PER_UNIT)));
+        }
     }
 
-    static void afterSnapshot(TableEdit table, Snapshot snapshot) {
-        if (table.row.hasEventIds() && Summaries.builtOn(snapshot) != snapshot.getId() - 1) {
-            EventIdsHead.Builder ids = table.row.getEventIdsBuilder().setLastRestart(snapshot.getId());
-            RestoreLinks.link(table, RowKind.EVENT_ID_RESTART, snapshot.getId(), Summaries.builtOn(snapshot));
-            TableTimers.deleteRowAt(
-                    table, ids.getUntilMs(), RestoreLinks.key(table, RowKind.EVENT_ID_RESTART, snapshot.getId()));
+    /** The positions of those that count. */
+    private static List<Integer> known(TableView table, List<ByteString> digests) {
+        List<Integer> known = new ArrayList<>();
+        Discards discards = new Discards(table);
+        for (int position = 0; position < digests.size(); position++) {
+            EventIdRow id = table.find(key(table, digests.get(position)), EventIdRow.parser());
+            if (id != null && inWindow(table, id).anyMatch(landing -> discards.spare(landing.getSnapshotId()))) {
+                known.add(position);
+            }
         }
+        return known;
+    }
+
+    private static byte[] withEarlier(TableView table, Key key, EventIdRow landing) {
+        EventIdRow.Builder row = landing.toBuilder();
+        EventIdRow former = table.find(key, EventIdRow.parser());
+        if (former != null) {
+            inWindow(table, former)
+                    .limit(MAX_EARLIER_LANDINGS)
+                    .forEach(earlier -> row.addEarlier(earlier.toBuilder().clearEarlier()));
+        }
+        return row.build().toByteArray();
+    }
+
+    private static Stream<EventIdRow> inWindow(TableView table, EventIdRow id) {
+        return Stream.concat(Stream.of(id), id.getEarlierList().stream())
+                .filter(landing -> landing.getUntilMs() > table.now.logTimeMs());
     }
 
     /** Deletes the rows of ids whose windows have ended. No answer depends on how far it has come. */
@@ -114,7 +134,9 @@ public final class EventIds {
                 table.key(RowKind.EVENT_ID).end(),
                 most + 1);
         for (ScannedRow row : rows.subList(0, Math.min(most, rows.size()))) {
-            if (StoredMessages.parse(EventIdRow.parser(), row.value()).getUntilMs() <= table.now.logTimeMs()) {
+            if (inWindow(table, StoredMessages.parse(EventIdRow.parser(), row.value()))
+                    .findAny()
+                    .isEmpty()) {
                 table.delete(row);
             }
         }

@@ -150,8 +150,7 @@ final class TableQueries {
                 yield first == null ? reply.setLandingStage(table.row.getLandingStage()) : reply.setResult(first);
             }
             case KNOWN_EVENT_IDS ->
-                reply.addAllKnownEventIds(
-                        EventIds.known(table, query.getKnownEventIds().getDigestsList()));
+                EventIds.answer(table, query.getKnownEventIds().getDigestsList());
             case PIN -> reply.setPin(Leases.find(table, query.getPin()));
             case HOLD -> held(table, query.getHold());
             case ALLOW_WRITES_MS ->

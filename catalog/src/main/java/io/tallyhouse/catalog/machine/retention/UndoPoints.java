@@ -1,5 +1,6 @@
 package io.tallyhouse.catalog.machine.retention;
 
+import com.google.common.primitives.Longs;
 import io.tallyhouse.catalog.machine.files.TableEdit;
 import io.tallyhouse.catalog.machine.files.TableView;
 import io.tallyhouse.catalog.machine.rows.RowKind;
@@ -35,7 +36,7 @@ public final class UndoPoints {
         List<RestorePoint> waiting = new ArrayList<>(waiting(table));
         waiting.add(RestorePoint.newBuilder()
                 .setSnapshotId(parentId)
-                .setRowsAtStake(rows)
+                .setRowsAtStake(atStake(table, snapshot, rows))
                 .build());
         surplus(waiting).ifPresent(waiting::remove);
         store(table, waiting);
@@ -63,6 +64,12 @@ public final class UndoPoints {
                 .filter(point -> point.getSnapshotId() < floor
                         && point.getSnapshotId() >= table.head().getFloor())
                 .toList();
+    }
+
+    /** A statement that rewrites a file removes all its rows, and only the statement knows how many it put back. */
+    private static long atStake(TableView table, Snapshot snapshot, long removed) {
+        Long stated = Longs.tryParse(snapshot.getSummaryOrDefault(Summaries.CHANGED_ROWS, ""));
+        return stated != null && table.has(Change.STATED_DISCARDS) ? Math.clamp(stated, 1, removed) : removed;
     }
 
     /** A stream's upserts, a program's own commits and the expiry of rows are no mistakes that anyone would look for. */

@@ -83,7 +83,7 @@ public enum RowKind {
     PAST_IMPORT(46),
     /** The digest of an event's id: see {@code EventIds}. */
     EVENT_ID(63),
-    /** As {@link #RESTORE}, while the table has such ids, and also for a snapshot that empties it. */
+    /** Inverted snapshot id: see {@code Discards}. */
     EVENT_ID_RESTART(64),
     /** See {@code UndoPoints}. */
     UNDO_POINTS(65);

@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
@@ -98,6 +99,20 @@ class IngestCommandIT {
                         "Record(1, 2027-01-05T12:00Z, a\r\nb)",
                         "Record(2, 2027-01-06T12:00Z, )",
                         "Record(3, 2027-01-06T12:00Z, null)");
+    }
+
+    @Test
+    void droppedDuplicatesCountAsProgressAndParquetIsNotCheckedForThem() throws IOException, SQLException {
+        Schema ids = new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()));
+        tenant.createTable(NAME, ids, PartitionSpec.unpartitioned(), Map.of("dedupe.key", "id"));
+        Path file = Files.writeString(files.resolve("events.csv"), "id\n1\n1\n2\nx\n");
+
+        assertThat(ingest(file, "--part-chars=1").err()).contains("add --skip 3");
+
+        assertThat(ingest(Files.writeString(file, "id\n1\n2\n"), "--skip=0").lines())
+                .containsExactly("{\"duplicates\":2,\"rows\":0,\"snapshot-id\":2}");
+        assertThat(ingest(duck("SELECT 1::BIGINT AS id"), "--skip=0").lines())
+                .containsExactly("{\"rows\":1,\"snapshot-id\":3}");
     }
 
     @Test

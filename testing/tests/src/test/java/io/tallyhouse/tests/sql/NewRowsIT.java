@@ -9,6 +9,7 @@ import io.tallyhouse.client.Table;
 import io.tallyhouse.client.storage.Storage;
 import io.tallyhouse.harness.TestCluster;
 import io.tallyhouse.model.Failure;
+import io.tallyhouse.model.catalog.Summaries;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.iceberg.DataFile;
@@ -16,6 +17,8 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The numbers of rows, and the offsets by which statements consume them. */
 class NewRowsIT extends SqlTest {
@@ -139,6 +142,39 @@ class NewRowsIT extends SqlTest {
             run(LOAD);
             assertRows("FROM copy", "0", "3");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TRUNCATE t                                                         | 2
+            DELETE FROM t WHERE id > 0                                         | 2
+            DELETE FROM t WHERE id = 1; TRUNCATE t; INSERT INTO t VALUES (9)   | 2
+            DELETE FROM t WHERE id > 0; INSERT INTO t VALUES (9)               | 2
+            INSERT INTO t VALUES (9); DELETE FROM t WHERE id < 9               | 0
+            UPDATE t SET id = id + 10                                          | 0
+            """)
+    void emptyingATableBesideASenderForgetsJustTheIdsThatItRead(String statements, int landAgain) {
+        run("CREATE TABLE t (id INTEGER) WITH ('dedupe.key' = 'id', 'compaction.enabled' = 'false')");
+        table("t").events().post("{\"id\": 1} {\"id\": 2}");
+        TestEngine.Query last = statements.contains(";")
+                ? uncommitted(List.of(statements.split(";")))
+                : engine.query(tenant, statements);
+        last.beforeCommit = () -> table("t").events().post("{\"id\": 3}");
+        last.finish();
+
+        assertThat(table("t").events().post("{\"id\": 1} {\"id\": 2}").rows()).isEqualTo(landAgain);
+        assertThat(table("t").events().post("{\"id\": 3}").rows()).isZero();
+    }
+
+    @Test
+    void aStatementThatRewritesAFileSaysHowManyRowsItChanged() {
+        run("CREATE TABLE t WITH ('compaction.enabled' = 'false') AS SELECT range AS id FROM range(50)");
+        run("UPDATE t SET id = -1 WHERE id = 1");
+        uncommitted(List.of("DELETE FROM t WHERE id = 2", "UPDATE t SET id = -1 WHERE id IN (3, 4)"))
+                .finish();
+
+        assertThat(table("t").snapshots().map(snapshot -> snapshot.summary().get(Summaries.CHANGED_ROWS)))
+                .containsExactly(null, "1", "3");
     }
 
     @Test

@@ -102,6 +102,19 @@ abstract class SqlTest {
         return engine.run(tenant, sql);
     }
 
+    /** Runs the statements in one transaction, and returns its COMMIT. */
+    TestEngine.Query uncommitted(List<String> statements) {
+        String token = "new";
+        for (String sql : statements) {
+            TestEngine.Query query = engine.query(tenant, sql);
+            query.transaction = token;
+            token = query.attempt().transaction();
+        }
+        TestEngine.Query commit = engine.query(tenant, "COMMIT");
+        commit.transaction = token;
+        return commit;
+    }
+
     void both(String sql) {
         plain.run(sql);
         run(sql);

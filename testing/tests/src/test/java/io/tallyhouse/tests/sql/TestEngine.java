@@ -159,7 +159,7 @@ final class TestEngine implements AutoCloseable {
         Map<String, String> given = new HashMap<>(Map.of("sql.threads", "4", "sql.memory-bytes", "1000000000"));
         settings.forEach((key, value) -> given.put(key, value.toString()));
         directory = parent.resolve("engine-" + UUID.randomUUID());
-        engine = DuckEngine.start(new Settings(given), directory, Level.SIX, metrics);
+        engine = DuckEngine.start(new Settings(given), directory, Level.NEWEST, metrics);
     }
 
     Query query(Tenant tenant, String sql) {

@@ -67,9 +67,11 @@ public record PendingWrites(PinnedTable table, PendingFiles files) {
     }
 
     /** With one more statement's change. A file that the transaction both adds and removes is in no commit, and nor are deletes of a removed one. */
-    PendingWrites then(List<? extends ContentFile<?>> added, List<String> removed) {
+    PendingWrites then(List<? extends ContentFile<?>> added, List<String> removed, RowsTaken taken) {
         Set<String> gone = new LinkedHashSet<>(removed);
         PendingFiles.Builder next = files.toBuilder().clearAdded();
+        RowsTaken all = taken().then(taken);
+        next.setChangedRows(all.rows()).setHasEmptied(all.emptied());
         TableId id = idOf(table);
         for (FileEntry own : files.getAddedList()) {
             boolean isDangling =
@@ -91,6 +93,10 @@ public record PendingWrites(PinnedTable table, PendingFiles files) {
         return files.getAddedList().stream()
                 .<ContentFile<?>>map(new ContentFiles(idOf(table), _ -> spec)::of)
                 .toList();
+    }
+
+    public RowsTaken taken() {
+        return new RowsTaken(files.getChangedRows(), files.getHasEmptied());
     }
 
     public List<String> removed() {

@@ -164,8 +164,13 @@ public final class SqlTransaction {
 
     /** Keeps a statement's change for COMMIT, and returns all that the transaction has changed. */
     public PendingWrites hold(
-            PinnedTable table, List<? extends ContentFile<?>> added, List<String> removed, Storage storage) {
-        PendingWrites writes = writesTo(table).then(added, removed);
+            PinnedTable table,
+            List<? extends ContentFile<?>> added,
+            List<String> removed,
+            RowsTaken taken,
+            Storage storage) {
+        PendingWrites writes =
+                writesTo(table).then(added, removed, gate.has(Change.STATED_DISCARDS) ? taken : RowsTaken.NONE);
         after.setWritten(origins.keptIn(writes.store(storage), table));
         return writes;
     }

@@ -14,12 +14,14 @@ import io.tallyhouse.query.engine.Change;
 import io.tallyhouse.query.engine.sandbox.Sandbox;
 import io.tallyhouse.query.engine.scan.PinnedTable;
 import io.tallyhouse.query.engine.scan.Scans;
+import io.tallyhouse.query.engine.transaction.RowsTaken;
 import io.tallyhouse.query.engine.transaction.SqlTransaction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.iceberg.ContentFile;
@@ -77,19 +79,20 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
 
     public Supplier<Change> append(PinnedTable table, String query) {
         List<DataFile> files = write(query, Destination.of(table));
-        return commitOrHold(table, scans.rowsRead(table), files, List.of(), rowsIn(files));
+        return commitOrHold(table, scans.rowsRead(table), files, List.of(), rowsIn(files), RowsTaken.NONE);
     }
 
     /** For a statement that has consumed rows, and has nothing to write for them. */
     public Supplier<Change> moveOffsets(PinnedTable table) {
-        return commitOrHold(table, scans.rowsRead(table), List.of(), List.of(), 0);
+        return commitOrHold(table, scans.rowsRead(table), List.of(), List.of(), 0, RowsTaken.NONE);
     }
 
     /** It replaces every row of the pinned snapshot, as if it had read them. Rows appended blindly since then stay. */
     public Supplier<Change> overwrite(PinnedTable table, Optional<String> query) {
         List<String> removed = allFiles(table);
         List<DataFile> files = write(query, Destination.of(table));
-        return commitOrHold(table, Optional.of(Expressions.alwaysTrue()), files, removed, rowsIn(files));
+        return commitOrHold(
+                table, Optional.of(Expressions.alwaysTrue()), files, removed, rowsIn(files), RowsTaken.WHOLE_FILES);
     }
 
     public Supplier<Change> empty(PinnedTable table, long rows) {
@@ -131,7 +134,17 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
             long rowsChanged) {
         List<ContentFile<?>> added = new ArrayList<>(deletes);
         added.addAll(write(query, Destination.of(table).with(columns)));
-        return commitOrHold(table, scans.rowsRead(table), added, removed, rowsChanged);
+        RowsTaken taken = new RowsTaken(rowsChanged, transaction.isOpen() && leavesNoRow(table, added, removed));
+        return commitOrHold(table, scans.rowsRead(table), added, removed, rowsChanged, taken);
+    }
+
+    private static boolean leavesNoRow(PinnedTable table, List<ContentFile<?>> added, List<String> removed) {
+        Set<String> gone = Set.copyOf(removed);
+        return !gone.isEmpty()
+                && added.isEmpty()
+                && Streams.stream(table.files(Expressions.alwaysTrue()))
+                        .map(listed -> listed.file())
+                        .allMatch(file -> file.content() != FileContent.DATA || gone.contains(file.location()));
     }
 
     /** How many the statement may add. Its other files must be written anew. */
@@ -177,7 +190,8 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
     public Supplier<Change> commitTransaction() {
         return transaction
                 .writes(tenant)
-                .map(all -> commit(all.table(), transaction.rowsRead(all.table()), all.added(), all.removed(), 0))
+                .map(all -> commit(
+                        all.table(), transaction.rowsRead(all.table()), all.added(), all.removed(), 0, all.taken()))
                 .orElse(Change::getDefaultInstance);
     }
 
@@ -190,13 +204,16 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
             Optional<Expression> read,
             List<? extends ContentFile<?>> added,
             List<String> removed,
-            long rows) {
+            long rows,
+            RowsTaken taken) {
         if (!transaction.isOpen() || changesNothing(table, added, removed)) {
-            return commit(table, read, added, removed, rows);
+            return commit(table, read, added, removed, rows, taken);
         }
         Storage storage = StatementCommits.storage(tenant, table.uuid().toString());
-        requireRemovable(
-                transaction.hold(table, added, removed, storage).removed().size());
+        requireRemovable(transaction
+                .hold(table, added, removed, taken, storage)
+                .removed()
+                .size());
         return Change.newBuilder().setRows(rows)::build;
     }
 
@@ -206,7 +223,8 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
             Optional<Expression> read,
             List<? extends ContentFile<?>> added,
             List<String> removed,
-            long rows) {
+            long rows,
+            RowsTaken taken) {
         if (changesNothing(table, added, removed)) {
             return Change::getDefaultInstance;
         }
@@ -227,7 +245,8 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
                     read.map(table::lastHarmlessEdit)
                             .map(fitting::uneditedSince)
                             .orElse(fitting),
-                    rows);
+                    rows,
+                    dataFiles == 0 || removed.isEmpty() ? RowsTaken.NONE : taken);
         };
     }
 
@@ -241,11 +260,13 @@ public record TableWriter(Tenant tenant, Sandbox sandbox, Scans scans, UUID quer
         return summary;
     }
 
-    private Change propose(PinnedTable table, Commit commit, long rows) {
+    private Change propose(PinnedTable table, Commit commit, long rows, RowsTaken taken) {
+        Map<String, String> summary = summary(table);
+        summary.putAll(taken.summary(table.snapshotId()));
         PartitionSpec spec = table.spec();
         return StatementCommits.post(
                         tenant.route(table.name()).to("commits"),
-                        commit.withSummary(summary(table)).toJson(table.uuid(), _ -> spec))
+                        commit.withSummary(summary).toJson(table.uuid(), _ -> spec))
                 .setStoredBody(Destination.of(table).forLargeBody())
                 .setWritesRows(true)
                 .setRows(rows)
