@@ -115,6 +115,12 @@ final class RunQueue {
         return true;
     }
 
+    /** For a job that is not in the queue. It runs next, but only to tell its caller. */
+    void refuse(TimeSlice first) {
+        first.job.state = State.REFUSED;
+        resume(first, false);
+    }
+
     /** @param inTurn false if others may be waiting for it, as for the next owner of a lock */
     void resume(TimeSlice slice, boolean inTurn) {
         slice.job.runnableThreads++;
@@ -188,10 +194,7 @@ final class RunQueue {
                 close(job, State.STALLED);
             }
         }
-        for (TimeSlice late : waiting.removeOldest(first -> hasWaited(first, PATIENCE_NANOS, nowNanos))) {
-            late.job.state = State.REFUSED;
-            resume(late, false);
-        }
+        waiting.removeOldest(first -> hasWaited(first, PATIENCE_NANOS, nowNanos)).forEach(this::refuse);
         // Work that has begun is never refused, and however much it has used, it is not left to stand.
         urgent.addAll(ready.removeOldest(slice -> hasWaited(slice, PATIENCE_NANOS, nowNanos)));
     }

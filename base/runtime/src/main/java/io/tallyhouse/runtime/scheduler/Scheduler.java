@@ -8,12 +8,15 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Runs a node's long work in slices of about a millisecond, on fewer cores than the node has, by tenant in turn. Each
  * job is a virtual thread, so it may block, and holds no place while it does. Its threads end when they have been idle.
  *
- * <p>A job that was parked on this object's lock could never be run again. So jobs take the lock only within
- * {@link JobThread#execute}, during which the JDK keeps them on their carriers.
+ * <p>No thread ever waits for it. A carrier can lose its core for a tenth of a second, so all changes to the queue are
+ * posted, and whichever carrier finds the queue free makes them.
  */
 public final class Scheduler {
     private static final ThreadMXBean CPU_CLOCK = ManagementFactory.getThreadMXBean();
@@ -42,8 +45,17 @@ public final class Scheduler {
     private final int cores;
     private final RunQueue queue;
     private final LongSupplier nanoTime;
+    private final Queue<Runnable> changes = new ConcurrentLinkedQueue<>();
+    /** Whoever sets it has the queue, and the two fields below. */
+    private final AtomicBoolean isTaken = new AtomicBoolean();
+
     private boolean watchesForOverrun;
     private long cpuNanos;
+
+    private final AtomicBoolean isCarrierComing = new AtomicBoolean();
+    /** The lines that the queue has refused since the last tick. A flood's refusals would otherwise take all the places. */
+    private final Set<WorkLine> refusing = ConcurrentHashMap.newKeySet();
+
     private volatile boolean wantsPlace;
     private volatile Status status = new Status(0, 0, Set.of(), 0);
 
@@ -70,6 +82,9 @@ public final class Scheduler {
 
     /** New work, which waits for its turn to begin. If that would take too long, it fails with {@code UNAVAILABLE} instead. */
     public <T> CompletableFuture<T> submit(WorkLine line, Supplier<T> work) {
+        if (refusing.contains(line)) {
+            return CompletableFuture.failedFuture(overloaded());
+        }
         LongJob job = new LongJob(line, LongJob.State.NEW);
         Supplier<T> unlessRefused = () -> {
             if (job.state == LongJob.State.REFUSED) {
@@ -77,13 +92,8 @@ public final class Scheduler {
             }
             return work.get();
         };
-        try {
-            return CompletableFuture.supplyAsync(
-                    unlessRefused,
-                    task -> new JobThread(this, job, task).thread().start());
-        } catch (RejectedExecutionException late) {
-            return CompletableFuture.failedFuture(overloaded());
-        }
+        return CompletableFuture.supplyAsync(
+                unlessRefused, task -> new JobThread(this, job, task).thread().start());
     }
 
     /** A part of work that was accepted earlier. It begins at once, so the caller must bound how many there are. */
@@ -103,12 +113,13 @@ public final class Scheduler {
      * @param isCrowded whether short work has had to wait for cores since the last call
      */
     public void tick(boolean isCrowded) {
-        after(() -> {
-                    long nowNanos = nowNanos();
-                    queue.tick(isCrowded, LongWorkPriority.yields(), nowNanos);
-                    status = new Status(queue.places(), queue.waitingJobs(), queue.heldBack(nowNanos), cpuNanos);
-                })
-                .forEach(this::start);
+        long nowNanos = nowNanos();
+        changes.add(() -> {
+            refusing.clear();
+            queue.tick(isCrowded, LongWorkPriority.yields(), nowNanos);
+            status = new Status(queue.places(), queue.waitingJobs(), queue.heldBack(nowNanos), cpuNanos);
+        });
+        settle().forEach(this::start);
     }
 
     /** While a burst of short work lasts, long work has one place, and a backlog rests. It must be brief. This takes no lock. */
@@ -129,14 +140,15 @@ public final class Scheduler {
     }
 
     void enqueue(TimeSlice slice, boolean inTurn) {
-        after(() -> {
-                    if (slice.job.state != LongJob.State.NEW) {
-                        queue.resume(slice, inTurn);
-                    } else if (!queue.offer(slice, nowNanos())) {
-                        throw new RejectedExecutionException();
-                    }
-                })
-                .forEach(this::start);
+        long nowNanos = nowNanos();
+        post(() -> {
+            if (slice.job.state != LongJob.State.NEW) {
+                queue.resume(slice, inTurn);
+            } else if (!queue.offer(slice, nowNanos)) {
+                refusing.add(slice.job.line);
+                queue.refuse(slice);
+            }
+        });
     }
 
     boolean wantsPlace() {
@@ -147,49 +159,75 @@ public final class Scheduler {
         return nanoTime.getAsLong();
     }
 
-    /** Changes the queue, and returns the slices that may run now. */
-    private List<TimeSlice> after(Runnable change) {
-        List<TimeSlice> slices = new ArrayList<>(1);
-        boolean mustWatch;
-        synchronized (this) {
-            change.run();
-            long nowNanos = nowNanos();
-            for (TimeSlice slice = queue.next(nowNanos); slice != null; slice = queue.next(nowNanos)) {
-                slices.add(slice);
-            }
-            wantsPlace = queue.wantsPlace();
-            mustWatch = wantsPlace && !watchesForOverrun;
-            watchesForOverrun |= mustWatch;
+    private void post(Runnable change) {
+        changes.add(change);
+        // The thread that has the queue looks again after it lets go.
+        if (!isTaken.get() && isCarrierComing.compareAndSet(false, true)) {
+            boolean yielded = LongWorkPriority.yields();
+            carriers.execute(() -> {
+                isCarrierComing.set(false);
+                carry(keepOne(settle()), yielded);
+            });
         }
-        if (mustWatch) {
-            afterAnOverrun.execute(() -> after(() -> watchesForOverrun = false).forEach(this::start));
+    }
+
+    /** Makes the posted changes, unless another thread is at it, and returns the slices that may run now. */
+    private List<TimeSlice> settle() {
+        List<TimeSlice> slices = new ArrayList<>(1);
+        while (!changes.isEmpty() && isTaken.compareAndSet(false, true)) {
+            try {
+                for (Runnable change = changes.poll(); change != null; change = changes.poll()) {
+                    change.run();
+                }
+                takeRunnable(slices);
+            } finally {
+                isTaken.set(false);
+            }
         }
         return slices;
     }
 
-    private void start(TimeSlice first) {
-        boolean yielded = LongWorkPriority.yields();
-        carriers.execute(() -> {
-            TimeSlice slice = carry(first);
-            while (slice != null && LongWorkPriority.yields() == yielded) {
-                slice = carry(slice);
-            }
-            if (slice != null) {
-                start(slice);
-            }
-        });
+    private void takeRunnable(List<TimeSlice> slices) {
+        long nowNanos = nowNanos();
+        for (TimeSlice slice = queue.next(nowNanos); slice != null; slice = queue.next(nowNanos)) {
+            slices.add(slice);
+        }
+        wantsPlace = queue.wantsPlace();
+        if (wantsPlace && !watchesForOverrun) {
+            watchesForOverrun = true;
+            afterAnOverrun.execute(() -> post(() -> watchesForOverrun = false));
+        }
     }
 
-    /** Returns the slice for this carrier to run next. */
-    private @Nullable TimeSlice carry(TimeSlice slice) {
+    private void start(TimeSlice first) {
+        boolean yielded = LongWorkPriority.yields();
+        carriers.execute(() -> carry(first, yielded));
+    }
+
+    /** Runs slices on this carrier, for as long as there are any and its priority is the one that long work has. */
+    private void carry(@Nullable TimeSlice first, boolean yielded) {
+        for (TimeSlice slice = first; slice != null; slice = keepOne(settle())) {
+            if (LongWorkPriority.yields() != yielded) {
+                start(slice);
+                return;
+            }
+            run(slice);
+        }
+    }
+
+    private void run(TimeSlice slice) {
         long beforeNanos = CPU_CLOCK.getCurrentThreadCpuTime();
         slice.work.run();
         long usedNanos = CPU_CLOCK.getCurrentThreadCpuTime() - beforeNanos;
-        List<TimeSlice> next = after(() -> {
+        changes.add(() -> {
             cpuNanos += usedNanos;
             queue.ran(slice, usedNanos, nowNanos());
         });
-        next.stream().skip(1).forEach(this::start);
-        return next.isEmpty() ? null : next.getFirst();
+    }
+
+    /** Gives the others to carriers of their own. */
+    private @Nullable TimeSlice keepOne(List<TimeSlice> slices) {
+        slices.stream().skip(1).forEach(this::start);
+        return slices.isEmpty() ? null : slices.getFirst();
     }
 }

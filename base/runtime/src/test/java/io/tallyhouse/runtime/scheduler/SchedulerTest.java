@@ -55,7 +55,7 @@ class SchedulerTest {
         assertThat(other).succeedsWithin(SOON).isEqualTo(7);
         assertThat(endless).isNotDone();
         frozen.tick(false);
-        assertThat(frozen.status().cpuNanos()).isGreaterThan(RunQueue.SLICE_NANOS);
+        await().untilAsserted(() -> assertThat(frozen.status().cpuNanos()).isGreaterThan(RunQueue.SLICE_NANOS));
     }
 
     @Test
@@ -93,6 +93,10 @@ class SchedulerTest {
         List<CompletableFuture<Integer>> jobs = submit(500, this::waitForRelease);
         nanos.addAndGet(Duration.ofSeconds(31).toNanos());
 
+        assertThat(frozen.submit(HEAVY, this::waitForRelease))
+                .failsWithin(SOON)
+                .withThrowableThat()
+                .withMessageContaining("has had its share");
         assertThat(frozen.submit(HEAVY, this::waitForRelease)).isCompletedExceptionally();
         assertThat(frozen.proceed(HEAVY, () -> 7)).succeedsWithin(SOON);
         assertThat(frozen.submit(LIGHT, () -> 7)).succeedsWithin(SOON);
@@ -107,6 +111,29 @@ class SchedulerTest {
                 .filteredOn(job -> !job.isCompletedExceptionally())
                 .isNotEmpty()
                 .hasSize(begun.get());
+    }
+
+    @Test
+    void nobodyWaitsForACarrierThatHasLostItsCoreWhileItHadTheQueue() {
+        CompletableFuture<Void> lostItsCore = new CompletableFuture<>();
+        Scheduler scheduler = new Scheduler(1, () -> {
+            if (Thread.currentThread().getName().startsWith("long-work-") && lostItsCore.complete(null)) {
+                release.join();
+            }
+            return 0;
+        });
+        CompletableFuture<Integer> first = scheduler.submit(HEAVY, () -> 6);
+        assertThat(lostItsCore).succeedsWithin(SOON);
+
+        CompletableFuture<CompletableFuture<Integer>> handedOver = CompletableFuture.supplyAsync(() -> {
+            scheduler.tick(false);
+            return scheduler.submit(LIGHT, () -> 7);
+        });
+
+        assertThat(handedOver).succeedsWithin(SOON);
+        release.complete(null);
+        assertThat(first).succeedsWithin(SOON).isEqualTo(6);
+        assertThat(handedOver.join()).succeedsWithin(SOON).isEqualTo(7);
     }
 
     @Test
