@@ -23,7 +23,7 @@ public enum Work {
     INGEST(Limit.BYTES, 16 << 10, 1, 0),
     /** A Parquet file to store and commit. */
     FILE(Limit.BYTES, 16 << 10, 1, 0),
-    /** A small S3 upload that has arrived whole. Like those of any other S3 call, its bytes are charged as they move. */
+    /** A small S3 upload. Like those of any other S3 call, its bytes are charged as they move. */
     UPLOAD(Limit.BYTES, 16 << 10, 0, 0),
     STORE(Limit.BYTES, 16 << 10, 0, 0),
     /** A read of an Iceberg file that may have to be rendered first. */

@@ -52,6 +52,8 @@ final class FaultyPlatform implements Platform {
     final Gate syncs = new Gate();
     final Gate reads = new Gate();
     final AtomicLong wallOffsetMs = new AtomicLong();
+    final AtomicLong skippedNanos = new AtomicLong();
+    volatile Executor longQueries = query -> queries().execute(query);
     volatile boolean dropsTimers;
     volatile Duration syncDelay = Duration.ZERO;
     volatile Duration diskWorkDelay = Duration.ZERO;
@@ -114,8 +116,13 @@ final class FaultyPlatform implements Platform {
     }
 
     @Override
+    public Executor longQueries(int tenant) {
+        return longQueries;
+    }
+
+    @Override
     public long nanoTime() {
-        return real.nanoTime();
+        return real.nanoTime() + skippedNanos.get();
     }
 
     @Override

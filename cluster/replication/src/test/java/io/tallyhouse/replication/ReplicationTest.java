@@ -1,5 +1,7 @@
 package io.tallyhouse.replication;
 
+import java.time.Duration;
+import io.tallyhouse.runtime.scheduler.Payer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -69,6 +71,22 @@ class ReplicationTest {
                 assertThat(groups.query(ReplicaCluster.GROUP, number).join().toStringUtf8())
                         .isEqualTo("command " + i);
             }
+        }
+    }
+
+    @Test
+    void aQueryThatOnlyWaitedForItsTenantsTurnIsAnswered() throws IOException {
+        try (ReplicaCluster cluster = new ReplicaCluster(directory, 1, Map.of(), "a")) {
+            cluster.awaitHealthy();
+            cluster.propose("a", "x");
+            FaultyPlatform platform = cluster.node("a").platform;
+            platform.longQueries = query -> {
+                platform.skippedNanos.addAndGet(Duration.ofMillis(2100).toNanos());
+                platform.queries().execute(query);
+            };
+
+            assertThat(new Payer(1, true).call(() -> cluster.read("a")).number())
+                    .isEqualTo(1);
         }
     }
 

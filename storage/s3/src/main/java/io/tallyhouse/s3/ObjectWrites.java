@@ -1,5 +1,7 @@
 package io.tallyhouse.s3;
 
+import io.tallyhouse.model.Futures;
+import io.tallyhouse.admission.Pass;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -25,6 +27,9 @@ import java.util.function.Supplier;
 /** PutObject. */
 record ObjectWrites(ObjectStore store, RenderedObjects iceberg, UploadReceipts receipts, long maxObjectBytes) {
     private static final AsciiString RECEIPT = AsciiString.cached(UploadReceipts.HEADER);
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record SmallBody(Payload payload, byte[] content, ByteString md5) {}
 
     void put(Call call) throws IOException {
         call.grant().checkWrite(call.key());
@@ -55,18 +60,32 @@ record ObjectWrites(ObjectStore store, RenderedObjects iceberg, UploadReceipts r
 
     /** {@link #put} without blocking, for a body that has arrived. */
     CompletableFuture<Void> beginPut(Call call, Executor replying) {
+        SmallBody body = readSmall(call);
+        return store.beginPut(call.key(), body.content(), body.md5())
+                .thenAcceptAsync(object -> acknowledgeSmall(call, body, object), replying);
+    }
+
+    /** The same for a body that may be on its way. It waits for its turn only once it no longer waits for its client. */
+    void putSmall(Call call, Pass pass) {
+        SmallBody body = readSmall(call);
+        Futures.await(pass.turn());
+        acknowledgeSmall(call, body, Futures.await(store.beginPut(call.key(), body.content(), body.md5())));
+    }
+
+    private SmallBody readSmall(Call call) {
         call.grant().checkWrite(call.key());
         Payload payload = call.payload(maxObjectBytes);
         byte[] content =
                 payload.readAll(HttpUtil.getContentLength(call.exchange().request(), 0));
-        ByteString md5 = UnsafeByteOperations.unsafeWrap(Digests.MD5.start().digest(content));
-        return store.beginPut(call.key(), content, md5)
-                .thenAcceptAsync(
-                        object -> {
-                            announce(call, object, content);
-                            acknowledge(call, payload, md5);
-                        },
-                        replying);
+        return new SmallBody(
+                payload,
+                content,
+                UnsafeByteOperations.unsafeWrap(Digests.MD5.start().digest(content)));
+    }
+
+    private void acknowledgeSmall(Call call, SmallBody body, StoredObject object) {
+        announce(call, object, body.content());
+        acknowledge(call, body.payload(), body.md5());
     }
 
     /** Clients check the MD5, also when the key already held these bytes with none. */

@@ -59,10 +59,16 @@ public final class RequestFlow {
             // All credentials come with a pin or a hold. A node that is cut off reads nothing, for want of a majority.
             Runnable confirm = readsObject(call) ? permit::confirmForPin : permit::confirm;
             confirm.run();
-            Work work = isRendered(call) ? Work.RENDERING : Work.STORE;
+            boolean isSmallUpload = exchange.isSmallUpload() && ObjectWrites.isPlain(call);
+            Work work = isSmallUpload ? Work.UPLOAD : isRendered(call) ? Work.RENDERING : Work.STORE;
             Pass pass = admit(call, call.grant().writable() ? work : work.ofReader());
             exchange.moveBytesUnder(pass, confirm);
-            failure = (pass.isLong() ? Futures.await(pass.submit(() -> serve(call))) : serve(call)).orElse(null);
+            if (isSmallUpload) {
+                takeMemory();
+                dispatcher.writes().putSmall(call, pass);
+            } else {
+                failure = (pass.isLong() ? Futures.await(pass.submit(() -> serve(call))) : serve(call)).orElse(null);
+            }
         } catch (RuntimeException | Error problem) {
             failure = problem;
         }

@@ -1,5 +1,7 @@
 package io.tallyhouse.s3;
 
+import java.util.concurrent.CompletableFuture;
+import io.tallyhouse.runtime.scheduler.Payer;
 import static io.tallyhouse.s3.Front.KEY;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -67,6 +69,26 @@ class SmallUploadTest {
             }
             storeReady.countDown();
             assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void oneWhoseBodyComesOnlyOnceItIsAwaitedIsShortWorkToo() throws IOException {
+        CompletableFuture<Payer> payer = new CompletableFuture<>();
+        store.beforePut = () -> payer.complete(Payer.current());
+        try (Front patient = new Front(store, Map.of());
+                Socket socket = patient.connect()) {
+            socket.getOutputStream()
+                    .write(WireRequest.put(KEY, HELLO)
+                            .with("Expect: 100-continue")
+                            .with("Connection: close")
+                            .headBytes());
+            assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 100");
+            socket.getOutputStream().write(HELLO);
+
+            assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("HTTP/1.1 200");
+            assertThat(payer.join().isLong()).isFalse();
+            assertThat(patient.get(KEY)).isEqualTo(HELLO);
         }
     }
 

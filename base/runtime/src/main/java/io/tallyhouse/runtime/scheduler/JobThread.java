@@ -43,6 +43,13 @@ final class JobThread implements Executor {
         }
     }
 
+    static void stepAsideIfJob() {
+        if (CURRENT.isBound()) {
+            JobThread current = CURRENT.get();
+            current.scheduler.uncount(current.job);
+        }
+    }
+
     static void requireJvmOption() {
         if (!Thread.class.getModule().isOpen("java.lang", JobThread.class.getModule())) {
             throw new IllegalArgumentException(

@@ -162,9 +162,14 @@ final class RunQueue {
             waiting.charge(job.line, cpuNanos + (slice.end == TimeSlice.End.WAITS ? WAIT_COST_NANOS : 0));
         }
         if (slice.end == TimeSlice.End.FINISHED) {
-            stalled -= job.state == State.STALLED ? 1 : 0;
-            close(job, State.UNCOUNTED);
+            uncount(job);
         }
+    }
+
+    /** The job has begun, and from now on keeps no other from beginning. */
+    void uncount(LongJob job) {
+        stalled -= job.state == State.STALLED ? 1 : 0;
+        close(job, State.UNCOUNTED);
     }
 
     /**

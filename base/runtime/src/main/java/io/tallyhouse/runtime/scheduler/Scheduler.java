@@ -80,6 +80,14 @@ public final class Scheduler {
         }
     }
 
+    /**
+     * Lets another job begin in place of this thread's, if it is one. Call it before a long wait for work that something
+     * else bounds.
+     */
+    public static void stepAside() {
+        JobThread.stepAsideIfJob();
+    }
+
     /** New work, which waits for its turn to begin. If that would take too long, it fails with {@code UNAVAILABLE} instead. */
     public <T> CompletableFuture<T> submit(WorkLine line, Supplier<T> work) {
         if (refusing.contains(line)) {
@@ -149,6 +157,11 @@ public final class Scheduler {
                 queue.refuse(slice);
             }
         });
+    }
+
+    /** On the job's own thread, whose carrier makes the change when the job waits. */
+    void uncount(LongJob job) {
+        changes.add(() -> queue.uncount(job));
     }
 
     boolean wantsPlace() {

@@ -44,6 +44,16 @@ class SchedulerTest {
     }
 
     @Test
+    void jobsThatHaveSteppedAsideKeepNoOtherFromBeginning() {
+        submit(500, () -> {
+            Scheduler.stepAside();
+            return waitForRelease();
+        });
+
+        await().atMost(SOON).until(() -> begun.get() == 500);
+    }
+
+    @Test
     void aJobThatComputesGivesWayAfterItsSliceAndIsCharged() {
         CompletableFuture<Integer> endless = frozen.submit(HEAVY, () -> computeUntilRelease(Scheduler::giveWay));
         await().until(() -> begun.get() == 1);

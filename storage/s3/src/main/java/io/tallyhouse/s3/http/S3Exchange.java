@@ -1,5 +1,6 @@
 package io.tallyhouse.s3.http;
 
+import io.netty.handler.codec.http.HttpMethod;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -38,6 +39,9 @@ public final class S3Exchange {
     /** An unwanted body up to this size is skipped. After a longer one, it is quicker to connect again. */
     private static final long MAX_SKIPPED_BYTES = 1 << 20;
 
+    /** Its checksums hold a loop for about 0.2 ms. */
+    private static final long SMALL_BODY_BYTES = 64 << 10;
+
     private static final AsciiString REQUEST_ID = AsciiString.cached("x-amz-request-id");
 
     private final String id = RecentRefusals.newRequestId();
@@ -65,6 +69,14 @@ public final class S3Exchange {
 
     public @Nullable String header(CharSequence name) {
         return request().headers().get(name);
+    }
+
+    public boolean isSmallUpload() {
+        HttpRequest request = request();
+        return request.decoderResult().isSuccess()
+                && request.method().equals(HttpMethod.PUT)
+                && !HttpUtil.isTransferEncodingChunked(request)
+                && HttpUtil.getContentLength(request, Long.MAX_VALUE) <= SMALL_BODY_BYTES;
     }
 
     public InputStream body() {

@@ -76,10 +76,10 @@ public record Payload(InputStream content, long lengthBytes, List<DeclaredChecks
         }
     }
 
-    /** For a body that has arrived, and is small. */
-    public byte[] readAll(int arrivedBytes) {
+    /** For a body that is small. */
+    public byte[] readAll(int requestBytes) {
         // A chunked body may claim any length.
-        byte[] bytes = new byte[(int) Math.min(lengthBytes, arrivedBytes)];
+        byte[] bytes = new byte[(int) Math.min(lengthBytes, requestBytes)];
         try {
             content.readNBytes(bytes, 0, bytes.length);
             // Only the end of the stream verifies it.

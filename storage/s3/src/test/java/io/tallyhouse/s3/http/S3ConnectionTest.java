@@ -1,5 +1,7 @@
 package io.tallyhouse.s3.http;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.tallyhouse.model.TableId.BUCKET;
 import static io.tallyhouse.s3.Front.KEY;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -20,7 +22,6 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -144,18 +145,18 @@ class S3ConnectionTest {
         assertThat(front.storedKeys()).isEmpty();
     }
 
-    @Test
-    void anUploadThatIsCutOffStoresNothing() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {10, 100_000})
+    void anUploadThatIsCutOffStoresNothing(int bytes) throws IOException {
         WireRequest unsigned = WireRequest.sign(
                 SdkHttpMethod.PUT,
                 KEY,
-                new byte[10],
+                new byte[bytes],
                 options -> options.putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false));
-        CountDownLatch began = new CountDownLatch(1);
-        store.beforePut = began::countDown;
         try (Socket socket = front.connect()) {
-            socket.getOutputStream().write(Arrays.copyOf(unsigned.bytes(), unsigned.bytes().length - 1));
-            Uninterruptibles.awaitUninterruptibly(began);
+            socket.getOutputStream().write(unsigned.with("Expect: 100-continue").headBytes());
+            assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 100");
+            socket.getOutputStream().write(new byte[bytes - 1]);
         }
 
         await().until(() ->
