@@ -1,15 +1,15 @@
 package io.tallyhouse.replication;
 
-import java.time.Duration;
-import io.tallyhouse.runtime.scheduler.Payer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tallyhouse.model.Failure;
 import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.RequestException;
+import io.tallyhouse.runtime.scheduler.Payer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

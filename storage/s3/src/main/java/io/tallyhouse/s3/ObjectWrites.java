@@ -1,7 +1,5 @@
 package io.tallyhouse.s3;
 
-import io.tallyhouse.model.Futures;
-import io.tallyhouse.admission.Pass;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -9,6 +7,8 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
+import io.tallyhouse.admission.Pass;
+import io.tallyhouse.model.Futures;
 import io.tallyhouse.model.store.HomeGroups;
 import io.tallyhouse.model.store.ObjectStore;
 import io.tallyhouse.model.store.RenderedObjects;

@@ -1,7 +1,5 @@
 package io.tallyhouse.s3;
 
-import java.util.concurrent.CompletableFuture;
-import io.tallyhouse.runtime.scheduler.Payer;
 import static io.tallyhouse.s3.Front.KEY;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,10 +10,12 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tallyhouse.runtime.scheduler.Payer;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.Collections;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;

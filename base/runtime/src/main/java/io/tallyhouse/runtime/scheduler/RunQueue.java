@@ -199,7 +199,8 @@ final class RunQueue {
                 close(job, State.STALLED);
             }
         }
-        waiting.removeOldest(first -> hasWaited(first, PATIENCE_NANOS, nowNanos)).forEach(this::refuse);
+        waiting.removeOldest(first -> hasWaited(first, PATIENCE_NANOS, nowNanos))
+                .forEach(this::refuse);
         // Work that has begun is never refused, and however much it has used, it is not left to stand.
         urgent.addAll(ready.removeOldest(slice -> hasWaited(slice, PATIENCE_NANOS, nowNanos)));
     }

@@ -156,7 +156,9 @@ final class LinearizableReads {
                 Math.max(confirmedAt.wallTimeMs(), reached.getWallTimeMs()));
         AtomicInteger running = new AtomicInteger(requests.size());
         Consumer<RequestQueue.Request> answer = request -> {
-            Reply reply = queue.isOverdue(request) ? queue.overloaded() : run(request.payload(), position, moment);
+            // A long query has waited for its tenant's turn, which says nothing about the group.
+            boolean isOverdue = !request.payer().isLong() && queue.isOverdue(request);
+            Reply reply = isOverdue ? queue.overloaded() : run(request.payload(), position, moment);
             if (running.decrementAndGet() == 0) {
                 snapshot.close();
             }
